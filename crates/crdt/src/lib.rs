@@ -1,0 +1,1 @@
+//! Ring positions, dots, knowledge, frames and the one merge rule.
