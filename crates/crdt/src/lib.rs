@@ -1,1 +1,26 @@
 //! Ring positions, dots, knowledge, frames and the one merge rule.
+//!
+//! Causality belongs to places on the ring, not to slots or owners. This crate knows nothing of data types,
+//! disks, links or the map.
+
+mod cell;
+mod frame;
+mod item;
+mod key;
+mod knowledge;
+pub mod planted;
+mod ring;
+mod time;
+mod vector;
+
+pub use cell::CellId;
+pub use frame::{Frame, Reach};
+pub use item::{KeyDelta, Part, Unit, Version, Versions};
+pub use key::{Key, Memo, NAME_BYTES};
+pub use knowledge::Knowledge;
+pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap};
+pub use time::Now;
+pub use vector::{Actor, Dot, Vector};
+
+/// Immutable bytes: inline up to 20, and shared beyond that.
+pub type Blob = byteview::ByteView;

@@ -1,0 +1,85 @@
+//! The one merge primitive: a delta-interval over a span.
+
+use itertools::{EitherOrBoth, Itertools};
+
+use crate::{KeyDelta, Part, Span, Unit, Vector, Version, Versions, overlap};
+
+/// All that changed in a span between two states of knowledge.
+///
+/// A frame can be cut between any two units, sent twice, sent late or sent to the wrong cell without harm.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// Where it applies.
+    pub span: Span,
+    /// What the receiver must already know there.
+    pub base: Vector,
+    /// What the sender knew there.
+    pub upto: Vector,
+    /// Whether it may leave out items that were added and removed between `base` and `upto`.
+    pub swept: bool,
+    /// The touched items with the sender's live versions as of `upto`, sorted by [`KeyDelta::order`].
+    pub keys: Vec<KeyDelta>,
+}
+
+/// What a frame says of the items of a unit that it does not list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Nothing.
+    Listed,
+    /// Their versions between `base` and `upto` were removed: see [`Frame::must_scan`].
+    Swept,
+    /// All their versions that `upto` covers were removed, because the whole key is touched.
+    Whole,
+}
+
+impl Frame {
+    /// Whether a receiver with this knowledge may hold a removed version that the frame cannot name.
+    pub fn must_scan(&self, known: &Vector) -> bool {
+        self.swept && !self.base.covers(&known.meet(&self.upto))
+    }
+
+    /// The part of this frame that lies in the span, unless that is nothing.
+    pub fn within(&self, span: &Span) -> Option<Self> {
+        let span = overlap(&self.span, span)?;
+        let keys = KeyDelta::all_within(&self.keys, &span).collect();
+        Some(Self { span, base: self.base.clone(), upto: self.upto.clone(), swept: self.swept, keys })
+    }
+
+    /// Merges the frame's listing of a unit, which may have no parts, into the receiver's state of it.
+    ///
+    /// `known` is the receiver's knowledge there before the frame, and must cover `base`. Returns the delta to log:
+    /// every listed part, changed or not, and every other part that lost a version.
+    pub fn merge_unit(&self, known: &Vector, mine: &mut Unit, listed: &Unit, reach: Reach) -> Unit {
+        let mut touched = Unit::named(listed.name.clone());
+        for part in &listed.parts {
+            let versions = self.merge_versions(known, mine.versions(&part.name), &part.versions);
+            touched.parts.push(Part { name: part.name.clone(), versions });
+        }
+        if reach != Reach::Listed {
+            let removed = |version: &Version| {
+                self.upto.has(version.dot) && (reach == Reach::Whole || !self.base.has(version.dot))
+            };
+            for part in &mine.parts {
+                if listed.find(&part.name).is_err() && part.versions.iter().any(removed) {
+                    let versions = part.versions.iter().filter(|version| !removed(version)).cloned().collect();
+                    touched.list(Part { name: part.name.clone(), versions });
+                }
+            }
+        }
+        for part in &touched.parts {
+            mine.set(part.clone());
+        }
+        touched
+    }
+
+    /// A version survives if both sides have it, or if the side that lacks it has never seen it.
+    fn merge_versions(&self, known: &Vector, mine: &[Version], listed: &[Version]) -> Versions {
+        let pairs = mine.iter().merge_join_by(listed, |mine, theirs| mine.dot.cmp(&theirs.dot));
+        let survivors = pairs.filter_map(|pair| match pair {
+            EitherOrBoth::Both(mine, _) => Some(mine),
+            EitherOrBoth::Left(mine) => (!self.upto.has(mine.dot)).then_some(mine),
+            EitherOrBoth::Right(theirs) => (!known.has(theirs.dot)).then_some(theirs),
+        });
+        survivors.cloned().collect()
+    }
+}

@@ -1,0 +1,141 @@
+//! The shapes that carry both state and deltas: keys hold units, units hold parts, and parts hold versions.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Blob, Border, Dot, Position, Span, overlap};
+
+/// One live value of an item.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// The write that made it.
+    pub dot: Dot,
+    /// Hybrid time in milliseconds, or 0 where no tie needs breaking.
+    pub time_ms: u64,
+    /// Bytes that only the data types understand.
+    pub payload: Blob,
+}
+
+/// An item's concurrent versions in order of dot: nearly always one.
+pub type Versions = SmallVec<[Version; 1]>;
+
+/// One item of a unit, such as an assignment, a counter's run or a document's edit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// Its name within the unit.
+    pub name: Blob,
+    /// Its live versions. Only a delta lists a part with none, to say that it was removed.
+    pub versions: Versions,
+}
+
+/// Items that only make sense together, such as one member with its score or one document.
+///
+/// A frame is never cut inside a unit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unit {
+    /// Its name within the key.
+    pub name: Blob,
+    /// Its parts, in order of name. A delta lists only the touched ones.
+    pub parts: SmallVec<[Part; 1]>,
+}
+
+impl Unit {
+    /// A unit with no parts.
+    pub fn named(name: Blob) -> Self {
+        Self { name, parts: SmallVec::new() }
+    }
+
+    /// The live versions of one part, perhaps none.
+    pub fn versions(&self, part: &[u8]) -> &[Version] {
+        self.find(part).map_or(&[], |index| &self.parts[index].versions)
+    }
+
+    /// The index of a part, or else the index where it belongs.
+    pub fn find(&self, part: &[u8]) -> Result<usize, usize> {
+        self.parts.binary_search_by(|candidate| (*candidate.name).cmp(part))
+    }
+
+    /// Replaces one part of a state, which keeps no part without versions.
+    pub fn set(&mut self, part: Part) {
+        if !part.versions.is_empty() {
+            self.list(part);
+        } else if let Ok(index) = self.find(&part.name) {
+            self.parts.remove(index);
+        }
+    }
+
+    /// Replaces one part of a delta, which lists removed parts too.
+    pub fn list(&mut self, part: Part) {
+        match self.find(&part.name) {
+            Ok(index) => self.parts[index] = part,
+            Err(index) => self.parts.insert(index, part),
+        }
+    }
+
+    /// The bytes of its names and payloads.
+    pub fn content_bytes(&self) -> usize {
+        let payloads = |part: &Part| part.versions.iter().map(|version| version.payload.len()).sum::<usize>();
+        self.name.len() + self.parts.iter().map(|part| part.name.len() + payloads(part)).sum::<usize>()
+    }
+}
+
+/// The touched items of one key, each with all its live versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyDelta {
+    /// The key's position.
+    pub position: Position,
+    /// The key.
+    pub key: Blob,
+    /// Whether every item of the key within the frame's span is touched, so that unlisted ones were removed.
+    pub whole: bool,
+    /// The touched units, in order of name.
+    pub units: SmallVec<[Unit; 1]>,
+}
+
+impl KeyDelta {
+    /// What deltas are sorted by.
+    pub fn order(&self) -> (Position, &[u8]) {
+        (self.position, &self.key)
+    }
+
+    /// Lays a later delta of the same key and span over this one.
+    pub fn absorb(&mut self, later: Self) {
+        if later.whole {
+            *self = later;
+            return;
+        }
+        for unit in later.units {
+            match self.units.binary_search_by(|candidate| candidate.name.cmp(&unit.name)) {
+                Ok(index) => unit.parts.into_iter().for_each(|part| self.units[index].list(part)),
+                Err(index) => self.units.insert(index, unit),
+            }
+        }
+    }
+
+    /// The part of this delta that lies in the span, unless that is nothing.
+    pub fn within(&self, span: &Span) -> Option<Self> {
+        let units_before =
+            |border: &Border| self.units.partition_point(|unit| !border.precedes(self.position, &self.key, &unit.name));
+        let units = self.units.get(units_before(&span.start)..units_before(&span.end))?;
+        let whole = self.whole && overlap(span, &Border::around_key(self.position, &self.key)).is_some();
+        (whole || !units.is_empty()).then(|| Self {
+            position: self.position,
+            key: self.key.clone(),
+            whole,
+            units: units.iter().cloned().collect(),
+        })
+    }
+
+    /// The parts of sorted deltas that lie in the span.
+    pub fn all_within<'a>(sorted: &'a [Self], span: &'a Span) -> impl Iterator<Item = Self> + 'a {
+        let before = |position: Position| sorted.partition_point(|delta| delta.position < position);
+        let rest = &sorted[span.start.position().map_or(sorted.len(), before)..];
+        let reached = rest.iter().take_while(|delta| !span.end.precedes(delta.position, &delta.key, &[]));
+        reached.filter_map(|delta| delta.within(span))
+    }
+
+    /// The bytes of its key, names and payloads.
+    pub fn content_bytes(&self) -> usize {
+        self.key.len() + self.units.iter().map(Unit::content_bytes).sum::<usize>()
+    }
+}

@@ -1,0 +1,72 @@
+//! The boundary between the data types and the replica: one locked key, as a command sees it.
+
+use std::any::Any;
+use std::ops::ControlFlow;
+
+use crate::{Actor, Blob, Unit, Vector, Version};
+
+/// The length of a name from [`Key::fresh_name`].
+pub const NAME_BYTES: usize = 16;
+
+/// One key, locked for one command or transaction.
+///
+/// Nothing here can fail and nothing is rolled back, so a command checks its input before its first write.
+/// Reads see the command's own writes, whose versions carry a pending dot until the commit numbers them.
+pub trait Key {
+    /// The unit with this name, unless it has no parts.
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit>;
+
+    /// Visits the units whose names are at or after `from`, in order, until the visitor breaks.
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>);
+
+    /// Replaces all versions of one item by a new one. `time_ms` is [`Key::hybrid_time_ms`], or 0.
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob);
+
+    /// Removes those versions of one item that `keep` refuses.
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool);
+
+    /// Removes all versions of one item.
+    fn remove(&mut self, unit: &[u8], part: &[u8]) {
+        self.retain(unit, part, &|_| false);
+    }
+
+    /// Removes every item, at the cost of one record however many there are, and drops the memo.
+    fn clear(&mut self);
+
+    /// The index that the data types keep beside this key while it is cached.
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>>;
+
+    /// The actor that writes.
+    fn actor(&self) -> Actor;
+
+    /// The latest collection round that the cell has heard of for this key.
+    fn round(&mut self) -> u64;
+
+    /// What the cell has seen of all of this key, its own committed writes included.
+    fn seen(&mut self) -> Vector;
+
+    /// The time for a new assignment: never behind the cell's clock, nor behind times that it has adopted.
+    fn hybrid_time_ms(&mut self) -> u64;
+
+    /// The clock that deadlines are set and judged by, in milliseconds since 1970.
+    fn clock_ms(&self) -> u64;
+
+    /// A name that no other call returns, at any cell: the actor, then a rising count, both big-endian.
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES];
+}
+
+/// Something derived from a key's units, such as a count or a rank order. It is never stored or replicated.
+///
+/// The replica brackets every change to a unit, by a command or a merge, with these two calls, or else drops the
+/// memo. A unit that does not exist on one side of the change is passed with no parts. Numbering a pending dot is
+/// not a change.
+pub trait Memo: Any + Send {
+    /// The unit is about to change from this state.
+    fn before_change(&mut self, unit: &Unit);
+
+    /// The unit has changed to this state.
+    fn after_change(&mut self, unit: &Unit);
+
+    /// About how much memory it takes.
+    fn memory_bytes(&self) -> usize;
+}

@@ -1,0 +1,80 @@
+//! Planted bugs, which show that the checkers can fail, and probes, which show that rare paths ran.
+//!
+//! Without the `planted` feature both compile to nothing.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+/// A bug that a test can switch on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// A write is acknowledged before it is on disk.
+    ReplyBeforeSync,
+    /// A frame's knowledge is taken without all its items.
+    LostDelta,
+    /// An increment counts twice.
+    DoubledIncrement,
+    /// A removal is left out of a frame.
+    RevivedRemoval,
+    /// A session is served by a replica that has not seen its writes.
+    StaleSessionRead,
+    /// A leaving replica drops a range that the homes do not have.
+    DropBeforeHandover,
+}
+
+impl Bug {
+    /// Every bug, with the name that `CELLMESH_PLANT` gives it.
+    pub const ALL: [(Self, &'static str); 6] = [
+        (Self::ReplyBeforeSync, "reply-before-sync"),
+        (Self::LostDelta, "lost-delta"),
+        (Self::DoubledIncrement, "doubled-increment"),
+        (Self::RevivedRemoval, "revived-removal"),
+        (Self::StaleSessionRead, "stale-session-read"),
+        (Self::DropBeforeHandover, "drop-before-handover"),
+    ];
+}
+
+const ENABLED: bool = cfg!(feature = "planted");
+
+static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
+    let wanted = std::env::var("CELLMESH_PLANT").ok()?;
+    Bug::ALL.into_iter().find_map(|(bug, name)| (name == wanted).then_some(bug))
+});
+
+thread_local! {
+    static IN_THREAD: Cell<Option<Bug>> = const { Cell::new(None) };
+    static PROBES: RefCell<BTreeMap<&'static str, u64>> = const { RefCell::new(BTreeMap::new()) };
+}
+
+/// Whether this bug is switched on.
+#[inline]
+pub fn on(bug: Bug) -> bool {
+    ENABLED && IN_THREAD.get().or(*IN_PROCESS) == Some(bug)
+}
+
+/// Switches a bug on, or off, for the calling thread.
+pub fn plant(bug: Option<Bug>) {
+    IN_THREAD.set(bug);
+}
+
+/// Counts one pass through a rare path. Use [`probe!`](crate::probe).
+#[inline]
+pub fn count(probe: &'static str) {
+    if ENABLED {
+        PROBES.with_borrow_mut(|probes| *probes.entry(probe).or_default() += 1);
+    }
+}
+
+/// Takes the calling thread's counts of rare paths.
+pub fn take_probes() -> BTreeMap<&'static str, u64> {
+    PROBES.take()
+}
+
+/// Marks a rare path, so that the simulator can show that it ran.
+#[macro_export]
+macro_rules! probe {
+    ($name:literal) => {
+        $crate::planted::count($name)
+    };
+}

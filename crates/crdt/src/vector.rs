@@ -1,0 +1,150 @@
+//! Actors, dots and version vectors.
+
+use std::fmt;
+use std::sync::Arc;
+
+use itertools::{EitherOrBoth, Itertools};
+use serde::{Deserialize, Serialize};
+
+/// One run of one cell's process. Its id is random, so a restored or cloned disk never reuses a dot.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Actor(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl Actor {
+    /// Not an actor: the vector entry that holds the collection round.
+    pub const ROUND: Self = Self(0);
+
+    /// An actor from random bits.
+    pub fn from_random(bits: u64) -> Self {
+        Self(bits.max(1))
+    }
+}
+
+impl fmt::Debug for Actor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+/// The name of one write. All versions that the write adds share it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dot {
+    /// Who wrote.
+    pub actor: Actor,
+    /// The write's number among the actor's writes, from 1.
+    pub sequence: u64,
+}
+
+impl Dot {
+    /// The sequence number of a write that has not yet taken its place in the log. No vector covers it.
+    pub const PENDING: u64 = u64::MAX;
+
+    /// The dot that a write's versions carry until its commit numbers them.
+    pub fn pending(actor: Actor) -> Self {
+        Self { actor, sequence: Self::PENDING }
+    }
+
+    /// Whether the write has no number yet.
+    pub fn is_pending(self) -> bool {
+        self.sequence == Self::PENDING
+    }
+}
+
+impl fmt::Debug for Dot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}:{}", self.actor, self.sequence)
+    }
+}
+
+/// For each actor, the sequence number up to which all its writes have been seen. Clones share their memory.
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<Dot>")]
+pub struct Vector(Arc<[Dot]>);
+
+impl Vector {
+    /// The highest dot of each actor, in order of actor.
+    pub fn dots(&self) -> &[Dot] {
+        &self.0
+    }
+
+    /// Whether nothing has been seen.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The actor's entry, or 0.
+    pub fn get(&self, actor: Actor) -> u64 {
+        self.0.binary_search_by_key(&actor, |dot| dot.actor).map_or(0, |index| self.0[index].sequence)
+    }
+
+    /// Whether this write has been seen.
+    pub fn has(&self, dot: Dot) -> bool {
+        self.get(dot.actor) >= dot.sequence
+    }
+
+    /// Whether this vector has every dot of the other.
+    pub fn covers(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.pairs(other).all(|(_, mine, theirs)| mine >= theirs)
+    }
+
+    /// The dots that either has.
+    #[must_use]
+    pub fn join(&self, other: &Self) -> Self {
+        if other.covers(self) {
+            other.clone()
+        } else if self.covers(other) {
+            self.clone()
+        } else {
+            self.combine(other, u64::max)
+        }
+    }
+
+    /// The dots that both have.
+    #[must_use]
+    pub fn meet(&self, other: &Self) -> Self {
+        if other.covers(self) { self.clone() } else { self.combine(other, u64::min) }
+    }
+
+    /// This vector, raised to cover one more dot.
+    #[must_use]
+    pub fn with(&self, dot: Dot) -> Self {
+        self.join(&Self::from_iter([dot]))
+    }
+
+    /// Every actor of either vector in order, with its entry here and in the other.
+    pub fn pairs<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Actor, u64, u64)> + 'a {
+        self.0.iter().merge_join_by(other.0.iter(), |mine, theirs| mine.actor.cmp(&theirs.actor)).map(|pair| match pair
+        {
+            EitherOrBoth::Both(mine, theirs) => (mine.actor, mine.sequence, theirs.sequence),
+            EitherOrBoth::Left(mine) => (mine.actor, mine.sequence, 0),
+            EitherOrBoth::Right(theirs) => (theirs.actor, 0, theirs.sequence),
+        })
+    }
+
+    fn combine(&self, other: &Self, pick: fn(u64, u64) -> u64) -> Self {
+        let dots = self.pairs(other).map(|(actor, mine, theirs)| Dot { actor, sequence: pick(mine, theirs) });
+        Self(dots.filter(|dot| dot.sequence > 0).collect())
+    }
+}
+
+impl From<Vec<Dot>> for Vector {
+    /// The least vector that has all these dots, in whatever order they come.
+    fn from(mut dots: Vec<Dot>) -> Self {
+        dots.retain(|dot| dot.sequence > 0);
+        dots.sort_unstable_by_key(|dot| (dot.actor, std::cmp::Reverse(dot.sequence)));
+        dots.dedup_by_key(|dot| dot.actor);
+        Self(dots.into())
+    }
+}
+
+impl FromIterator<Dot> for Vector {
+    fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
+        Vec::from_iter(dots).into()
+    }
+}
+
+impl fmt::Debug for Vector {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_set().entries(self.dots()).finish()
+    }
+}
