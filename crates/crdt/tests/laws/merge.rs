@@ -1,0 +1,63 @@
+//! Merging whole states of one unit is a join: its result depends only on which writes were seen.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::{Actor, Blob, Dot, Frame, Part, RING, Reach, Unit, Vector, Version};
+use proptest::prelude::*;
+
+const CELLS: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct State {
+    known: Vector,
+    unit: Unit,
+    /// The naive model: every dot that was ever added, and every dot that was ever replaced or removed.
+    added: BTreeSet<Dot>,
+    tombstones: BTreeSet<Dot>,
+}
+
+impl State {
+    fn write(&mut self, actor: Actor, part: u8, removes: bool) {
+        let dot = Dot { actor, sequence: self.known.get(actor) + 1 };
+        self.tombstones.extend(self.unit.versions(&[part]).iter().map(|version| version.dot));
+        let added = (!removes).then_some(dot);
+        self.added.extend(added);
+        let versions = added.into_iter().map(|dot| Version { dot, time_ms: 0, payload: Blob::default() }).collect();
+        self.unit.set(Part { name: [part].into(), versions });
+        self.known = self.known.with(dot);
+    }
+
+    fn merged(&self, other: &Self, reach: Reach) -> Self {
+        let (base, upto) = (Vector::default(), other.known.clone());
+        let frame = Frame { span: RING.clone(), base, upto, swept: true, keys: Vec::new() };
+        let mut unit = self.unit.clone();
+        frame.merge_unit(&self.known, &mut unit, &other.unit, reach);
+        let (added, tombstones) = (&self.added | &other.added, &self.tombstones | &other.tombstones);
+        Self { known: self.known.join(&other.known), unit, added, tombstones }
+    }
+}
+
+proptest! {
+    #![proptest_config(crate::seeded())]
+
+    #[test]
+    fn merging_is_a_join_and_equals_a_set_with_tombstones(
+        steps in prop::collection::vec((0..CELLS, 0..CELLS, 0..3u8, 0..3u8), 0..40),
+        reach in prop::sample::select(vec![Reach::Whole, Reach::Swept]),
+    ) {
+        let mut cells: [State; CELLS] = Default::default();
+        for (cell, other, part, action) in steps {
+            match action {
+                0 => cells[cell] = cells[cell].merged(&cells[other], reach),
+                _ => cells[cell].write(Actor(cell as u64 + 1), part, action == 1),
+            }
+            let State { unit, added, tombstones, .. } = &cells[cell];
+            let live: BTreeSet<Dot> = unit.parts.iter().flat_map(|part| &part.versions).map(|live| live.dot).collect();
+            prop_assert_eq!(live, added - tombstones);
+        }
+        let [a, b, c] = &cells;
+        prop_assert_eq!(&a.merged(a, reach), a);
+        prop_assert_eq!(a.merged(b, reach), b.merged(a, reach));
+        prop_assert_eq!(a.merged(b, reach).merged(c, reach), a.merged(&b.merged(c, reach), reach));
+    }
+}
