@@ -10,6 +10,7 @@ mod key;
 mod knowledge;
 pub mod planted;
 mod ring;
+mod tier;
 mod time;
 mod vector;
 
@@ -19,6 +20,7 @@ pub use item::{KeyDelta, Part, Unit, Version, Versions};
 pub use key::{Key, Memo, NAME_BYTES};
 pub use knowledge::Knowledge;
 pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap};
+pub use tier::Tier;
 pub use time::Now;
 pub use vector::{Actor, Dot, Vector};
 

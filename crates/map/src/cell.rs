@@ -1,0 +1,88 @@
+//! What the map records about one cell.
+
+use cellmesh_crdt::{CellId, Spans, Tier};
+use serde::{Deserialize, Serialize};
+
+use crate::{Stretch, Version};
+
+/// Names one life of a cell's data folder. It is drawn at random when the cell starts with none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
+
+/// A cell as the cluster file describes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellSpec {
+    /// Its name.
+    pub name: CellId,
+    /// Core or field.
+    pub tier: Tier,
+    /// A slot's copies go to different zones where possible, and a field cell prefers a home in its own.
+    pub zone: Option<String>,
+    /// Where other cells can dial it.
+    pub peer: Option<String>,
+    /// What a field cell holds when it is first added. Later holds show only in the replica lists.
+    pub holds: Vec<Stretch>,
+    /// The field cells that it dials, and syncs with while either reaches no home.
+    pub neighbors: Vec<CellId>,
+}
+
+impl CellSpec {
+    /// A cell with no zone, address, holds or neighbours.
+    pub fn new(name: &str, tier: Tier) -> Self {
+        Self { name: name.into(), tier, zone: None, peer: None, holds: Vec::new(), neighbors: Vec::new() }
+    }
+}
+
+/// What operators have decided about a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It is in service.
+    Admitted,
+    /// It is a core cell that is to be the home of nothing.
+    Drained,
+    /// It is in no replica list, and no cell links to it.
+    Retired,
+}
+
+/// One cell of the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell {
+    /// Its name, tier and addresses.
+    pub spec: CellSpec,
+    /// Whether it is in service.
+    pub standing: Standing,
+    /// The one disk that may exchange frames under this name. There is none before the cell's first start.
+    pub disk: Option<DiskId>,
+    /// The version that set `disk`.
+    pub announced: Version,
+    /// All that it was ever listed for. It may hand over old writes only there.
+    pub granted: Spans,
+    pub(crate) changed: Version,
+}
+
+impl Cell {
+    /// Its name.
+    pub fn name(&self) -> &CellId {
+        &self.spec.name
+    }
+
+    /// Whether it is a core cell.
+    pub fn is_core(&self) -> bool {
+        self.spec.tier == Tier::Core
+    }
+
+    /// Whether it is shut out.
+    pub fn is_retired(&self) -> bool {
+        self.standing == Standing::Retired
+    }
+
+    /// Whether slots may be placed on it.
+    pub fn takes_slots(&self) -> bool {
+        self.is_core() && self.standing == Standing::Admitted
+    }
+
+    /// Whether both cells name the same zone.
+    pub fn shares_zone(&self, other: &Self) -> bool {
+        self.spec.zone.is_some() && self.spec.zone == other.spec.zone
+    }
+}

@@ -1,0 +1,121 @@
+//! The changes that can be proposed for the map, and the reasons for refusing one.
+
+use cellmesh_crdt::{CellId, Position, Tier};
+use serde::{Deserialize, Serialize};
+
+use crate::{CellSpec, DiskId, SlotId, Stretch, Version};
+
+/// Some map ranges, and the version of them that a cell's request rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// One map range as the cell knew it. It may have split since.
+    pub stretch: Stretch,
+    /// The request has no effect where the map has moved on from this version.
+    pub version: Version,
+}
+
+/// One step from a map to the next.
+///
+/// A proposal whose answer is lost is sent again. So a cell's own changes are conditional, and those of an operator
+/// or the balancer travel inside [`Change::Once`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Applies the inner change, unless a recent one had the same token.
+    Once {
+        /// Drawn at random.
+        token: u64,
+        /// The change.
+        change: Box<Change>,
+    },
+    /// Splits a slot in two, with the same homes.
+    Split {
+        /// The slot.
+        slot: SlotId,
+        /// The first position of the upper half.
+        at: Position,
+    },
+    /// Replaces one home of a slot. The old one serves until the new one is current.
+    Move {
+        /// The slot.
+        slot: SlotId,
+        /// The old home.
+        from: CellId,
+        /// The new home.
+        to: CellId,
+    },
+    /// Makes a field cell replicate a stretch.
+    Hold(CellId, Stretch),
+    /// Makes a field cell hand over a stretch and drop it.
+    Release(CellId, Stretch),
+    /// Moves all of a core cell's slots away.
+    Drain(CellId),
+    /// Takes a lost cell out of every replica list, and shuts it out.
+    Retire(CellId),
+    /// Puts a drained or retired cell back in service.
+    Admit(CellId),
+    /// Lets a slot that has lost all its active homes serve again, with whatever its joining homes have.
+    Recover(SlotId),
+    /// Sets the priority of a stretch's backlog.
+    Priority(Stretch, i64),
+    /// Switches the balancer on or off.
+    Balance(bool),
+    /// A cell adds itself, or tells of a new address. If the map has another disk for it, it is listed anew.
+    Announce {
+        /// The cell, as its own settings describe it.
+        spec: CellSpec,
+        /// The disk that it runs on.
+        disk: DiskId,
+        /// Its [`announced`](crate::Cell::announced) in the map that it knows, or 0.
+        replaces: Version,
+    },
+    /// A joining cell covers what a home vouched for. Each claim has its [`since`](crate::Member::since).
+    Activate(CellId, Vec<Claim>),
+    /// A leaving cell has handed over. Each claim has the [`list_version`](crate::Range::list_version) under which
+    /// the homes confirmed.
+    Remove(CellId, Vec<Claim>),
+    /// A cell has data for ranges that do not list it, and asks to be listed as leaving. Each claim has the range's
+    /// [`list_version`](crate::Range::list_version).
+    Relist(CellId, Vec<Claim>),
+}
+
+impl Change {
+    /// Checks that this cell may propose the change. A field cell can be stolen, so it speaks only for itself.
+    pub fn authorize(&self, proposer: &CellId, tier: Tier) -> Result<(), Refusal> {
+        let is_own = match self {
+            Self::Announce { spec, .. } => spec.name == *proposer && spec.tier == tier,
+            Self::Activate(cell, _) | Self::Remove(cell, _) | Self::Relist(cell, _) => cell == proposer,
+            _ => false,
+        };
+        if is_own || tier == Tier::Core { Ok(()) } else { Err(Refusal::NotAllowed) }
+    }
+}
+
+/// Why the map stays as it was.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Refusal {
+    #[error("there is no slot {0}")]
+    NoSuchSlot(SlotId),
+    #[error("there is no cell named '{0}'")]
+    NoSuchCell(CellId),
+    #[error("{0} is retired; MESH ADMIT puts it back in service")]
+    Retired(CellId),
+    #[error("{0} is drained; MESH ADMIT puts it back in service")]
+    Drained(CellId),
+    #[error("{cell} is not a {needed} cell")]
+    WrongTier { cell: CellId, needed: Tier },
+    #[error("position {at} is not inside slot {slot}")]
+    NotInside { slot: SlotId, at: Position },
+    #[error("{cell} is not a home of slot {slot}")]
+    NotAHome { cell: CellId, slot: SlotId },
+    #[error("{cell} is a home of slot {slot} already")]
+    AlreadyAHome { cell: CellId, slot: SlotId },
+    #[error("{cell} is the last current home of slot {slot}; if its data is lost, start it on an empty disk")]
+    LastHome { cell: CellId, slot: SlotId },
+    #[error("the other core cells are too few to keep {0} copies; add a core cell first")]
+    TooFewCores(usize),
+    #[error("slot {0} has a current home for all its keys, so there is nothing to recover")]
+    NotLost(SlotId),
+    #[error("a field cell cannot change the map; send this command to a core cell")]
+    NotAllowed,
+}

@@ -1,0 +1,22 @@
+//! The map: which cells there are, and which of them replicate each range of the ring.
+//!
+//! It is a pure state machine. Consensus orders the [`Change`]s, and every other cell follows by [`Diff`]s.
+//! This crate knows nothing of data, links or time.
+
+mod apply;
+mod cell;
+mod change;
+mod diff;
+mod map;
+mod membership;
+mod placement;
+mod range;
+mod slots;
+mod stretch;
+
+pub use cell::{Cell, CellSpec, DiskId, Standing};
+pub use change::{Change, Claim, Refusal};
+pub use diff::{Diff, DiffError};
+pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version};
+pub use range::{Member, Range, Status};
+pub use stretch::{Stretch, StretchError};

@@ -1,0 +1,218 @@
+//! The map's contents, and the questions that it answers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, CellId, Position, Span, Spans};
+use itertools::Itertools;
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Cell, Member, Range, Status, Stretch};
+
+/// Counts the changes to a map. The first map has version 1.
+pub type Version = u64;
+
+const GENERATION_SHIFT: u32 = 32;
+
+pub(crate) fn generation_of(version: Version) -> u64 {
+    version >> GENERATION_SHIFT
+}
+
+/// Names a slot. The lower half of a split keeps the name.
+pub type SlotId = u32;
+
+/// The most core cells that vote on the map.
+pub const VOTERS_MAX: usize = 5;
+
+/// Drawn at random when a cluster forms, so that cells of different clusters never mix their data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+/// A stretch of the ring and the core cells that are meant to keep it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Its name.
+    pub id: SlotId,
+    /// Its positions.
+    pub stretch: Stretch,
+    /// Its homes once every move has ended. The replica lists of its ranges say how far the moves have come.
+    pub homes: Vec<CellId>,
+    pub(crate) changed: Version,
+}
+
+/// The settings that all cells share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Policy {
+    pub copies: usize,
+    pub voters: Vec<CellId>,
+    pub balancing: bool,
+    pub priorities: RangeMap<Border, i64>,
+    pub changed: Version,
+}
+
+/// One version of the map. Clones share nearly all their memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub(crate) cluster: ClusterId,
+    pub(crate) version: Version,
+    pub(crate) policy: Arc<Policy>,
+    pub(crate) cells: BTreeMap<CellId, Arc<Cell>>,
+    /// By first position. They tile the ring.
+    pub(crate) slots: BTreeMap<Position, Arc<Slot>>,
+    /// By first position. They tile each slot.
+    pub(crate) ranges: BTreeMap<Position, Arc<Range>>,
+    /// The latest tokens of [`Change::Once`](crate::Change::Once), oldest first, with the versions that they made.
+    pub(crate) tokens: VecDeque<(u64, Version)>,
+}
+
+impl Map {
+    /// The cluster that it describes.
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
+    /// Its version.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// How often the voters were restored after the loss of their majority.
+    pub fn generation(&self) -> u64 {
+        generation_of(self.version)
+    }
+
+    /// Starts the next generation with these voters. Its versions beat all that the lost majority may have made.
+    pub fn refound(&mut self, voters: Vec<CellId>) {
+        self.version = (self.generation() + 1) << GENERATION_SHIFT;
+        self.policy_mut().voters = voters;
+    }
+
+    /// How many homes each slot should have, where there are that many core cells.
+    pub fn copies(&self) -> usize {
+        self.policy.copies
+    }
+
+    /// The core cells that vote on changes.
+    pub fn voters(&self) -> &[CellId] {
+        &self.policy.voters
+    }
+
+    /// Whether the balancer may split and move slots.
+    pub fn is_balancing(&self) -> bool {
+        self.policy.balancing
+    }
+
+    /// The order in which backlogs cross links, highest first. All that is not listed has priority 0.
+    pub fn priorities(&self) -> impl Iterator<Item = (&Span, i64)> {
+        self.policy.priorities.iter().map(|(span, priority)| (span, *priority))
+    }
+
+    /// Every cell in order of name, retired ones too.
+    pub fn cells(&self) -> impl ExactSizeIterator<Item = &Cell> {
+        self.cells.values().map(Arc::as_ref)
+    }
+
+    /// The cell with this name.
+    pub fn cell(&self, name: &CellId) -> Option<&Cell> {
+        self.cells.get(name).map(Arc::as_ref)
+    }
+
+    /// Every slot, in ring order.
+    pub fn slots(&self) -> impl ExactSizeIterator<Item = &Slot> {
+        self.slots.values().map(Arc::as_ref)
+    }
+
+    /// The slot with this name.
+    pub fn slot(&self, id: SlotId) -> Option<&Slot> {
+        self.slots().find(|slot| slot.id == id)
+    }
+
+    /// The slot that the position lies in.
+    pub fn slot_at(&self, position: Position) -> &Slot {
+        self.slots.range(..=position).next_back().expect("slots tile the ring").1
+    }
+
+    /// Every map range, in ring order.
+    pub fn ranges(&self) -> impl ExactSizeIterator<Item = &Range> {
+        self.ranges.values().map(Arc::as_ref)
+    }
+
+    /// The map range that the position lies in.
+    pub fn range_at(&self, position: Position) -> &Range {
+        self.ranges.range(..=position).next_back().expect("ranges tile the ring").1
+    }
+
+    /// The map ranges that overlap the stretch, in ring order.
+    pub fn ranges_in(&self, stretch: Stretch) -> impl Iterator<Item = &Range> {
+        let first = self.range_at(stretch.start).stretch.start;
+        self.ranges.range(first..=stretch.end).map(|(_, range)| range.as_ref())
+    }
+
+    /// The map ranges that list the cell, each with its entry.
+    pub fn ranges_of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a Range, &'a Member)> {
+        self.ranges().filter_map(|range| Some((range, range.member(cell)?)))
+    }
+
+    /// What the cell holds or is a home of, less what it is leaving.
+    pub fn held_by(&self, cell: &CellId) -> Spans {
+        let staying = self.ranges_of(cell).filter(|(_, member)| member.status != Status::Leaving);
+        staying.map(|(range, _)| range.span()).collect()
+    }
+
+    /// The range's homes in the order of its tree: active, joining, then leaving, and as the slot lists them.
+    pub fn homes<'a>(&self, range: &'a Range) -> Vec<&'a Member> {
+        let wanted = &self.slot_at(range.stretch.start).homes;
+        let place = |member: &Member| wanted.iter().position(|home| *home == member.cell).unwrap_or(usize::MAX);
+        let homes = range.members().iter().filter(|member| member.home);
+        homes.sorted_by_key(|member| (member.status, place(member))).collect()
+    }
+
+    /// Whether one of the slot's homes is not current yet.
+    pub fn is_moving(&self, slot: &Slot) -> bool {
+        self.ranges_in(slot.stretch)
+            .any(|range| slot.homes.iter().any(|home| !range.member(home).is_some_and(Member::is_active_home)))
+    }
+
+    // Every edit goes through one of these, which stamp the entry so that diffs find it.
+
+    pub(crate) fn policy_mut(&mut self) -> &mut Policy {
+        let policy = Arc::make_mut(&mut self.policy);
+        policy.changed = self.version;
+        policy
+    }
+
+    pub(crate) fn cell_mut(&mut self, name: &CellId) -> &mut Cell {
+        let cell = Arc::make_mut(self.cells.get_mut(name).expect("the cell was looked up before"));
+        cell.changed = self.version;
+        cell
+    }
+
+    pub(crate) fn slot_mut(&mut self, start: Position) -> &mut Slot {
+        let slot = Arc::make_mut(self.slots.get_mut(&start).expect("a slot starts here"));
+        slot.changed = self.version;
+        slot
+    }
+
+    pub(crate) fn range_mut(&mut self, start: Position) -> &mut Range {
+        let range = Arc::make_mut(self.ranges.get_mut(&start).expect("a range starts here"));
+        range.changed = self.version;
+        range
+    }
+
+    /// The first positions of the ranges that overlap the stretch and pass the test.
+    pub(crate) fn select(&self, stretch: Stretch, test: impl Fn(&Range) -> bool) -> Vec<Position> {
+        self.ranges_in(stretch).filter(|range| test(range)).map(|range| range.stretch.start).collect()
+    }
+
+    /// Makes a range start at this position.
+    pub(crate) fn add_border(&mut self, at: Position) {
+        if let Some((lower, upper)) = self.range_at(at).stretch.split(at) {
+            let version = self.version;
+            let range = self.range_mut(lower.start);
+            (range.stretch, range.rebuilt) = (lower, version);
+            let upper = Range { stretch: upper, ..range.clone() };
+            self.ranges.insert(at, Arc::new(upper));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Changes to cells: adding one, a new disk, draining, retiring and admitting again.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::{CellId, Position, Spans, Tier};
+
+use crate::{Cell, CellSpec, DiskId, Map, Refusal, Standing, Status, Stretch, VOTERS_MAX, Version};
+
+impl Map {
+    pub(crate) fn add_cell(&mut self, spec: &CellSpec) {
+        let cell = Cell {
+            spec: spec.clone(),
+            standing: Standing::Admitted,
+            disk: None,
+            announced: 0,
+            granted: Spans::new(),
+            changed: self.version,
+        };
+        self.cells.insert(spec.name.clone(), Arc::new(cell));
+    }
+
+    pub(crate) fn add_first_holds(&mut self, spec: &CellSpec) {
+        if spec.tier == Tier::Field {
+            for stretch in &spec.holds {
+                self.hold(&spec.name, *stretch).expect("an admitted field cell may hold anything");
+            }
+        }
+    }
+
+    fn listings(&self, cell: &CellId) -> Vec<Position> {
+        self.select(Stretch::RING, |range| range.member(cell).is_some())
+    }
+
+    pub(crate) fn announce(&mut self, spec: &CellSpec, disk: DiskId, replaces: Version) -> Result<(), Refusal> {
+        let is_new = self.cell(&spec.name).is_none();
+        if is_new {
+            self.add_cell(spec);
+            self.add_first_holds(spec);
+        }
+        let cell = self.cell_of_tier(&spec.name, spec.tier)?;
+        // A late copy of an earlier run's proposal must not bring that run's disk back.
+        if cell.announced != replaces && !is_new {
+            return Ok(());
+        }
+        let is_other_disk = cell.disk != Some(disk);
+        if cell.spec != *spec {
+            self.cell_mut(&spec.name).spec = spec.clone();
+        }
+        if is_other_disk {
+            if spec.tier == Tier::Core {
+                self.restore_copies();
+            }
+            self.list_anew(&spec.name, disk);
+            self.restore_voters();
+        }
+        Ok(())
+    }
+
+    /// Lists the cell as joining, or as leaving where it was leaving, since nothing is known of this disk.
+    fn list_anew(&mut self, name: &CellId, disk: DiskId) {
+        let version = self.version;
+        let cell = self.cell_mut(name);
+        let had_run = cell.announced > 0;
+        (cell.disk, cell.announced) = (Some(disk), version);
+        for start in self.listings(name) {
+            let range = self.range_mut(start);
+            let member = range.member(name).expect("it is listed").clone();
+            let status = if member.status == Status::Leaving { Status::Leaving } else { Status::Joining };
+            range.list(name, member.home, status, version);
+            if had_run {
+                range.wiped = version;
+            }
+            // Nobody has served this range yet, so an empty disk lacks nothing.
+            if member.is_staying_home() && !range.founded {
+                range.found(name, version);
+            }
+            self.settle(start);
+        }
+    }
+
+    pub(crate) fn drain(&mut self, name: &CellId) -> Result<(), Refusal> {
+        if self.cell_of_tier(name, Tier::Core)?.standing == Standing::Drained {
+            return Ok(());
+        }
+        self.cell_mut(name).standing = Standing::Drained;
+        if self.cells().filter(|cell| cell.takes_slots()).count() < self.copies() {
+            return Err(Refusal::TooFewCores(self.copies()));
+        }
+        self.restore_copies();
+        self.restore_voters();
+        Ok(())
+    }
+
+    pub(crate) fn retire(&mut self, name: &CellId) -> Result<(), Refusal> {
+        if self.known_cell(name)?.is_retired() {
+            return Ok(());
+        }
+        if let Some(range) = self.ranges().find(|range| range.active_homes().eq([name])) {
+            return Err(Refusal::LastHome { cell: name.clone(), slot: self.slot_at(range.stretch.start).id });
+        }
+        let version = self.version;
+        let cell = self.cell_mut(name);
+        // If it is admitted again, it must announce its disk, and so catch up, like any other that is back.
+        (cell.standing, cell.disk) = (Standing::Retired, None);
+        if !self.cells().any(Cell::takes_slots) {
+            return Err(Refusal::TooFewCores(self.copies()));
+        }
+        for start in self.listings(name) {
+            let range = self.range_mut(start);
+            range.remove(name, version);
+            range.wiped = version;
+        }
+        self.restore_copies();
+        self.restore_voters();
+        Ok(())
+    }
+
+    pub(crate) fn admit(&mut self, name: &CellId) -> Result<(), Refusal> {
+        let cell = self.known_cell(name)?.clone();
+        if cell.standing != Standing::Admitted {
+            self.cell_mut(name).standing = Standing::Admitted;
+            self.add_first_holds(&cell.spec);
+            self.restore_copies();
+            self.restore_voters();
+        }
+        Ok(())
+    }
+
+    /// Replaces the voters that are out of service, and adds running core cells up to the limit.
+    fn restore_voters(&mut self) {
+        let mut voters = self.voters().to_vec();
+        voters.retain(|voter| self.cells[voter].takes_slots());
+        while voters.len() < VOTERS_MAX {
+            let is_spare = |cell: &&Cell| cell.takes_slots() && !voters.contains(cell.name());
+            let spare = self.cells().filter(is_spare).filter(|cell| cell.disk.is_some() || voters.is_empty());
+            let Some(cell) = spare.min_by_key(|cell| self.zone_clashes(cell, &voters)) else { break };
+            voters.push(cell.name().clone());
+        }
+        if voters != self.voters() {
+            self.policy_mut().voters = voters;
+        }
+    }
+}

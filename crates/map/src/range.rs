@@ -1,0 +1,132 @@
+//! A map range: the positions between two neighbouring slot or hold borders, and their replica list.
+
+use cellmesh_crdt::{CellId, Span};
+use serde::{Deserialize, Serialize};
+
+use crate::{Stretch, Version};
+
+/// How far a replica has come in its life. Homes rank in this order in a range's tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Status {
+    /// It serves the range.
+    Active,
+    /// It is being filled.
+    Joining,
+    /// It is handing over what it has.
+    Leaving,
+}
+
+/// One entry of a replica list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// The cell.
+    pub cell: CellId,
+    /// Whether it is one of the core copies.
+    pub home: bool,
+    /// How far it has come.
+    pub status: Status,
+    /// The version that listed it. A cell that is listed anew must be vouched for anew.
+    pub since: Version,
+    /// The version that let it serve though no home vouched for it, because the range had no other.
+    pub founded: Option<Version>,
+    pub(crate) changed: Version,
+}
+
+impl Member {
+    /// Whether it is a home that can vouch for joiners and serve forwarded requests.
+    pub fn is_active_home(&self) -> bool {
+        self.home && self.status == Status::Active
+    }
+
+    /// Whether it is a home that a leaver must hand over to.
+    pub fn is_staying_home(&self) -> bool {
+        self.home && self.status != Status::Leaving
+    }
+}
+
+/// A map range. Borders are never taken away, so a range only ever splits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    /// Its positions.
+    pub stretch: Stretch,
+    /// The version that last changed its replica list. Both halves of a split keep it.
+    pub list_version: Version,
+    /// The version that last announced another disk for one of its replicas.
+    pub wiped: Version,
+    /// Whether it has ever had an active home.
+    pub(crate) founded: bool,
+    /// The version that last changed anything here.
+    pub(crate) changed: Version,
+    /// The version that last changed its borders or removed a member: older cells need the whole list.
+    pub(crate) rebuilt: Version,
+    /// In order of name.
+    pub(crate) members: Vec<Member>,
+}
+
+impl Range {
+    pub(crate) fn new(stretch: Stretch, version: Version) -> Self {
+        let members = Vec::new();
+        Self { stretch, list_version: version, wiped: 0, founded: false, changed: version, rebuilt: version, members }
+    }
+
+    /// Its positions, as a span between borders.
+    pub fn span(&self) -> Span {
+        self.stretch.span()
+    }
+
+    /// Its replicas, in order of name.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The cell's entry, if it is listed.
+    pub fn member(&self, cell: &CellId) -> Option<&Member> {
+        self.find(cell).ok().map(|index| &self.members[index])
+    }
+
+    /// The homes that serve it, in order of name.
+    pub fn active_homes(&self) -> impl Iterator<Item = &CellId> {
+        self.members.iter().filter(|member| member.is_active_home()).map(|member| &member.cell)
+    }
+
+    fn find(&self, cell: &CellId) -> Result<usize, usize> {
+        self.members.binary_search_by(|member| member.cell.cmp(cell))
+    }
+
+    /// Adds the entry, or replaces the one for the same cell.
+    pub(crate) fn put(&mut self, member: Member) {
+        match self.find(&member.cell) {
+            Ok(index) => self.members[index] = member,
+            Err(index) => self.members.insert(index, member),
+        }
+    }
+
+    /// Lists the cell anew.
+    pub(crate) fn list(&mut self, cell: &CellId, home: bool, status: Status, version: Version) {
+        self.put(Member { cell: cell.clone(), home, status, since: version, founded: None, changed: version });
+        self.list_version = version;
+    }
+
+    pub(crate) fn edit_member(&mut self, cell: &CellId, version: Version, edit: impl FnOnce(&mut Member)) {
+        if let Ok(index) = self.find(cell) {
+            edit(&mut self.members[index]);
+            self.members[index].changed = version;
+            self.list_version = version;
+        }
+    }
+
+    pub(crate) fn set_status(&mut self, cell: &CellId, status: Status, version: Version) {
+        self.edit_member(cell, version, |member| member.status = status);
+    }
+
+    /// Makes the home active with whatever it has.
+    pub(crate) fn found(&mut self, cell: &CellId, version: Version) {
+        self.founded = true;
+        self.edit_member(cell, version, |member| (member.status, member.founded) = (Status::Active, Some(version)));
+    }
+
+    pub(crate) fn remove(&mut self, cell: &CellId, version: Version) {
+        self.members.retain(|member| member.cell != *cell);
+        (self.list_version, self.rebuilt) = (version, version);
+    }
+}

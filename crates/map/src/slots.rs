@@ -1,0 +1,164 @@
+//! Changes to slots and holds, and the steps by which a replica joins and leaves a range.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::{CellId, Position, Tier};
+
+use crate::{Claim, Map, Member, Range, Refusal, Slot, SlotId, Status, Stretch};
+
+fn is_staying(range: &Range, cell: &CellId) -> bool {
+    range.member(cell).is_some_and(|member| member.status != Status::Leaving)
+}
+
+impl Map {
+    fn known_slot(&self, id: SlotId) -> Result<&Slot, Refusal> {
+        self.slot(id).ok_or(Refusal::NoSuchSlot(id))
+    }
+
+    pub(crate) fn split(&mut self, id: SlotId, at: Position) -> Result<(), Refusal> {
+        let (lower, upper) = self.known_slot(id)?.stretch.split(at).ok_or(Refusal::NotInside { slot: id, at })?;
+        // Slots are never removed, so their count is the next free name.
+        let id = self.slots.len() as SlotId;
+        let slot = self.slot_mut(lower.start);
+        slot.stretch = lower;
+        let upper = Slot { id, stretch: upper, ..slot.clone() };
+        self.slots.insert(at, Arc::new(upper));
+        self.add_border(at);
+        Ok(())
+    }
+
+    pub(crate) fn move_home(&mut self, id: SlotId, from: &CellId, to: &CellId) -> Result<(), Refusal> {
+        let slot = self.known_slot(id)?;
+        self.known_cell(from)?;
+        if !self.cell_of_tier(to, Tier::Core)?.takes_slots() {
+            return Err(Refusal::Drained(to.clone()));
+        }
+        if !slot.homes.contains(from) {
+            return Err(Refusal::NotAHome { cell: from.clone(), slot: id });
+        }
+        if slot.homes.contains(to) {
+            return Err(Refusal::AlreadyAHome { cell: to.clone(), slot: id });
+        }
+        let homes = slot.homes.iter().map(|home| if home == from { to } else { home }).cloned().collect();
+        self.set_homes(slot.stretch, homes);
+        Ok(())
+    }
+
+    /// Gives the slot these homes, and starts the moves that lead there.
+    pub(crate) fn set_homes(&mut self, slot: Stretch, homes: Vec<CellId>) {
+        for home in &homes {
+            self.list_as_joining(home, true, slot);
+        }
+        self.slot_mut(slot.start).homes = homes;
+        for start in self.select(slot, |_| true) {
+            self.settle(start);
+        }
+    }
+
+    fn list_as_joining(&mut self, cell: &CellId, home: bool, stretch: Stretch) {
+        let version = self.version;
+        for start in self.select(stretch, |range| !is_staying(range, cell)) {
+            self.range_mut(start).list(cell, home, Status::Joining, version);
+        }
+    }
+
+    fn start_leaving(&mut self, cell: &CellId, start: Position) {
+        let (version, has_run) = (self.version, self.cells[cell].announced > 0);
+        let range = self.range_mut(start);
+        // A cell that has never run has nothing to hand over.
+        if has_run { range.set_status(cell, Status::Leaving, version) } else { range.remove(cell, version) }
+    }
+
+    /// Lets the range's former homes leave, as far as it then keeps as many active homes as its slot wants.
+    /// So the last active home never leaves.
+    pub(crate) fn settle(&mut self, start: Position) {
+        let (range, wanted) = (self.range_at(start), &self.slot_at(start).homes);
+        let is_former = |member: &&Member| member.is_staying_home() && !wanted.contains(&member.cell);
+        let (active, joining): (Vec<_>, Vec<_>) =
+            range.members().iter().filter(is_former).partition(|member| member.is_active_home());
+        let spare = range.active_homes().count().saturating_sub(wanted.len());
+        let leavers: Vec<_> = active.iter().take(spare).chain(&joining).map(|member| member.cell.clone()).collect();
+        for cell in leavers {
+            self.start_leaving(&cell, start);
+        }
+    }
+
+    /// Adds borders at the stretch's ends, where the range there passes the test.
+    fn cut_out(&mut self, stretch: Stretch, test: impl Fn(&Range) -> bool) {
+        for at in [Some(stretch.start), stretch.next()].into_iter().flatten() {
+            if test(self.range_at(at)) {
+                self.add_border(at);
+            }
+        }
+    }
+
+    pub(crate) fn hold(&mut self, cell: &CellId, stretch: Stretch) -> Result<(), Refusal> {
+        if self.cell_of_tier(cell, Tier::Field)?.granted.gaps(&stretch.span()).next().is_some() {
+            self.cell_mut(cell).granted.insert(stretch.span());
+        }
+        self.cut_out(stretch, |range| !is_staying(range, cell));
+        self.list_as_joining(cell, false, stretch);
+        Ok(())
+    }
+
+    pub(crate) fn release(&mut self, cell: &CellId, stretch: Stretch) -> Result<(), Refusal> {
+        self.cell_of_tier(cell, Tier::Field)?;
+        self.cut_out(stretch, |range| is_staying(range, cell));
+        for start in self.select(stretch, |range| is_staying(range, cell)) {
+            self.start_leaving(cell, start);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn recover(&mut self, id: SlotId) -> Result<(), Refusal> {
+        let (slot, version) = (self.known_slot(id)?.clone(), self.version);
+        let lost = self.select(slot.stretch, |range| range.active_homes().next().is_none());
+        let heir = slot.homes.iter().find(|home| self.cells[*home].disk.is_some());
+        let heir = heir.filter(|_| !lost.is_empty()).ok_or(Refusal::NotLost(id))?;
+        for start in lost {
+            self.range_mut(start).found(heir, version);
+        }
+        Ok(())
+    }
+
+    /// The ranges that lie wholly inside a claim and pass the test with its version.
+    fn claimed(&self, claims: &[Claim], test: impl Fn(&Range, u64) -> bool) -> Vec<Position> {
+        let select = |claim: &Claim| {
+            self.select(claim.stretch, |range| claim.stretch.encloses(range.stretch) && test(range, claim.version))
+        };
+        claims.iter().flat_map(select).collect()
+    }
+
+    pub(crate) fn activate(&mut self, cell: &CellId, claims: &[Claim]) {
+        let version = self.version;
+        let is_same_joining = |range: &Range, since| {
+            range.member(cell).is_some_and(|member| member.status == Status::Joining && member.since == since)
+        };
+        for start in self.claimed(claims, is_same_joining) {
+            self.range_mut(start).set_status(cell, Status::Active, version);
+            self.settle(start);
+        }
+    }
+
+    pub(crate) fn remove(&mut self, cell: &CellId, claims: &[Claim]) {
+        let version = self.version;
+        let is_confirmed = |range: &Range, list_version| {
+            range.list_version == list_version && range.member(cell).is_some() && !is_staying(range, cell)
+        };
+        for start in self.claimed(claims, is_confirmed) {
+            self.range_mut(start).remove(cell, version);
+        }
+    }
+
+    pub(crate) fn relist(&mut self, name: &CellId, claims: &[Claim]) -> Result<(), Refusal> {
+        let (cell, version) = (self.unretired_cell(name)?, self.version);
+        let may_relist = |range: &Range, list_version| {
+            let was_granted = cell.is_core() || cell.granted.gaps(&range.span()).next().is_none();
+            was_granted && range.list_version == list_version && range.member(name).is_none()
+        };
+        for start in self.claimed(claims, may_relist) {
+            self.range_mut(start).list(name, false, Status::Leaving, version);
+        }
+        Ok(())
+    }
+}

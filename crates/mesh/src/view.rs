@@ -1,0 +1,78 @@
+//! What the rest of a cell needs to know of the map and the links, as one immutable value.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, CellId, Position, Spans};
+use cellmesh_map::{Map, Range, Refusal};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The routing view. A new one is published whenever any part of it changes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct View {
+    /// This cell.
+    pub cell: CellId,
+    /// The latest map that it has heard. A cell with an empty disk has none until it reaches another.
+    pub map: Option<Arc<Map>>,
+    /// What it answers from its own disk. Always whole map ranges.
+    pub served: Spans,
+    /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
+    /// its disk proves to be an old one.
+    pub loading: Spans,
+    /// The cells of this cluster that it has a link to.
+    pub linked: BTreeSet<CellId>,
+    /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
+    pub attached: bool,
+    /// Whether its disk is known not to be an old one, or has caught up.
+    pub may_vote: bool,
+}
+
+impl View {
+    /// The view of a cell that knows nothing yet.
+    pub fn empty(cell: CellId) -> Self {
+        let (served, loading, linked) = (Spans::new(), Spans::new(), BTreeSet::new());
+        Self { cell, map: None, served, loading, linked, attached: false, may_vote: false }
+    }
+
+    /// Whether this cell answers for the position from its own disk.
+    pub fn serves(&self, position: Position) -> bool {
+        self.served.contains(&Border::before(position))
+    }
+
+    /// The other cells that the position can be forwarded to, best first, linked or not.
+    ///
+    /// The order depends on the map alone, and spreads the forwarding cells evenly over the homes.
+    pub fn homes(&self, position: Position) -> Vec<CellId> {
+        let Some(map) = &self.map else { return Vec::new() };
+        let mut homes = ranked_homes(map, map.range_at(position), &self.cell);
+        homes.retain(|home| *home != self.cell);
+        homes
+    }
+}
+
+/// The range's active homes as this cell prefers them: those in its zone first, then by a hash of both names.
+///
+/// The hash leaves out the range, so a cell picks the same few homes for all its ranges and needs few links.
+pub(crate) fn ranked_homes(map: &Map, range: &Range, cell: &CellId) -> Vec<CellId> {
+    let mut homes: Vec<_> = range.active_homes().cloned().collect();
+    let is_far = |home: &CellId| !map.cell(cell).zip(map.cell(home)).is_some_and(|(a, b)| a.shares_zone(b));
+    homes.sort_by_cached_key(|home| (is_far(home), affinity(cell, home)));
+    homes
+}
+
+/// A fixed random order of the other cells, different for each cell.
+pub(crate) fn affinity(cell: &CellId, other: &CellId) -> u64 {
+    xxh3_64_with_seed(other.as_str().as_bytes(), xxh3_64(cell.as_str().as_bytes()))
+}
+
+/// Why a proposed change is not known to be in the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ProposalError {
+    /// The map refused it.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// No answer came in time. The change may still take effect.
+    #[error("no majority of the map's voters answered; the change may or may not take effect")]
+    NoMajority,
+}
