@@ -1,0 +1,35 @@
+//! The `cellmesh` program. Each subcommand has a module with its `Arguments` and a `run` function.
+
+mod provision;
+mod serve;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded multi-model data store that stays writable while its links are down.
+#[derive(Parser)]
+#[command(name = "cellmesh", version)]
+enum Command {
+    /// Write a folder with settings and keys for each cell in a cluster file
+    Provision(provision::Arguments),
+    /// Run one cell
+    Serve(serve::Arguments),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Provision(arguments) => provision::run(&arguments),
+        Command::Serve(arguments) => serve::run(arguments),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! `cellmesh serve`: the process around one cell, with its threads, logs and signals.
+
+use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::{panic, process, thread};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use cellmesh_server::{Cell, Options};
+use cellmesh_settings::CellFolder;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+const MEMORY_MIN: ByteSize = ByteSize::mib(16);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cell's folder, as `provision` wrote it
+    #[arg(long)]
+    dir: PathBuf,
+    /// Threads that serve clients and links [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// What caches and buffers may take in all, such as 512MiB
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory)]
+    memory: ByteSize,
+    /// What to log: error, warn, info or debug, or a list such as info,cellmesh_net=debug
+    #[arg(long, value_name = "FILTER", env = "CELLMESH_LOG", default_value = "info,openraft=off")]
+    log: String,
+    /// Log one JSON object for each line
+    #[arg(long, env = "CELLMESH_LOG_JSON")]
+    log_json: bool,
+    /// Stop when standard input ends, so that the cell cannot outlive the program that started it
+    #[arg(long)]
+    stop_with_stdin: bool,
+}
+
+fn parse_memory(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse().map_err(|_| "give a size such as 512MiB or 8GiB")?;
+    if size < MEMORY_MIN { Err(format!("a cell needs at least {MEMORY_MIN}")) } else { Ok(size) }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    start_logging(&arguments)?;
+    stop_on_panic();
+    // The usual soft limit of 1,024 is too low for a cell's clients and table files.
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
+        .context("cannot raise the open-file limit")?;
+
+    let threads = arguments.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+    let options = Options { folder: CellFolder::new(arguments.dir), threads, memory_bytes: arguments.memory.as_u64() };
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
+    // A thread may still wait on standard input or a name server.
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let cell = Cell::start(options).await?;
+    let stdin_ended = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+    let cause = tokio::select! {
+        _ = terminate.recv() => "SIGTERM",
+        _ = interrupt.recv() => "SIGINT",
+        _ = stdin_ended, if stop_with_stdin => "end of standard input",
+    };
+    tracing::info!(cause, "stopping");
+    cell.stop().await?;
+    tracing::info!("stopped");
+    Ok(())
+}
+
+fn start_logging(arguments: &Arguments) -> Result<()> {
+    let filter = EnvFilter::try_new(&arguments.log).context("--log is not a log filter")?;
+    // With internal errors on, a log that cannot be written, as on a full disk, would panic the cell.
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    if arguments.log_json {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.with_ansi(io::stderr().is_terminal()).init();
+    }
+    Ok(())
+}
+
+/// A panic is a broken invariant. If only its task ended, the rest of the cell could spread the damage to its peers.
+fn stop_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}

@@ -1,0 +1,182 @@
+//! Moves the bytes of one established link, in both directions at once.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use bytes::{Buf, BytesMut};
+use tokio::io::{AsyncBufRead, AsyncWrite};
+use tokio::sync::watch;
+
+use crate::flow::{Due, Flow};
+use crate::network::Handlers;
+use crate::tls::Stream;
+use crate::wire::{self, Decoder, Piece};
+use crate::{Lane, Link, NetError};
+
+/// Pieces are handed to TLS in batches of about this size: large enough to save system calls.
+const BATCH_BYTES: usize = 48 * 1024;
+/// Reading stops after this much, so that acknowledgements and replies get out under a flood.
+const READ_BYTES_PER_TURN: usize = 256 * 1024;
+/// A timer that fires this late shows that the process itself was not running.
+const OWN_PAUSE_MIN: Duration = Duration::from_millis(250);
+
+pub(crate) struct Connection {
+    stream: Stream,
+    link: Link,
+    handlers: Arc<Handlers>,
+    flow: Flow,
+    decoder: Decoder,
+    input: BytesMut,
+    output: BytesMut,
+    /// Whether all output has reached the socket. Only then is the next batch chosen, as late as possible.
+    flushed: bool,
+}
+
+impl Connection {
+    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, dialed: bool) -> Self {
+        let flow = Flow::new(Instant::now(), dialed, link.round_trip());
+        let (decoder, input, output) = Default::default();
+        Self { stream, link, handlers, flow, decoder, input, output, flushed: true }
+    }
+
+    /// Runs until the link fails or is closed.
+    pub(crate) async fn run(mut self, wants: &mut watch::Receiver<usize>) -> Result<Infallible, NetError> {
+        let link = self.link.clone();
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            if let Some(reason) = link.state().close_reason.clone() {
+                return Err(NetError::Closed(reason));
+            }
+            let wanted = *wants.borrow_and_update() > 0;
+            self.fill_output(wanted)?;
+            let stalled = self.flow.is_stalled();
+            if std::mem::replace(&mut link.state().stalled, stalled) != stalled {
+                self.handlers.all().for_each(|handler| handler.stall_changed(&link));
+            }
+            // Deadlines mostly move later, and an early wake costs less than moving the timer for each message.
+            let (due_at, _) = self.flow.next_due(wanted, self.flushed);
+            if timer.is_elapsed() || due_at < timer.deadline().into_std() {
+                timer.as_mut().reset(due_at.into());
+            }
+            tokio::select! {
+                biased;
+                result = poll_fn(|context| self.poll_io(context)) => result?,
+                () = link.changed() => {}
+                () = &mut timer => {}
+                Ok(()) = wants.changed() => {}
+            }
+        }
+    }
+
+    /// Ready when either direction made progress.
+    fn poll_io(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        let wrote = !self.flushed && self.poll_write(context)?.is_ready();
+        let read = self.poll_read(context)?.is_ready();
+        if wrote || read { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.output.is_empty() {
+            let written = ready!(Pin::new(&mut self.stream).poll_write(context, &self.output))?;
+            self.output.advance(written);
+        }
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        self.flushed = true;
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), NetError>> {
+        let (mut read_bytes, mut any_piece) = (0, false);
+        while read_bytes < READ_BYTES_PER_TURN {
+            let Poll::Ready(bytes) = Pin::new(&mut self.stream).poll_fill_buf(context)? else { break };
+            if bytes.is_empty() {
+                return Poll::Ready(Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()));
+            }
+            let length = bytes.len();
+            self.input.extend_from_slice(bytes);
+            Pin::new(&mut self.stream).consume(length);
+            read_bytes += length;
+            any_piece |= self.handle_pieces()?;
+        }
+        let progressed = std::mem::take(&mut self.stream.get_mut().0.progressed);
+        if progressed && !any_piece {
+            self.flow.handle_progress(Instant::now());
+        }
+        if progressed || read_bytes > 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Returns whether the input held a whole piece.
+    fn handle_pieces(&mut self) -> Result<bool, NetError> {
+        let now = Instant::now();
+        let mut any_piece = false;
+        while let Some(piece) = self.decoder.next(&mut self.input)? {
+            any_piece = true;
+            match piece {
+                Piece::Ping => self.flow.handle_ping(now),
+                Piece::Ack(ack) => self.flow.handle_ack(now, ack),
+                Piece::Data { wire_bytes, lane, message } => {
+                    self.flow.handle_data(now, wire_bytes, lane == Lane::Forward);
+                    if let (Some(message), Some(handler)) = (message, self.handlers.of(lane))
+                        && self.link.is_open()
+                    {
+                        handler.message(&self.link, lane, message);
+                    }
+                }
+            }
+        }
+        Ok(any_piece)
+    }
+
+    /// Chooses the next batch once the last has left, and acts on whatever is due.
+    fn fill_output(&mut self, wanted: bool) -> Result<(), NetError> {
+        let now = Instant::now();
+        if self.flushed {
+            self.batch_messages(now);
+        }
+        let (due_at, due) = self.flow.next_due(wanted, self.flushed);
+        let mut ack_now = self.flushed && !self.output.is_empty();
+        match due {
+            _ if now < due_at => {}
+            Due::Ack => ack_now = true,
+            Due::Ping => {
+                wire::put_ping(&mut self.output);
+                self.flow.handle_sent(now, wire::HEADER_BYTES, false);
+            }
+            Due::Stalled => self.flow.handle_stall(),
+            Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}
+            Due::Silent => return Err(NetError::Silent),
+            Due::Unused => return Err(NetError::Closed("neither cell needs the link".into())),
+        }
+        if ack_now && let Some(ack) = self.flow.poll_ack(now) {
+            wire::put_ack(&mut self.output, ack);
+        }
+        self.flushed &= self.output.is_empty();
+        Ok(())
+    }
+
+    fn batch_messages(&mut self, now: Instant) {
+        let mut state = self.link.state();
+        (state.round_trip, state.rate_bytes_per_second) = (self.flow.round_trip(), self.flow.rate_bytes_per_second());
+        let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
+        let mut urgent = false;
+        while self.output.len() < BATCH_BYTES
+            && let Some(lane) = state.outbox.pop_piece(self.flow.bulk_piece_bytes(self.output.len()), &mut self.output)
+        {
+            urgent |= lane == Lane::Forward;
+        }
+        let ready =
+            Lane::ALL.map(|lane| was_full[lane as usize] && state.outbox.queued_bytes(lane) <= Link::READY_BYTES);
+        drop(state);
+        if !self.output.is_empty() {
+            self.flow.handle_sent(now, self.output.len(), urgent);
+        }
+        for lane in Lane::ALL.into_iter().filter(|&lane| ready[lane as usize]) {
+            self.handlers.of(lane).inspect(|handler| handler.lane_ready(&self.link, lane));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Dials one peer until a connection is secured.
+//!
+//! Attempts overlap. One that went into a silently cut link may hang for a long time, and so may a good one on a slow
+//! link; rather than guess which is which, a new attempt starts every second or so while the older ones go on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::NetError;
+use crate::handshake::Secured;
+use crate::network::Shared;
+use crate::socket::Socket;
+
+/// The most that a handshake may take. With the pauses below, it also bounds the attempts under way.
+pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
+const PAUSE_MIN: Duration = Duration::from_millis(40);
+const PAUSE_MAX: Duration = Duration::from_millis(1500);
+/// A cell that is shut out may be let in again by a later map, but need not ask often.
+pub(crate) const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(4);
+
+/// When the next attempt may start. It outlives one [`dial`], so that a link that keeps breaking backs off too.
+pub(crate) struct Backoff {
+    pause: Duration,
+    next_at: Instant,
+}
+
+impl Backoff {
+    pub(crate) fn new() -> Self {
+        Self { pause: PAUSE_MIN, next_at: Instant::now() }
+    }
+
+    /// The jitter spreads out cells that lost their links at the same moment.
+    pub(crate) fn wait(&mut self, pause: Duration) {
+        self.next_at = Instant::now() + pause.mul_f64(rand::random_range(0.5..1.0));
+    }
+
+    pub(crate) fn failed(&mut self) {
+        self.wait(self.pause);
+        self.pause = (self.pause * 2).min(PAUSE_MAX);
+    }
+}
+
+/// Returns the first attempt that succeeds. Dropping the future abandons all of them.
+pub(crate) async fn dial(network: &Arc<Shared>, peer: &CellId, backoff: &mut Backoff) -> Secured {
+    let mut attempts = JoinSet::new();
+    loop {
+        tokio::select! {
+            () = sleep_until(backoff.next_at) => {
+                backoff.wait(PAUSE_MAX);
+                attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone())));
+            }
+            Some(Ok(result)) = attempts.join_next() => match result.unwrap_or(Err(NetError::Silent)) {
+                Ok(secured) => return secured,
+                Err(error) => {
+                    network.note_failure(peer, &error);
+                    if attempts.is_empty() {
+                        backoff.failed();
+                    }
+                }
+            },
+        }
+    }
+}
+
+async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
+    let address = network.address_of(&peer).ok_or_else(|| NetError::Refused("it has no address to dial".into()))?;
+    let socket = Socket::new(TcpStream::connect(&address).await?, network.traffic.clone())?;
+    let started = Instant::now();
+    let (stream, identity) = network.tls().connect(socket).await?;
+    if identity.name != peer {
+        return Err(NetError::Refused(format!("the cell at {address} is {}", identity.name)));
+    }
+    network.admit(&identity).map_err(NetError::Refused)?;
+    Ok(Secured { stream, peer: identity, round_trip: started.elapsed() })
+}

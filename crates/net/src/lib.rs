@@ -1,0 +1,25 @@
+//! Links between cells: one mutual-TLS connection for each pair, shared by prioritised lanes.
+//!
+//! A [`Network`] dials the cells that somebody [wants](Network::want), accepts those that dial in, and tells each
+//! [`Handler`] about the links and the messages on its lanes. Lanes carry opaque bytes, in order and reliably, until
+//! the link ends. The crate also finds dead links and paces bulk data, so its users need no heartbeats of their own.
+//!
+//! Each peer has one task (`peer`), which owns the dialing (`dial`, `handshake`) and the current connection
+//! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`) do no IO.
+
+mod connection;
+mod dial;
+mod error;
+mod flow;
+mod handshake;
+mod link;
+mod network;
+mod outbox;
+mod peer;
+mod socket;
+mod tls;
+mod wire;
+
+pub use error::NetError;
+pub use link::{Handler, Lane, Link, LinkId};
+pub use network::{Network, PeerStatus, Want};

@@ -1,0 +1,327 @@
+//! The cell's whole view of its peers: who is wanted, who is linked, who may come in, and who handles each lane.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use cellmesh_crdt::CellId;
+use cellmesh_settings::{Address, Credentials, Identity};
+use parking_lot::RwLock;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::timeout;
+
+use crate::dial::HANDSHAKE_TIME_MAX;
+use crate::handshake::{Answer, Secured, Stamp};
+use crate::peer::{Incoming, Peer};
+use crate::socket::{Socket, Traffic};
+use crate::tls::Tls;
+use crate::{Handler, Lane, Link, LinkId, NetError};
+
+/// Further connections wait in the kernel's backlog.
+const HANDSHAKES_MAX: usize = 1024;
+const INCOMING_PER_PEER_MAX: usize = 4;
+/// Accepting fails when file descriptors run out; trying again at once would spin.
+const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
+
+type Admission = Box<dyn Fn(&Identity) -> Result<(), String> + Send + Sync>;
+
+/// A cheap handle to the cell's links, usable from any thread.
+#[derive(Clone)]
+pub struct Network(Arc<Shared>);
+
+/// Keeps the link to one cell dialed, and dialed again, until it is dropped.
+#[must_use = "the link is wanted only while this is held"]
+pub struct Want(watch::Sender<usize>);
+
+impl Drop for Want {
+    fn drop(&mut self) {
+        self.0.send_if_modified(|wants| {
+            *wants -= 1;
+            *wants == 0
+        });
+    }
+}
+
+/// What is known of one cell that was linked or wanted since this one started.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// The other cell.
+    pub name: CellId,
+    /// The link, while there is one.
+    pub link: Option<Link>,
+    /// Whether this cell is dialing it or keeping the link up.
+    pub wanted: bool,
+    /// When the link last came up or went down.
+    pub since: Instant,
+    /// Why there is no link.
+    pub failure: Option<String>,
+}
+
+struct PeerEntry {
+    wants: watch::Sender<usize>,
+    incoming: mpsc::Sender<Incoming>,
+    link: watch::Sender<Option<Link>>,
+    since: Instant,
+    failure: Option<String>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Handlers(Vec<(Vec<Lane>, Arc<dyn Handler>)>);
+
+impl Handlers {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &dyn Handler> {
+        self.0.iter().map(|(_, handler)| handler.as_ref())
+    }
+
+    pub(crate) fn of(&self, lane: Lane) -> Option<&dyn Handler> {
+        self.0.iter().find(|(lanes, _)| lanes.contains(&lane)).map(|(_, handler)| handler.as_ref())
+    }
+}
+
+pub(crate) struct Shared {
+    pub(crate) name: CellId,
+    pub(crate) traffic: Arc<Traffic>,
+    runtime: Handle,
+    process: u64,
+    sequence: AtomicU64,
+    tls: RwLock<Tls>,
+    via: BTreeMap<CellId, Address>,
+    addresses: RwLock<BTreeMap<CellId, String>>,
+    admission: RwLock<Admission>,
+    handlers: RwLock<Handlers>,
+    peers: RwLock<BTreeMap<CellId, PeerEntry>>,
+    started: watch::Sender<bool>,
+}
+
+impl Network {
+    /// Makes a network on the current tokio runtime. It opens no link until [`Network::start`], so every handler can be
+    /// added first. The cells in `via` are always dialed at the address given there.
+    pub fn new(credentials: &Credentials, via: BTreeMap<CellId, Address>) -> Result<Self, NetError> {
+        let tls = Tls::new(credentials)?;
+        Ok(Self(Arc::new(Shared {
+            name: tls.identity.name.clone(),
+            traffic: Arc::default(),
+            runtime: Handle::current(),
+            process: rand::random(),
+            sequence: AtomicU64::new(1),
+            tls: RwLock::new(tls),
+            via,
+            addresses: RwLock::default(),
+            admission: RwLock::new(Box::new(|_| Ok(()))),
+            handlers: RwLock::default(),
+            peers: RwLock::default(),
+            started: watch::Sender::new(false),
+        })))
+    }
+
+    /// Gives `handler` the messages of these lanes, and the events of all links. A lane has one handler at most.
+    pub fn add_handler(&self, lanes: &[Lane], handler: Arc<dyn Handler>) {
+        let mut handlers = self.0.handlers.write();
+        assert!(!*self.0.started.borrow(), "a handler that is added after the start would miss links");
+        assert!(lanes.iter().all(|&lane| handlers.of(lane).is_none()), "one of {lanes:?} has a handler already");
+        handlers.0.push((lanes.to_vec(), handler));
+    }
+
+    /// Starts to dial the wanted cells, and to accept links if there is a listener.
+    pub fn start(&self, listener: Option<TcpListener>) {
+        self.0.started.send_replace(true);
+        if let Some(listener) = listener {
+            self.0.runtime.spawn(self.0.clone().accept_all(listener));
+        }
+    }
+
+    /// This cell's name and tier, as its certificate has them.
+    pub fn identity(&self) -> Identity {
+        self.0.tls().identity
+    }
+
+    /// Says where a cell is dialed from now on, as `host:port`.
+    pub fn set_address(&self, cell: &CellId, address: impl ToString) {
+        self.0.addresses.write().insert(cell.clone(), address.to_string());
+    }
+
+    /// Sets the rule for which of the cluster's certificates get a link, and closes the links that it shuts out. The
+    /// rule's error is the reason that the other cell is told. At first all are let in.
+    pub fn set_admission(&self, rule: impl Fn(&Identity) -> Result<(), String> + Send + Sync + 'static) {
+        *self.0.admission.write() = Box::new(rule);
+        self.links().iter().for_each(|link| self.0.enforce_admission(link));
+    }
+
+    /// Asks for a link to `cell`. One that neither side wants, and that carries nothing, closes after a while.
+    pub fn want(&self, cell: &CellId) -> Want {
+        let wants = self.0.with_peer(cell, |entry| entry.wants.clone());
+        wants.send_if_modified(|wants| {
+            *wants += 1;
+            *wants == 1
+        });
+        Want(wants)
+    }
+
+    /// The link to `cell`, if it is up. It may be seen here a moment before the handlers hear `link_up`.
+    pub fn link(&self, cell: &CellId) -> Option<Link> {
+        self.0.peers.read().get(cell)?.link.borrow().clone()
+    }
+
+    /// Wants the link to `cell` until it is up, however long that takes. Hold a [`Want`] to keep it.
+    pub async fn connect(&self, cell: &CellId) -> Link {
+        let _want = self.want(cell);
+        let mut current = self.0.with_peer(cell, |entry| entry.link.subscribe());
+        let open = current.wait_for(|link| link.as_ref().is_some_and(Link::is_open)).await;
+        open.ok().and_then(|link| link.clone()).expect("a peer's entry lives as long as the network")
+    }
+
+    /// All the links that are up.
+    pub fn links(&self) -> Vec<Link> {
+        self.0.peers.read().values().filter_map(|entry| entry.link.borrow().clone()).collect()
+    }
+
+    /// Every cell that was linked or wanted since the start, by name.
+    pub fn peers(&self) -> Vec<PeerStatus> {
+        let status = |(name, entry): (&CellId, &PeerEntry)| PeerStatus {
+            name: name.clone(),
+            link: entry.link.borrow().clone(),
+            wanted: *entry.wants.borrow() > 0,
+            since: entry.since,
+            failure: entry.failure.clone(),
+        };
+        self.0.peers.read().iter().map(status).collect()
+    }
+
+    /// TCP payload sent on all links since the start, TLS included.
+    pub fn bytes_sent(&self) -> u64 {
+        self.0.traffic.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    /// TCP payload received on all links since the start, TLS included.
+    pub fn bytes_received(&self) -> u64 {
+        self.0.traffic.received_bytes.load(Ordering::Relaxed)
+    }
+}
+
+impl Shared {
+    pub(crate) fn tls(&self) -> Tls {
+        self.tls.read().clone()
+    }
+
+    pub(crate) fn address_of(&self, cell: &CellId) -> Option<String> {
+        self.via.get(cell).map(Address::to_string).or_else(|| self.addresses.read().get(cell).cloned())
+    }
+
+    pub(crate) fn admit(&self, peer: &Identity) -> Result<(), String> {
+        if peer.name == self.name {
+            return Err(format!("both ends of the link are {}", self.name));
+        }
+        self.admission.read()(peer)
+    }
+
+    fn enforce_admission(&self, link: &Link) {
+        if let Err(reason) = self.admit(link.identity()) {
+            link.close(reason);
+        }
+    }
+
+    pub(crate) fn next_stamp(&self) -> Stamp {
+        Stamp { process: self.process, sequence: self.sequence.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    pub(crate) fn next_link_id(&self) -> LinkId {
+        LinkId(self.next_stamp().sequence)
+    }
+
+    /// Starts the peer's task when its name first comes up.
+    fn with_peer<R>(self: &Arc<Self>, cell: &CellId, action: impl FnOnce(&mut PeerEntry) -> R) -> R {
+        let mut peers = self.peers.write();
+        action(peers.entry(cell.clone()).or_insert_with(|| {
+            let (wants, wants_receiver) = watch::channel(0);
+            let (incoming, incoming_receiver) = mpsc::channel(INCOMING_PER_PEER_MAX);
+            let peer = Peer::new(self.clone(), cell.clone(), wants_receiver, incoming_receiver);
+            let mut started = self.started.subscribe();
+            self.runtime.spawn(async move {
+                if started.wait_for(|&started| started).await.is_ok() {
+                    peer.run().await;
+                }
+            });
+            PeerEntry { wants, incoming, link: watch::Sender::new(None), since: Instant::now(), failure: None }
+        }))
+    }
+
+    /// Publishes a link, and returns the handlers that were told.
+    pub(crate) fn link_up(self: &Arc<Self>, link: &Link) -> Arc<Handlers> {
+        tracing::info!(peer = %link.peer(), round_trip = ?link.round_trip(), "link up");
+        self.with_peer(link.peer(), |entry| {
+            entry.link.send_replace(Some(link.clone()));
+            (entry.since, entry.failure) = (Instant::now(), None);
+        });
+        // The rule may have changed since the handshake, when this link was not yet there to be closed.
+        self.enforce_admission(link);
+        let handlers = Arc::new(self.handlers.read().clone());
+        handlers.all().for_each(|handler| handler.link_up(link));
+        handlers
+    }
+
+    pub(crate) fn link_down(self: &Arc<Self>, link: &Link, handlers: &Handlers, cause: &NetError) {
+        tracing::info!(peer = %link.peer(), %cause, "link down");
+        link.close(cause);
+        self.with_peer(link.peer(), |entry| {
+            entry.link.send_replace(None);
+            (entry.since, entry.failure) = (Instant::now(), Some(cause.to_string()));
+        });
+        handlers.all().for_each(|handler| handler.link_down(link));
+    }
+
+    /// Logs a failed dial, unless the last one failed in the same way: a cell may be dark for days.
+    pub(crate) fn note_failure(self: &Arc<Self>, cell: &CellId, error: &NetError) {
+        let failure = Some(error.to_string());
+        if self.with_peer(cell, |entry| std::mem::replace(&mut entry.failure, failure.clone())) != failure {
+            tracing::info!(peer = %cell, %error, "cannot link yet, and will keep trying");
+        }
+    }
+
+    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            let (stream, from) = match listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a link");
+                    tokio::time::sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
+                    continue;
+                }
+            };
+            let network = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) =
+                    timeout(HANDSHAKE_TIME_MAX, network.accept(stream)).await.unwrap_or(Err(NetError::Silent))
+                {
+                    // Dialers abandon spare attempts, so most of these are routine.
+                    tracing::debug!(%from, %error, "a connection did not become a link");
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn accept(self: Arc<Self>, stream: TcpStream) -> Result<(), NetError> {
+        let started = Instant::now();
+        let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
+        let mut secured = Secured { stream, peer, round_trip: started.elapsed() };
+        let admitted = secured.read().await.and_then(|hello| {
+            self.admit(&secured.peer).map_err(NetError::Refused)?;
+            Ok(hello)
+        });
+        match admitted {
+            Ok(hello) => {
+                let inbox = self.with_peer(&secured.peer.name, |entry| entry.incoming.clone());
+                inbox.send(Incoming { secured, hello }).await.map_err(|_| NetError::Closed("the cell stops".into()))
+            }
+            Err(NetError::Refused(reason)) => {
+                tracing::warn!(peer = %secured.peer.name, reason, "refused a link");
+                secured.write(&Answer::Refused(reason)).await
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

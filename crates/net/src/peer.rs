@@ -1,0 +1,155 @@
+//! The task that owns all dealings with one other cell, so that there is never more than one link to it.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout};
+
+use crate::connection::Connection;
+use crate::dial::{Backoff, PAUSE_AFTER_REFUSAL, dial};
+use crate::handshake::{Answer, Hello, Secured, Stamp};
+use crate::network::Shared;
+use crate::{Link, NetError};
+
+/// The wait for an [`Answer`], beyond a few round trips.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
+const ANSWER_ROUND_TRIPS: u32 = 3;
+/// A link that lasted this long was healthy, so its loss is answered with an immediate dial.
+const HEALTHY_AFTER: Duration = Duration::from_secs(2);
+
+/// A connection that the peer dialed and chose.
+pub(crate) struct Incoming {
+    pub(crate) secured: Secured,
+    pub(crate) hello: Hello,
+}
+
+/// A connection that both sides agreed on.
+struct Agreed {
+    secured: Secured,
+    dialed: bool,
+}
+
+pub(crate) struct Peer {
+    network: Arc<Shared>,
+    name: CellId,
+    wants: watch::Receiver<usize>,
+    inbox: Inbox,
+    backoff: Backoff,
+}
+
+/// The peer's connections to this cell, less those that it has given up since.
+struct Inbox {
+    incoming: mpsc::Receiver<Incoming>,
+    latest: Option<Stamp>,
+}
+
+impl Inbox {
+    async fn next(&mut self) -> Secured {
+        while let Some(Incoming { secured, hello }) = self.incoming.recv().await {
+            if !self.latest.is_some_and(|latest| hello.stamp.is_before(latest)) {
+                self.latest = Some(hello.stamp);
+                return secured;
+            }
+        }
+        pending().await
+    }
+}
+
+impl Peer {
+    pub(crate) fn new(
+        network: Arc<Shared>,
+        name: CellId,
+        wants: watch::Receiver<usize>,
+        incoming: mpsc::Receiver<Incoming>,
+    ) -> Self {
+        Self { network, name, wants, inbox: Inbox { incoming, latest: None }, backoff: Backoff::new() }
+    }
+
+    pub(crate) async fn run(mut self) {
+        let mut replacement = None;
+        loop {
+            let agreed = match replacement.take() {
+                Some(secured) => self.welcome(secured).await,
+                None => self.establish().await,
+            };
+            match agreed {
+                Ok(agreed) => replacement = self.serve(agreed).await,
+                Err(error @ NetError::Refused(_)) => {
+                    self.network.note_failure(&self.name, &error);
+                    self.backoff.wait(PAUSE_AFTER_REFUSAL);
+                }
+                Err(error) => {
+                    self.network.note_failure(&self.name, &error);
+                    self.backoff.failed();
+                }
+            }
+        }
+    }
+
+    /// Waits for the peer to dial in, and dials it for as long as the link is wanted.
+    async fn establish(&mut self) -> Result<Agreed, NetError> {
+        loop {
+            let wanted = *self.wants.borrow_and_update() > 0;
+            tokio::select! {
+                secured = self.inbox.next() => return self.welcome(secured).await,
+                secured = dial(&self.network, &self.name, &mut self.backoff), if wanted => return self.greet(secured).await,
+                true = async { self.wants.wait_for(|&wants| (wants > 0) != wanted).await.is_ok() } => {}
+            }
+        }
+    }
+
+    async fn welcome(&self, mut secured: Secured) -> Result<Agreed, NetError> {
+        secured.write(&Answer::Welcome(self.network.next_stamp())).await?;
+        Ok(Agreed { secured, dialed: false })
+    }
+
+    /// Offers a dialed connection. If the peer offers one at the same time, that of the lesser name wins on both sides.
+    async fn greet(&mut self, mut secured: Secured) -> Result<Agreed, NetError> {
+        secured.write(&Hello { stamp: self.network.next_stamp() }).await?;
+        let answer = {
+            let time_max = ANSWER_TIME_MAX + secured.round_trip * ANSWER_ROUND_TRIPS;
+            let mut answer = std::pin::pin!(timeout(time_max, secured.read()));
+            loop {
+                tokio::select! {
+                    answer = &mut answer => break answer.map_err(|_| NetError::Silent)??,
+                    mut crossing = self.inbox.next() => {
+                        if self.name < self.network.name {
+                            return self.welcome(crossing).await;
+                        }
+                        // The loser learns the same from our own hello, so this write may fail.
+                        _ = crossing.write(&Answer::Crossed).await;
+                    }
+                }
+            }
+        };
+        match answer {
+            Answer::Welcome(stamp) => {
+                self.inbox.latest = Some(stamp);
+                Ok(Agreed { secured, dialed: true })
+            }
+            Answer::Crossed => Err(NetError::Closed("both cells dialed at once".into())),
+            Answer::Refused(reason) => Err(NetError::Refused(reason)),
+        }
+    }
+
+    /// Runs the link to its end. Returns the peer's new connection, if that is what ended it.
+    async fn serve(&mut self, Agreed { secured, dialed }: Agreed) -> Option<Secured> {
+        let started = Instant::now();
+        let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip);
+        let handlers = self.network.link_up(&link);
+        let connection = Connection::new(secured.stream, link.clone(), handlers.clone(), dialed);
+        let (cause, replacement) = tokio::select! {
+            Err(cause) = connection.run(&mut self.wants) => (cause, None),
+            secured = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(secured)),
+        };
+        self.network.link_down(&link, &handlers, &cause);
+        if started.elapsed() >= HEALTHY_AFTER {
+            self.backoff = Backoff::new();
+        }
+        self.backoff.failed();
+        replacement
+    }
+}

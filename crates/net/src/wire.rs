@@ -1,0 +1,127 @@
+//! The bytes of an established link: a sequence of short pieces, so that no message holds up a more urgent one.
+//!
+//! A piece is a kind byte, a 16-bit length, and that many bytes. The version is agreed in the handshake.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+
+use crate::{Lane, NetError};
+
+pub(crate) const HEADER_BYTES: usize = 3;
+/// With its header, a piece fits one TLS record.
+pub(crate) const PIECE_BYTES_MAX: usize = 16 * 1024 - HEADER_BYTES;
+/// Twice the largest value that a client may send.
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+
+/// Kinds below these are a lane's number, with this bit set on a message's last piece.
+const LAST: u8 = 0x08;
+const PING: u8 = 0x10;
+const ACK: u8 = 0x11;
+const ACK_BYTES: u16 = 12;
+
+/// The receiver's report on its progress.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Ack {
+    /// All the bytes of data and ping pieces that it has read, headers included.
+    pub(crate) received_bytes: u64,
+    /// How long it held this report back.
+    pub(crate) delay: Duration,
+}
+
+/// What one piece meant.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Piece {
+    /// A part of a message, and the message if this completed it.
+    Data {
+        wire_bytes: usize,
+        lane: Lane,
+        message: Option<Bytes>,
+    },
+    Ping,
+    Ack(Ack),
+}
+
+pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
+    out.put_u8(lane as u8 | if last { LAST } else { 0 });
+    out.put_u16(u16::try_from(payload.len()).expect("pieces are cut to PIECE_BYTES_MAX"));
+    out.put_slice(payload);
+}
+
+pub(crate) fn put_ping(out: &mut BytesMut) {
+    out.put_u8(PING);
+    out.put_u16(0);
+}
+
+pub(crate) fn put_ack(out: &mut BytesMut, ack: Ack) {
+    out.put_u8(ACK);
+    out.put_u16(ACK_BYTES);
+    out.put_u64(ack.received_bytes);
+    out.put_u32(u32::try_from(ack.delay.as_micros()).unwrap_or(u32::MAX));
+}
+
+/// Joins pieces into messages.
+#[derive(Default)]
+pub(crate) struct Decoder {
+    partial: [Vec<u8>; Lane::ALL.len()],
+}
+
+impl Decoder {
+    /// Takes the next piece off `input`, if all of it is there.
+    pub(crate) fn next(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, NetError> {
+        let Some(&[kind, high, low]) = input.first_chunk() else { return Ok(None) };
+        let length = u16::from_be_bytes([high, low]);
+        let wire_bytes = HEADER_BYTES + usize::from(length);
+        let Some(mut payload) = input.get(HEADER_BYTES..wire_bytes) else { return Ok(None) };
+        let piece = match (kind, length) {
+            (PING, 0) => Piece::Ping,
+            (ACK, ACK_BYTES) => Piece::Ack(Ack {
+                received_bytes: payload.get_u64(),
+                delay: Duration::from_micros(payload.get_u32().into()),
+            }),
+            _ => {
+                let lane = *Lane::ALL.get(usize::from(kind & !LAST)).ok_or(NetError::Protocol("an unknown piece"))?;
+                let partial = &mut self.partial[lane as usize];
+                if partial.len() + payload.len() > MESSAGE_BYTES_MAX {
+                    return Err(NetError::Protocol("a message of more than 1 GiB"));
+                }
+                // Copied, so that a small value that a handler keeps does not pin the whole read buffer.
+                partial.extend_from_slice(payload);
+                Piece::Data { wire_bytes, lane, message: (kind & LAST != 0).then(|| std::mem::take(partial).into()) }
+            }
+        };
+        input.advance(wire_bytes);
+        Ok(Some(piece))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
+
+        #[test]
+        fn any_bytes_decode_or_fail_without_a_panic(bytes in prop::collection::vec(prop_oneof![0u8..20, any::<u8>()], 0..200)) {
+            let mut input = BytesMut::from(&bytes[..]);
+            let mut decoder = Decoder::default();
+            while let Ok(Some(_)) = decoder.next(&mut input) {}
+        }
+    }
+
+    #[test]
+    fn a_piece_is_decoded_only_once_it_is_whole() {
+        let ack = Ack { received_bytes: 70_000, delay: Duration::from_millis(3) };
+        let mut encoded = BytesMut::new();
+        put_ack(&mut encoded, ack);
+        let mut input = encoded.split_to(encoded.len() - 1);
+        let mut decoder = Decoder::default();
+        assert_eq!(decoder.next(&mut input).unwrap(), None);
+        input.unsplit(encoded);
+        assert_eq!(decoder.next(&mut input).unwrap(), Some(Piece::Ack(ack)));
+    }
+}

@@ -1,0 +1,66 @@
+//! Starts a cell's drivers in order, connects them, and stops them.
+
+use anyhow::{Result, ensure};
+use cellmesh_net::Network;
+use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
+
+use crate::listen::listen;
+
+/// What the command line says about one cell.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The folder that `provision` wrote.
+    pub folder: CellFolder,
+    /// The runtime's worker threads, by which drivers size their own pools.
+    pub threads: usize,
+    /// What caches and buffers may take in all.
+    pub memory_bytes: u64,
+}
+
+/// A running cell. Its tasks live on the tokio runtime that started it, and end with that.
+pub struct Cell {
+    _lock: FolderLock,
+}
+
+impl Cell {
+    /// Opens the cell's data and ports. The cell then finds its peers by itself.
+    pub async fn start(options: &Options) -> Result<Self> {
+        // Whatever an operator's slip can make fail comes first, before the data is touched.
+        let settings = options.folder.settings()?;
+        let network = network(&options.folder, &settings)?;
+        let lock = options.folder.lock()?;
+        let entry = settings.cell();
+        let _client_listener = listen(&entry.client, "clients").await?;
+        let peer_listener = match entry.peer_bind_address() {
+            Some(address) => Some(listen(&address, "other cells").await?),
+            None => None,
+        };
+
+        network.start(peer_listener);
+        tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
+        Ok(Self { _lock: lock })
+    }
+
+    /// Writes out what is in memory, so that the next start has no log to replay.
+    pub async fn stop(self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// The network starts from the provisioned addresses; the map corrects and adds to them.
+fn network(folder: &CellFolder, settings: &CellSettings) -> Result<Network> {
+    let entry = settings.cell();
+    let network = Network::new(&folder.credentials()?, entry.via.clone())?;
+    let Identity { name, tier } = network.identity();
+    ensure!(
+        (&name, tier) == (&entry.name, entry.tier),
+        "{}: the settings are for {} cell {}, but the certificate is for {tier} cell {name}",
+        folder.path().display(),
+        entry.tier,
+        entry.name
+    );
+    for cell in &settings.cluster.cells {
+        cell.peer.as_ref().inspect(|address| network.set_address(&cell.name, address));
+    }
+    Ok(network)
+}

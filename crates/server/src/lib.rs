@@ -1,0 +1,9 @@
+//! Assembles one cell. The decisions are made in crates that do no IO; each module here drives one of them with
+//! threads, sockets and clocks, and [`Cell::start`] connects the drivers.
+
+mod cell;
+mod clock;
+mod listen;
+
+pub use cell::{Cell, Options};
+pub use clock::Clock;

@@ -1,0 +1,77 @@
+//! The cluster's certificate authority. Its key stays where `provision` runs and is in no cell's folder.
+
+use std::path::Path;
+
+use cellmesh_crdt::CellId;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+    SanType, date_time_ymd,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Credentials, Identity, SERVER_NAME, Secret, SettingsError, files};
+
+/// No cell's name starts with `_`, so this cannot clash with a cell's folder.
+pub(crate) const AUTHORITY_FILE: &str = "_authority.toml";
+const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Authority {
+    format: u32,
+    /// The cells of the first `provision`. They form the cluster; later cells join it.
+    pub(crate) founders: Vec<CellId>,
+    certificate: String,
+    key: Secret,
+}
+
+impl Authority {
+    pub(crate) fn generate(founders: Vec<CellId>) -> Result<Self, SettingsError> {
+        let key = KeyPair::generate()?;
+        let certificate = authority_params().self_signed(&key)?.pem();
+        Ok(Self { format: FORMAT, founders, certificate, key: key.serialize_pem().into() })
+    }
+
+    pub(crate) fn load(path: &Path) -> Result<Self, SettingsError> {
+        let authority: Self = files::read_toml(path)?;
+        files::check_format(path, authority.format, FORMAT)?;
+        Ok(authority)
+    }
+
+    pub(crate) fn save(&self, path: &Path) -> Result<(), SettingsError> {
+        files::write_toml(path, "Whoever has this file can add cells. Keep it safe, and copy it to no cell.", self)
+    }
+
+    /// Makes a new key for a cell, and signs it.
+    pub(crate) fn issue(&self, identity: &Identity) -> Result<Credentials, SettingsError> {
+        let mut params = timeless_params(identity.name.as_str());
+        params.subject_alt_names =
+            vec![SanType::DnsName(SERVER_NAME.try_into()?), SanType::URI(identity.to_uri().try_into()?)];
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let issuer = Issuer::new(authority_params(), KeyPair::from_pem(self.key.expose())?);
+        let key = KeyPair::generate()?;
+        Ok(Credentials {
+            authority_pem: self.certificate.clone(),
+            certificate_pem: params.signed_by(&key, &issuer)?.pem(),
+            key_pem: key.serialize_pem().into(),
+        })
+    }
+}
+
+fn authority_params() -> CertificateParams {
+    let mut params = timeless_params("cellmesh authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// A certificate is valid at any date. A cell with a flat clock battery, or one that was dark through a renewal, must
+/// still get back in; the map, not the calendar, shuts a cell out.
+fn timeless_params(common_name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params
+}

@@ -1,0 +1,133 @@
+//! The cluster file: the one document in which an operator describes every cell.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Tier};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, SettingsError, User, UserEntry, files, validate};
+
+const COPIES_DEFAULT: usize = 3;
+/// A weekly backup, then 72 hours in the dark.
+const HORIZON_DEFAULT: Duration = Duration::from_secs(10 * 24 * 60 * 60);
+
+/// The settings that all cells share, and the list of cells.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ClusterFile {
+    /// Core cells that keep each slot, or all of them while there are fewer.
+    pub copies: usize,
+    /// A backup that is restored and reconnected within this time merges exactly.
+    #[serde(with = "humantime_serde")]
+    pub horizon: Duration,
+    /// The password of the user `default`, who has all rights.
+    pub password: Option<Secret>,
+    /// Further users.
+    #[serde(rename = "user", skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<UserEntry>,
+    /// Every cell, in the file's order.
+    #[serde(rename = "cell")]
+    pub cells: Vec<CellEntry>,
+}
+
+impl Default for ClusterFile {
+    fn default() -> Self {
+        Self { copies: COPIES_DEFAULT, horizon: HORIZON_DEFAULT, password: None, users: Vec::new(), cells: Vec::new() }
+    }
+}
+
+impl ClusterFile {
+    /// Reads and checks a cluster file.
+    pub fn load(path: &Path) -> Result<Self, SettingsError> {
+        let cluster: Self = files::read_toml(path)?;
+        validate::cluster_file(&cluster).map_err(|problem| SettingsError::invalid(path, problem))?;
+        Ok(cluster)
+    }
+
+    /// Separates the passwords, which no cell may store, from the rest.
+    pub(crate) fn split_off_users(mut self) -> (Self, Vec<User>) {
+        let default = self.password.take().map(UserEntry::with_all_rights);
+        let users = default.into_iter().chain(self.users.drain(..)).map(|entry| User::from(&entry)).collect();
+        (self, users)
+    }
+
+    /// The entry of the cell with this name.
+    pub fn cell(&self, name: &CellId) -> Option<&CellEntry> {
+        self.cells.iter().find(|cell| cell.name == *name)
+    }
+}
+
+/// One `[[cell]]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellEntry {
+    /// The cell's name, which is also in its certificate and names its folder.
+    pub name: CellId,
+    /// Core or field.
+    pub tier: Tier,
+    /// A slot's copies go to different zones where possible.
+    pub zone: Option<String>,
+    /// Where other cells reach this one. A field cell without it only dials out.
+    pub peer: Option<Address>,
+    /// Where to listen for other cells, if that is not `peer`, as behind NAT or a relay.
+    pub listen: Option<Address>,
+    /// Where to listen for clients.
+    pub client: Address,
+    /// Where to serve the status page, metrics and the health check.
+    pub http: Option<Address>,
+    /// What a field cell replicates: hash tags, spans of hash slots, or `*`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holds: Vec<String>,
+    /// Field cells that this one syncs with directly.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub neighbors: Vec<CellId>,
+    /// Addresses at which this cell dials certain others, in place of their `peer`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub via: BTreeMap<CellId, Address>,
+}
+
+impl CellEntry {
+    /// An entry with only the required fields.
+    pub fn new(name: CellId, tier: Tier, client: Address) -> Self {
+        let (holds, neighbors, via) = Default::default();
+        Self { name, tier, zone: None, peer: None, listen: None, client, http: None, holds, neighbors, via }
+    }
+
+    /// The address to bind for other cells, unless this cell only dials out.
+    pub fn peer_bind_address(&self) -> Option<Address> {
+        self.listen.clone().or_else(|| {
+            let peer = self.peer.as_ref()?;
+            // A host often resolves its own name to a loopback address, which no other cell could reach.
+            let every_interface = SocketAddr::from((Ipv4Addr::UNSPECIFIED, peer.port()));
+            Some(if peer.ip().is_some() || peer.is_loopback() { peer.clone() } else { every_interface.into() })
+        })
+    }
+}
+
+/// Text that must stay out of logs: it has no `Display`, and its `Debug` hides it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(String);
+
+impl Secret {
+    /// The text itself.
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<String> for Secret {
+    fn from(text: String) -> Self {
+        Self(text)
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}

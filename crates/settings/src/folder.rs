@@ -1,0 +1,126 @@
+//! A cell's folder: its settings, its keys, and `data/`.
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use cellmesh_crdt::CellId;
+use serde::{Deserialize, Serialize};
+
+use crate::{CellEntry, ClusterFile, Secret, SettingsError, User, files, validate};
+
+const SETTINGS_FILE: &str = "cell.toml";
+const AUTHORITY_CERTIFICATE_FILE: &str = "authority.crt";
+const CERTIFICATE_FILE: &str = "cell.crt";
+const KEY_FILE: &str = "cell.key";
+const DATA_FOLDER: &str = "data";
+const FORMAT: u32 = 1;
+
+/// The content of `cell.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CellSettings {
+    format: u32,
+    /// The cell that this folder runs.
+    pub name: CellId,
+    /// The cells of the first `provision`, in the file's order. They make the first map; any other cell joins.
+    pub founders: Vec<CellId>,
+    /// Who may connect. With no users, anyone may who can reach the cell, which is then only on loopback.
+    #[serde(rename = "user", default, skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<User>,
+    /// The cluster file as it was when this cell was provisioned, less its passwords. Once the cell has a map, the map
+    /// is the truth about the other cells.
+    pub cluster: ClusterFile,
+}
+
+impl CellSettings {
+    pub(crate) fn new(name: CellId, founders: Vec<CellId>, users: Vec<User>, cluster: ClusterFile) -> Self {
+        Self { format: FORMAT, name, founders, users, cluster }
+    }
+
+    /// This cell's own entry.
+    pub fn cell(&self) -> &CellEntry {
+        self.cluster.cell(&self.name).expect("loading checks that the cell has an entry")
+    }
+}
+
+/// What a cell needs for mutual TLS, in PEM.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Credentials {
+    /// The certificate of the cluster's authority.
+    pub authority_pem: String,
+    /// The cell's certificate.
+    pub certificate_pem: String,
+    /// The cell's private key.
+    pub key_pem: Secret,
+}
+
+/// Keeps other processes out of a cell's folder until it is dropped, or its process ends.
+#[derive(Debug)]
+pub struct FolderLock {
+    _folder: File,
+}
+
+/// The path of a folder that `provision` wrote.
+#[derive(Clone, Debug)]
+pub struct CellFolder(PathBuf);
+
+impl CellFolder {
+    /// Names a folder without reading it.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Where the cell keeps all that it stores.
+    pub fn data_path(&self) -> PathBuf {
+        self.0.join(DATA_FOLDER)
+    }
+
+    /// Reads and checks `cell.toml`.
+    pub fn settings(&self) -> Result<CellSettings, SettingsError> {
+        let path = self.0.join(SETTINGS_FILE);
+        if !path.try_exists().map_err(SettingsError::io("read", &path))? {
+            let problem = format!("not a cell's folder, as it has no {SETTINGS_FILE}; `cellmesh provision` makes one");
+            return Err(SettingsError::invalid(&self.0, problem));
+        }
+        let settings: CellSettings = files::read_toml(&path)?;
+        files::check_format(&path, settings.format, FORMAT)?;
+        validate::cell_settings(&settings).map_err(|problem| SettingsError::invalid(&path, problem))?;
+        Ok(settings)
+    }
+
+    /// Reads the cell's key and certificates.
+    pub fn credentials(&self) -> Result<Credentials, SettingsError> {
+        Ok(Credentials {
+            authority_pem: files::read_text(&self.0.join(AUTHORITY_CERTIFICATE_FILE))?,
+            certificate_pem: files::read_text(&self.0.join(CERTIFICATE_FILE))?,
+            key_pem: files::read_text(&self.0.join(KEY_FILE))?.into(),
+        })
+    }
+
+    /// Claims the folder for this process, and makes `data/` if the disk is empty.
+    pub fn lock(&self) -> Result<FolderLock, SettingsError> {
+        let folder = File::open(&self.0).map_err(SettingsError::io("open", &self.0))?;
+        folder.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => SettingsError::FolderInUse(self.0.clone()),
+            TryLockError::Error(cause) => SettingsError::io("lock", &self.0)(cause),
+        })?;
+        let data = self.data_path();
+        fs::create_dir_all(&data).and_then(|()| folder.sync_all()).map_err(SettingsError::io("create", &data))?;
+        Ok(FolderLock { _folder: folder })
+    }
+
+    pub(crate) fn write_settings(&self, settings: &CellSettings) -> Result<(), SettingsError> {
+        files::write_toml(&self.0.join(SETTINGS_FILE), "One cell's settings. They are read when it starts.", settings)
+    }
+
+    pub(crate) fn write_credentials(&self, credentials: &Credentials) -> Result<(), SettingsError> {
+        files::write_private(&self.0.join(AUTHORITY_CERTIFICATE_FILE), &credentials.authority_pem)?;
+        files::write_private(&self.0.join(CERTIFICATE_FILE), &credentials.certificate_pem)?;
+        files::write_private(&self.0.join(KEY_FILE), credentials.key_pem.expose())
+    }
+}

@@ -1,0 +1,61 @@
+//! Turns a cluster file into one folder for each cell.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use cellmesh_crdt::CellId;
+
+use crate::authority::{AUTHORITY_FILE, Authority};
+use crate::{CellEntry, CellFolder, CellSettings, ClusterFile, Identity, SettingsError, validate};
+
+/// What [`provision`] did for each cell in the file.
+#[derive(Debug, Default, PartialEq)]
+pub struct Provisioned {
+    /// Cells that got a new folder.
+    pub added: Vec<CellId>,
+    /// Cells whose folder was already there, and was left alone.
+    pub kept: Vec<CellId>,
+}
+
+/// Writes `out/<cell name>/` for each cell that has no folder yet. The first run also makes the cluster's authority.
+pub fn provision(cluster: &ClusterFile, out: &Path) -> Result<Provisioned, SettingsError> {
+    validate::cluster_file(cluster).map_err(|problem| SettingsError::invalid(out, problem))?;
+    fs::create_dir_all(out).map_err(SettingsError::io("create", out))?;
+    let (kept, added): (Vec<_>, Vec<_>) = cluster.cells.iter().partition(|cell| out.join(cell.name.as_str()).exists());
+    let names = |cells: &[&CellEntry]| cells.iter().map(|cell| cell.name.clone()).collect::<Vec<_>>();
+
+    let authority_path = out.join(AUTHORITY_FILE);
+    let authority = if authority_path.exists() {
+        Authority::load(&authority_path)?
+    } else if let Some(cell) = kept.first() {
+        let problem = format!(
+            "it has a folder `{}` but no {AUTHORITY_FILE}, and cells signed by a new authority could not join; \
+             put that file back, or provision into an empty folder",
+            cell.name
+        );
+        return Err(SettingsError::invalid(out, problem));
+    } else {
+        let authority = Authority::generate(names(&added))?;
+        authority.save(&authority_path)?;
+        authority
+    };
+    let (public, users) = cluster.clone().split_off_users();
+    for cell in &added {
+        let settings = CellSettings::new(cell.name.clone(), authority.founders.clone(), users.clone(), public.clone());
+        write_folder(&settings, &authority, out)?;
+    }
+    Ok(Provisioned { added: names(&added), kept: names(&kept) })
+}
+
+/// The folder appears whole or not at all, so a run that was cut off can simply be repeated.
+fn write_folder(settings: &CellSettings, authority: &Authority, out: &Path) -> Result<(), SettingsError> {
+    let cell = settings.cell();
+    let staging = tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir_in(out);
+    let staging = staging.map_err(SettingsError::io("write in", out))?;
+    let folder = CellFolder::new(staging.path());
+    folder.write_settings(settings)?;
+    folder.write_credentials(&authority.issue(&Identity { name: cell.name.clone(), tier: cell.tier })?)?;
+    let path = out.join(cell.name.as_str());
+    fs::rename(staging.keep(), &path).map_err(SettingsError::io("create", &path))
+}
