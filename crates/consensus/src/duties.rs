@@ -1,0 +1,99 @@
+//! What a core cell does unasked: check its disk, run Raft, and keep Raft's voters equal to the map's.
+
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+use openraft::EmptyNode;
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{sleep, timeout};
+
+use crate::ledger::Saved;
+use crate::node::Node;
+use crate::types::{Command, Raft, VoterId};
+
+const PAUSE_UNSETTLED: Duration = Duration::from_millis(100);
+const PAUSE_SETTLED: Duration = Duration::from_secs(1);
+const CHANGE_TIME_MAX: Duration = Duration::from_secs(5);
+
+pub async fn run(node: Arc<Node>) {
+    let mut known = node.options.known.clone();
+    loop {
+        let pause = step(&node).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "the map's voters could not be kept in order; trying again");
+            PAUSE_SETTLED
+        });
+        tokio::select! {
+            () = sleep(pause) => {}
+            () = node.news.notified() => {}
+            Ok(()) = known.changed() => {}
+        }
+    }
+}
+
+async fn step(node: &Arc<Node>) -> Result<Duration, Box<dyn Error + Send + Sync>> {
+    let Some(raft) = node.raft() else {
+        return Ok(if check_disk_and_start(node).await? { Duration::ZERO } else { PAUSE_UNSETTLED });
+    };
+    let running = raft.metrics().borrow_watched().running_state.clone();
+    if let Err(fatal) = running {
+        node.start_over(Saved::clone);
+        sleep(PAUSE_SETTLED).await;
+        return Err(fatal.into());
+    }
+    node.save_stamps().await?;
+    if node.wanted_voters().contains(&node.options.me) && !node.greeting().is_voter() {
+        node.seek_a_vote().await;
+        return Ok(PAUSE_UNSETTLED);
+    }
+    if is_map_missing(node) {
+        node.submit(Command::Wake).await?;
+    }
+    if raft.is_leader() {
+        timeout(CHANGE_TIME_MAX, follow_the_map(node, &raft)).await??;
+    }
+    Ok(PAUSE_SETTLED)
+}
+
+/// A voter takes no part until it has asked the others whether its disk is old, and one of them has answered.
+async fn check_disk_and_start(node: &Arc<Node>) -> std::io::Result<bool> {
+    let (ledger, greeting) = (node.ledger(), node.greeting());
+    let voters = greeting.voters.iter().flatten().map(|id| id.cell.clone());
+    let others: BTreeSet<CellId> = voters.filter(|cell| *cell != node.options.me).collect();
+    if !others.is_empty() && node.greet(&Vec::from_iter(others)).await.is_empty() {
+        return Ok(false);
+    }
+    node.begin_life(ledger).await?;
+    Ok(true)
+}
+
+/// Whether the group was founded, but its founder stopped before it had the first map written.
+fn is_map_missing(node: &Node) -> bool {
+    let greeting = node.greeting();
+    let generation = node.newest_map().map(|map| map.generation());
+    greeting.is_voter() && generation < greeting.group.map(|group| group.generation)
+}
+
+/// Swaps in new voters and new disks, each first as a learner.
+async fn follow_the_map(node: &Node, raft: &Raft) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let configs = node.greeting().voters;
+    let present: BTreeSet<VoterId> = configs.iter().flatten().cloned().collect();
+    let listed = |cell: &CellId| present.iter().find(|id| id.cell == *cell).cloned();
+    let cells = node.wanted_voters();
+    let wanted: BTreeSet<VoterId> =
+        cells.iter().filter_map(|cell| node.disk_of(cell).or_else(|| listed(cell))).collect();
+    if wanted.is_empty() || configs == [wanted.clone()] {
+        return Ok(());
+    }
+    node.lead(Command::Wake, false).await.ok_or("no majority")??;
+    if let [_, target] = &configs[..] {
+        raft.change_membership(target.clone(), false).await?;
+    }
+    for id in wanted.difference(&present) {
+        raft.add_learner(id.clone(), EmptyNode {}, true).await?;
+    }
+    raft.change_membership(wanted, false).await?;
+    Ok(())
+}

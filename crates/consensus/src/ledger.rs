@@ -1,0 +1,160 @@
+//! The one file that holds a cell's Raft state. Map changes are rare and small, so each write replaces it whole.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use atomic_write_file::AtomicWriteFile;
+use cellmesh_crdt::CellId;
+use openraft::type_config::alias::{EntryOf, LogIdOf, SnapshotMetaOf, VoteOf};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::types::{Group, MapState, Types, VoterId};
+
+const FORMAT: u8 = 1;
+
+/// For each disk, the number of writes that it is known to have made.
+pub type Stamps = BTreeMap<VoterId, u64>;
+
+/// The file's content.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Saved {
+    pub id: VoterId,
+    pub group: Option<Group>,
+    /// This disk's own count, and the highest that it has heard of for the others. They reveal an old disk.
+    pub stamps: Stamps,
+    pub vote: Option<VoteOf<Types>>,
+    pub purged: Option<LogIdOf<Types>>,
+    pub entries: BTreeMap<u64, EntryOf<Types>>,
+    pub snapshot: Option<(SnapshotMetaOf<Types>, MapState)>,
+}
+
+impl Saved {
+    /// A disk that has promised nothing.
+    pub fn stranger(cell: CellId) -> Self {
+        let id = VoterId { cell, disk: rand::random() };
+        Self {
+            id,
+            group: None,
+            stamps: Stamps::new(),
+            vote: None,
+            purged: None,
+            entries: BTreeMap::new(),
+            snapshot: None,
+        }
+    }
+
+    /// The same disk, with an empty log in a later group.
+    pub fn regrouped(&self, group: Group) -> Self {
+        Self {
+            id: self.id.clone(),
+            group: Some(group),
+            stamps: self.stamps.clone(),
+            ..Self::stranger(self.id.cell.clone())
+        }
+    }
+
+    /// Reads the file. A damaged one counts as an empty disk, since the other voters can refill it.
+    pub fn read(file: &Path, cell: CellId) -> io::Result<Self> {
+        let bytes = match std::fs::read(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::stranger(cell)),
+            read => read?,
+        };
+        match bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum)) {
+            Some(([FORMAT, body @ ..], _)) => postcard::from_bytes(body).map_err(io::Error::other),
+            Some(_) => Err(io::Error::other(format!("{} was written by a later release", file.display()))),
+            None => {
+                tracing::warn!(file = %file.display(), "the Raft file is damaged; this cell rejoins as a learner");
+                Ok(Self::stranger(cell))
+            }
+        }
+    }
+
+    fn write(&self, file: &Path) -> io::Result<()> {
+        let mut bytes = postcard::to_extend(self, vec![FORMAT]).map_err(io::Error::other)?;
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let mut replacement = AtomicWriteFile::open(file)?;
+        replacement.write_all(&bytes)?;
+        replacement.commit()
+    }
+
+    /// The number of writes that this disk has made.
+    pub fn stamp(&self) -> u64 {
+        self.stamps.get(&self.id).copied().unwrap_or(0)
+    }
+}
+
+/// The file, for one life of the Raft node. Readers see only what is on disk.
+pub struct Ledger {
+    file: Arc<Mutex<PathBuf>>,
+    saved: Mutex<Arc<Saved>>,
+    closed: AtomicBool,
+}
+
+impl Ledger {
+    pub fn new(file: PathBuf, saved: Saved) -> Arc<Self> {
+        Self::sharing(Arc::new(Mutex::new(file)), saved)
+    }
+
+    fn sharing(file: Arc<Mutex<PathBuf>>, saved: Saved) -> Arc<Self> {
+        Arc::new(Self { file, saved: Mutex::new(Arc::new(saved)), closed: AtomicBool::new(false) })
+    }
+
+    pub fn saved(&self) -> Arc<Saved> {
+        self.saved.lock().clone()
+    }
+
+    /// Refuses all later writes, so that tasks left over from an ended life cannot touch the file.
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::SeqCst)
+    }
+
+    /// The ledger of the next life. It waits for a write that is under way.
+    pub fn succeed(&self, next: impl FnOnce(&Saved) -> Saved) -> Arc<Self> {
+        self.close();
+        let _idle = self.file.lock();
+        Self::sharing(self.file.clone(), next(&self.saved()))
+    }
+
+    /// Saves a change to the vote or the log, which an old disk would forget.
+    pub async fn promise(self: &Arc<Self>, change: impl FnOnce(&mut Saved) + Send + 'static) -> io::Result<()> {
+        self.update(|saved| {
+            change(saved);
+            saved.stamps.insert(saved.id.clone(), saved.stamp() + 1);
+        })
+        .await
+    }
+
+    /// Saves a change.
+    pub async fn update(self: &Arc<Self>, change: impl FnOnce(&mut Saved) + Send + 'static) -> io::Result<()> {
+        let ledger = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let file = ledger.file.lock();
+            if ledger.is_closed() {
+                return Err(io::Error::other("the Raft node has started over"));
+            }
+            let mut saved = Saved::clone(&ledger.saved());
+            change(&mut saved);
+            saved.write(&file)?;
+            *ledger.saved.lock() = Arc::new(saved);
+            Ok(())
+        })
+        .await?
+    }
+}
+
+/// Raises each count to what the other side has heard.
+pub fn join_stamps(mine: &mut Stamps, theirs: &Stamps) {
+    for (id, &stamp) in theirs {
+        let known = mine.entry(id.clone()).or_default();
+        *known = stamp.max(*known);
+    }
+}

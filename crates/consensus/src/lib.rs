@@ -1,0 +1,101 @@
+//! Raft among the map's voters, on openraft.
+//!
+//! No read, write or merge waits for this crate. It is silent while the map does not change: there are no
+//! heartbeats, and an election is held only when a proposal finds no leader.
+
+mod duties;
+mod founding;
+mod ledger;
+mod log;
+mod machine;
+mod message;
+mod node;
+mod peer;
+mod propose;
+mod types;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cellmesh_crdt::CellId;
+use cellmesh_map::{Change, Map, Refusal};
+use futures_util::future::BoxFuture;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+use crate::node::Node;
+use crate::types::Command;
+
+/// Carries requests to other core cells, which hand them to [`Consensus::answer`].
+pub trait Transport: Send + Sync + 'static {
+    /// The cell's answer, or nothing if the link failed. The caller sets the time limit.
+    fn call(&self, cell: &CellId, request: Bytes) -> BoxFuture<'static, Option<Bytes>>;
+}
+
+/// What a core cell needs to take part.
+pub struct Options {
+    /// This cell.
+    pub me: CellId,
+    /// The file that holds this cell's vote and log.
+    pub file: PathBuf,
+    /// The first voters. The cluster forms when they all meet and none of them has a map.
+    pub founders: Vec<CellId>,
+    /// Makes the first map from a fresh cluster id.
+    pub first_map: Box<dyn Fn(u64) -> Map + Send + Sync>,
+    /// The newest map that this cell has from its disk or its links.
+    pub known: watch::Receiver<Option<Arc<Map>>>,
+}
+
+/// Why a change was not made.
+#[derive(Debug, thiserror::Error)]
+pub enum ProposeError {
+    /// The map does not allow it.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// It may still be made, if a majority had it before the time ran out.
+    #[error("no majority of the map's voters is in reach")]
+    NoMajority,
+}
+
+/// One core cell's part in Raft. Dropping it ends that part.
+pub struct Consensus {
+    node: Arc<Node>,
+    duties: JoinHandle<()>,
+}
+
+impl Consensus {
+    /// Reads the file and starts the background duties on the current tokio runtime.
+    pub fn start(options: Options, transport: Arc<dyn Transport>) -> io::Result<Self> {
+        let node = Arc::new(Node::open(options, transport)?);
+        Ok(Self { duties: tokio::spawn(duties::run(node.clone())), node })
+    }
+
+    /// The latest map that Raft has applied here. After a restart it may lag behind the map that the cell knows.
+    pub fn committed(&self) -> watch::Receiver<Option<Arc<Map>>> {
+        self.node.committed.subscribe()
+    }
+
+    /// Has the voters make a change, and returns the map's version after it. A retry inside may apply it twice.
+    pub async fn propose(&self, change: Change) -> Result<u64, ProposeError> {
+        self.node.submit(Command::Change(change)).await
+    }
+
+    /// After the loss of a majority, makes the core cells in reach the voters, and returns them.
+    pub async fn restore_voters(&self) -> Result<Vec<CellId>, &'static str> {
+        self.node.restore_voters().await
+    }
+
+    /// Answers another core cell's request. Returns nothing for one that cannot be read.
+    pub async fn answer(&self, request: &[u8]) -> Option<Bytes> {
+        self.node.answer(request).await
+    }
+}
+
+impl Drop for Consensus {
+    fn drop(&mut self) {
+        self.duties.abort();
+        self.node.end_life();
+    }
+}

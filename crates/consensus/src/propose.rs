@@ -1,0 +1,109 @@
+//! Getting a command written: finding the leader, or having one elected.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+use cellmesh_map::Map;
+use openraft::ServerState;
+use openraft::async_runtime::WatchReceiver;
+use openraft::errors::{ClientWriteError, RaftError};
+use tokio::time::{sleep, timeout};
+
+use crate::ProposeError;
+use crate::message::{Answer, Request};
+use crate::node::Node;
+use crate::types::{Command, Outcome, Raft};
+
+const SUBMIT_TIME_MAX: Duration = Duration::from_secs(8);
+const LEAD_TIME_MAX: Duration = Duration::from_secs(2);
+const ELECTION_TIME_MAX: Duration = Duration::from_millis(600);
+const LEASE_POLL: Duration = Duration::from_millis(10);
+
+impl Node {
+    /// Tries the last known leader, then asks each voter in turn to stand, since only one with a current log can win.
+    pub async fn submit(&self, command: Command) -> Result<u64, ProposeError> {
+        let attempts = async {
+            let mut silent = None;
+            loop {
+                let leader = self.raft().and_then(|raft| raft.metrics().borrow_watched().current_leader.clone());
+                let leader = leader.map(|leader| leader.cell).filter(|cell| Some(cell) != silent.as_ref());
+                if let Some(leader) = leader {
+                    if let Some(outcome) = self.ask(&leader, &command, false).await {
+                        return outcome;
+                    }
+                    silent = Some(leader);
+                }
+                let mut candidates = self.wanted_voters();
+                candidates.extend(self.greeting().voters.into_iter().flatten().map(|id| id.cell));
+                candidates.sort_by_key(|cell| (Some(cell) == silent.as_ref(), *cell != self.options.me, cell.clone()));
+                candidates.dedup();
+                for cell in candidates {
+                    if let Some(outcome) = self.ask(&cell, &command, true).await {
+                        return outcome;
+                    }
+                }
+                sleep(Duration::from_millis(rand::random_range(20..200))).await;
+            }
+        };
+        timeout(SUBMIT_TIME_MAX, attempts).await.map_err(|_| ProposeError::NoMajority)?.map_err(ProposeError::Refused)
+    }
+
+    async fn ask(&self, cell: &CellId, command: &Command, elect: bool) -> Option<Outcome> {
+        if *cell == self.options.me {
+            return self.lead(command.clone(), elect).await;
+        }
+        match self.call(cell, Request::Lead { command: command.clone(), elect }, LEAD_TIME_MAX).await? {
+            Answer::Written(outcome) => Some(outcome),
+            _ => None,
+        }
+    }
+
+    /// Writes the command if this cell leads, or, with `elect`, can come to lead.
+    pub async fn lead(&self, command: Command, elect: bool) -> Option<Outcome> {
+        let ledger = self.ledger();
+        let raft = self.raft_of(&ledger).await?;
+        if !raft.is_leader() {
+            if !elect || !self.greeting().is_voter() {
+                return None;
+            }
+            raft.trigger().elect(true).await.ok()?;
+            raft.wait(Some(ELECTION_TIME_MAX)).state(ServerState::Leader, "election").await.ok()?;
+        }
+        let writes = async {
+            if let Some(map) = self.map_to_adopt(ledger.saved().group?.generation) {
+                write(&raft, Command::Adopt(map)).await?.ok()?;
+            }
+            write(&raft, command).await
+        };
+        let outcome = timeout(LEAD_TIME_MAX, writes).await.ok()?;
+        self.news.notify_one();
+        outcome
+    }
+
+    /// The map that the log must have before any change, unless it has it already.
+    fn map_to_adopt(&self, generation: u64) -> Option<Arc<Map>> {
+        let mut map = self.newest_map().unwrap_or_else(|| Arc::new((self.options.first_map)(rand::random())));
+        while map.generation() < generation {
+            let voters = self.greeting().voters.into_iter().flatten().map(|id| id.cell).collect();
+            Arc::make_mut(&mut map).refound(voters);
+        }
+        self.committed.borrow().as_ref().is_none_or(|committed| committed.version() < map.version()).then_some(map)
+    }
+}
+
+/// An idle leader's lease has run out, and it takes no write until a majority has answered a heartbeat.
+async fn write(raft: &Raft, command: Command) -> Option<Outcome> {
+    let mut heartbeat_sent = false;
+    loop {
+        match raft.client_write(command.clone()).await {
+            Ok(written) => return Some(written.data),
+            Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) if raft.is_leader() => {}
+            Err(_) => return None,
+        }
+        if !std::mem::replace(&mut heartbeat_sent, true) {
+            raft.trigger().heartbeat().await.ok()?;
+        }
+        sleep(LEASE_POLL).await;
+    }
+}

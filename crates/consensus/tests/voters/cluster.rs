@@ -1,0 +1,125 @@
+//! Core cells in one process, joined by calls in memory, with the map passed on as the links would pass it.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_consensus::{Consensus, Options, ProposeError, Transport};
+use cellmesh_crdt::{CellId, Position, Tier};
+use cellmesh_map::{CellSpec, Change, ClusterId, Map, Stretch};
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+#[derive(Default)]
+struct Switchboard {
+    running: Mutex<BTreeMap<CellId, Weak<Consensus>>>,
+    calls: AtomicU64,
+}
+
+impl Transport for Switchboard {
+    fn call(&self, cell: &CellId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        self.calls.fetch_add(1, Ordering::Relaxed);
+        let callee = self.running.lock().get(cell).and_then(Weak::upgrade);
+        Box::pin(async move { callee?.answer(&request).await })
+    }
+}
+
+pub struct Cluster {
+    folder: TempDir,
+    specs: Vec<CellSpec>,
+    switchboard: Arc<Switchboard>,
+    known: watch::Sender<Option<Arc<Map>>>,
+    cells: Vec<Option<Arc<Consensus>>>,
+}
+
+impl Cluster {
+    pub fn new(cells: usize) -> Self {
+        Self {
+            folder: TempDir::new().unwrap(),
+            specs: (0..cells).map(|cell| CellSpec::new(&format!("core-{cell}"), Tier::Core)).collect(),
+            switchboard: Arc::default(),
+            known: watch::Sender::new(None),
+            cells: vec![None; cells],
+        }
+    }
+
+    pub async fn formed(cells: usize) -> Self {
+        let mut cluster = Self::new(cells);
+        (0..cells).for_each(|cell| cluster.start(cell));
+        cluster.until(|cluster| (0..cells).all(|cell| cluster.map_at(cell).is_some())).await;
+        cluster
+    }
+
+    pub fn file(&self, cell: usize) -> PathBuf {
+        self.folder.path().join(cell.to_string())
+    }
+
+    pub fn start(&mut self, cell: usize) {
+        let (specs, me) = (self.specs.clone(), self.specs[cell].name.clone());
+        let founders: Vec<CellId> = specs.iter().take(5).map(|spec| spec.name.clone()).collect();
+        let voters = founders.clone();
+        let first_map = Box::new(move |id| Map::first(ClusterId(id), 3, &specs, &voters));
+        let options =
+            Options { me: me.clone(), file: self.file(cell), founders, first_map, known: self.known.subscribe() };
+        let consensus = Arc::new(Consensus::start(options, self.switchboard.clone()).unwrap());
+        let (mut committed, known) = (consensus.committed(), self.known.clone());
+        tokio::spawn(async move {
+            while committed.changed().await.is_ok() {
+                let map = committed.borrow().clone();
+                let version = |map: &Option<Arc<Map>>| map.as_ref().map(|map| map.version());
+                known.send_if_modified(|known| (version(&map) > version(known)).then(|| *known = map).is_some());
+            }
+        });
+        self.switchboard.running.lock().insert(me, Arc::downgrade(&consensus));
+        self.cells[cell] = Some(consensus);
+    }
+
+    pub async fn stop(&mut self, cell: usize) {
+        self.switchboard.running.lock().remove(&self.specs[cell].name);
+        let consensus = self.cells[cell].take().unwrap();
+        self.until(|_| Arc::strong_count(&consensus) == 1).await;
+    }
+
+    pub async fn wipe(&mut self, cell: usize) {
+        self.stop(cell).await;
+        std::fs::remove_file(self.file(cell)).unwrap();
+    }
+
+    pub fn cell(&self, cell: usize) -> &Consensus {
+        self.cells[cell].as_ref().unwrap()
+    }
+
+    pub fn map_at(&self, cell: usize) -> Option<Arc<Map>> {
+        self.cell(cell).committed().borrow().clone()
+    }
+
+    pub fn calls(&self) -> u64 {
+        self.switchboard.calls.load(Ordering::Relaxed)
+    }
+
+    /// Makes a change that leaves a mark of its own in the map.
+    pub async fn mark(&self, cell: usize, mark: u64) -> Result<u64, ProposeError> {
+        let stretch = Stretch { start: Position(mark * 2), end: Position(mark * 2) };
+        self.cell(cell).propose(Change::Priority(stretch, mark as i64)).await
+    }
+
+    /// Waits until the cell's own Raft state holds exactly the marks from 1 to this one.
+    pub async fn until_marked(&self, cell: usize, last: i64) {
+        let marked = |map: Arc<Map>| map.priorities().map(|(_, mark)| mark).eq(1..=last);
+        self.until(|cluster| cluster.map_at(cell).is_some_and(marked)).await;
+    }
+
+    pub async fn until(&self, done: impl Fn(&Self) -> bool) {
+        let wait = async {
+            while !done(self) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait).await.expect("the cluster never got there");
+    }
+}

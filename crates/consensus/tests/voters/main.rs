@@ -1,0 +1,140 @@
+//! The map's voters through stops, empty disks, old disks and the loss of their majority.
+#![allow(clippy::unwrap_used, reason = "a failed step fails the test")]
+
+mod cluster;
+
+use std::time::Duration;
+
+use cellmesh_consensus::ProposeError;
+use cellmesh_crdt::Position;
+use cellmesh_map::{Change, Refusal};
+use cluster::Cluster;
+use tokio::time::sleep;
+
+#[tokio::test]
+async fn a_cluster_forms_only_when_all_founders_meet() {
+    let mut cluster = Cluster::new(3);
+    cluster.start(0);
+    cluster.start(1);
+    assert!(matches!(cluster.mark(0, 1).await, Err(ProposeError::NoMajority)));
+    assert_eq!(cluster.map_at(0), None);
+    cluster.start(2);
+    cluster.mark(1, 1).await.unwrap();
+    cluster.until_marked(2, 1).await;
+    cluster.until_marked(0, 1).await;
+    assert_eq!(cluster.map_at(0), cluster.map_at(2));
+}
+
+#[tokio::test]
+async fn a_lone_voter_keeps_its_map_across_a_restart() {
+    let mut cluster = Cluster::formed(1).await;
+    cluster.mark(0, 1).await.unwrap();
+    let refused = cluster.cell(0).propose(Change::Split { slot: 9999, at: Position(5) }).await;
+    assert!(matches!(refused, Err(ProposeError::Refused(Refusal::NoSuchSlot(9999)))));
+    cluster.stop(0).await;
+    cluster.start(0);
+    cluster.mark(0, 2).await.unwrap();
+    cluster.until_marked(0, 2).await;
+}
+
+#[tokio::test]
+async fn idle_voters_are_silent_and_wake_for_a_change() {
+    let cluster = Cluster::formed(3).await;
+    loop {
+        let calls = cluster.calls();
+        sleep(Duration::from_secs(3)).await;
+        if cluster.calls() == calls {
+            break;
+        }
+        assert!(calls < 500, "the voters keep talking");
+    }
+    cluster.mark(2, 1).await.unwrap();
+    cluster.until_marked(1, 1).await;
+}
+
+#[tokio::test]
+async fn any_one_voter_may_be_away_and_catches_up_from_a_snapshot() {
+    let mut cluster = Cluster::formed(3).await;
+    for away in 0..3 {
+        cluster.stop(away).await;
+        for mark in 1..=200 {
+            cluster.mark((away + 1) % 3, away as u64 * 200 + mark).await.unwrap();
+        }
+        cluster.start(away);
+        cluster.until_marked(away, (away as i64 + 1) * 200).await;
+    }
+}
+
+#[tokio::test]
+async fn every_disk_can_be_replaced_in_turn() {
+    let mut cluster = Cluster::formed(3).await;
+    for cell in 0..3 {
+        cluster.wipe(cell).await;
+        cluster.start(cell);
+        cluster.mark(cell, cell as u64 + 1).await.unwrap();
+        cluster.until_marked(cell, cell as i64 + 1).await;
+    }
+    assert_eq!(cluster.map_at(2).unwrap().voters().len(), 3);
+}
+
+#[tokio::test]
+async fn an_old_disk_does_not_help_to_a_majority() {
+    let mut cluster = Cluster::formed(3).await;
+    let backup = std::fs::read(cluster.file(1)).unwrap();
+    for mark in 1..=3 {
+        cluster.mark(0, mark).await.unwrap();
+        cluster.until_marked(1, mark as i64).await;
+        cluster.until_marked(2, mark as i64).await;
+    }
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    std::fs::write(cluster.file(1), backup).unwrap();
+    cluster.start(1);
+    assert!(matches!(cluster.mark(2, 4).await, Err(ProposeError::NoMajority)));
+    cluster.start(0);
+    cluster.mark(1, 4).await.unwrap();
+    cluster.until_marked(1, 4).await;
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_refilled() {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.mark(0, 1).await.unwrap();
+    cluster.stop(2).await;
+    let mut bytes = std::fs::read(cluster.file(2)).unwrap();
+    bytes[20] ^= 1;
+    std::fs::write(cluster.file(2), bytes).unwrap();
+    cluster.start(2);
+    cluster.until_marked(2, 1).await;
+}
+
+#[tokio::test]
+async fn voters_that_all_meet_get_over_the_loss_of_most_disks() {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.mark(0, 1).await.unwrap();
+    cluster.until_marked(2, 1).await;
+    let id = cluster.map_at(2).unwrap().cluster();
+    cluster.wipe(0).await;
+    cluster.wipe(1).await;
+    cluster.start(0);
+    cluster.start(1);
+    cluster.mark(1, 2).await.unwrap();
+    cluster.until_marked(0, 2).await;
+    assert_eq!(cluster.map_at(0).unwrap().cluster(), id);
+}
+
+#[tokio::test]
+async fn an_operator_restores_the_voters_after_the_loss_of_a_majority() {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.mark(0, 1).await.unwrap();
+    cluster.until_marked(2, 1).await;
+    assert!(cluster.cell(2).restore_voters().await.is_err(), "a working majority is left alone");
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    assert_eq!(cluster.cell(2).restore_voters().await, Ok(vec!["core-2".into()]));
+    cluster.mark(2, 2).await.unwrap();
+    cluster.start(0);
+    cluster.start(1);
+    cluster.mark(0, 3).await.unwrap();
+    cluster.until_marked(2, 3).await;
+}
