@@ -1,0 +1,132 @@
+//! Looking over the data without changing it: paging through keys, and sizes.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Border, Now, Position};
+
+use crate::store::row::Content;
+use crate::store::{Table, row_key};
+use crate::{Access, Positions, Refusal, Replica, StorageError};
+
+/// A range with at most this many units is read to find its median. For a larger one the store's estimates will do.
+const EXACT_MEDIAN_UNITS_MAX: usize = 50_000;
+
+/// Some keys in order.
+#[derive(Debug, PartialEq, Eq)]
+pub struct KeyPage {
+    /// Keys that may exist. Only a read can tell whether one shows anything.
+    pub keys: Vec<(Position, Blob)>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<Position>,
+}
+
+/// The size of a key as it is stored, before compression.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyInfo {
+    /// The bytes of its units' names and of its payloads.
+    pub value_bytes: usize,
+    /// All other bytes of its units: dots, times, lengths and the names of parts.
+    pub metadata_bytes: usize,
+}
+
+impl Replica {
+    /// About `count` keys from the start of the range. Keys at one position always share a page.
+    pub fn scan_keys(&self, positions: Positions, count: usize) -> Result<KeyPage, Refusal> {
+        self.health.check_readable()?;
+        let mut found = BTreeSet::new();
+        // The position beyond which keys have been left out.
+        let mut last = *positions.end();
+        let mut add = |position: Position, key: &Blob| {
+            if position <= last && found.insert((position, key.clone())) && found.len() > count.max(1) * 2 {
+                last = found.iter().nth(count.saturating_sub(1)).map_or(last, |(position, _)| *position);
+                found.retain(|(position, _)| *position <= last);
+            }
+            position <= last
+        };
+        self.cache.for_each_unstored(&positions, |entry| _ = add(entry.position, &entry.key));
+        self.stored_keys(positions.clone(), &mut add).map_err(|error| self.health.read_failed(error))?;
+        let last = found.iter().nth(count.saturating_sub(1)).map_or(last, |(position, _)| *position);
+        let keys = found.into_iter().take_while(|(position, _)| *position <= last).collect();
+        Ok(KeyPage { keys, next: (last < *positions.end()).then(|| Position(last.0 + 1)) })
+    }
+
+    /// Visits the store's keys for as long as the visitor says so, and steps over the rows of large keys' units.
+    fn stored_keys(
+        &self,
+        positions: Positions,
+        visit: &mut impl FnMut(Position, &Blob) -> bool,
+    ) -> Result<(), StorageError> {
+        let mut rows = row_key::span(&Border::around(positions));
+        loop {
+            let mut resume = None;
+            self.cache.backing.store.scan(Table::Items, row_key::borrow(&rows), &mut |row, _| {
+                let row = row_key::parse(row)?;
+                resume = row.unit.map(|_| row_key::units_from(row.position, &row.key, &[]).end);
+                let goes_on = resume.is_none() && visit(row.position, &row.key);
+                Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
+            })?;
+            let Some(start) = resume else { return Ok(()) };
+            rows.start = start;
+        }
+    }
+
+    /// The size of a served key.
+    pub fn key_info(&self, key: &[u8]) -> Result<KeyInfo, Refusal> {
+        let codec = &self.cache.backing.codec;
+        let mut info = KeyInfo::default();
+        self.execute(&[key], Access::Read, Now::default(), |keys, _| {
+            keys[0].scan(&[], &mut |unit| {
+                let mut apart_bytes = 0;
+                let row = codec.encode(&Content::Unit(unit), &mut |_, payload| apart_bytes += payload.len());
+                let versions = unit.parts.iter().flat_map(|part| &part.versions);
+                let payload_bytes: usize = versions.map(|version| version.payload.len()).sum();
+                info.value_bytes += unit.name.len() + payload_bytes;
+                info.metadata_bytes += row.map_or(0, |row| row.len()) + apart_bytes - payload_bytes;
+                ControlFlow::Continue(())
+            });
+        })?;
+        Ok(info)
+    }
+
+    /// About how many bytes the store holds in a range. The latest writes may be missing.
+    pub fn bytes_in(&self, positions: Positions) -> u64 {
+        let rows = row_key::span(&Border::around(positions));
+        let bytes = |table| self.cache.backing.store.approximate_bytes(table, row_key::borrow(&rows));
+        bytes(Table::Items) + bytes(Table::Payloads)
+    }
+
+    /// A position after the range's first that about half its bytes lie before, unless all are at one position.
+    pub fn median(&self, positions: Positions) -> Result<Option<Position>, Refusal> {
+        let span = Border::around(positions.clone());
+        let snapshot = self.snapshot(&span)?;
+        let mut sizes = Vec::new();
+        snapshot.scan(&span, |stored| {
+            sizes.push((stored.position, stored.key.len() + stored.content_bytes()));
+            if sizes.len() > EXACT_MEDIAN_UNITS_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        if sizes.len() > EXACT_MEDIAN_UNITS_MAX {
+            return self.estimate_median(positions);
+        }
+        let total: usize = sizes.iter().map(|(_, bytes)| bytes).sum();
+        let mut before = 0;
+        let borders = sizes.windows(2).filter_map(|pair| {
+            before += pair[0].1;
+            (pair[0].0 < pair[1].0).then_some((before.abs_diff(total / 2), pair[1].0))
+        });
+        Ok(borders.min().map(|(_, position)| position))
+    }
+
+    fn estimate_median(&self, positions: Positions) -> Result<Option<Position>, Refusal> {
+        // The store estimates from its files alone.
+        self.trim_log()?;
+        let (first, half) = (*positions.start(), self.bytes_in(positions.clone()) / 2);
+        let (mut low, mut high) = (first.0, positions.end().0);
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if self.bytes_in(first..=Position(middle)) < half { (middle + 1, high) } else { (low, middle) };
+        }
+        Ok([Position(low), Position(low.saturating_add(1))].into_iter().find(|at| first < *at && at <= positions.end()))
+    }
+}

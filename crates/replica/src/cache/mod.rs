@@ -1,0 +1,194 @@
+//! The cache of decoded keys, which is also the only place where keys change and where they are locked.
+//!
+//! Changes belong to numbered epochs. A write-back ends the epoch in all shards at one place in the log, and then
+//! encodes each changed key once, however often it changed. Whoever needs such a key sooner encodes it first, so
+//! the batch shows every key exactly as of that place. A key is evicted only once the store has its last change.
+
+pub(crate) mod entry;
+mod overlay;
+pub(crate) mod shard;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
+
+use cellmesh_crdt::Position;
+use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
+
+use self::entry::Entry;
+use self::shard::Shard;
+use crate::scope::Layout;
+use crate::store::row::RowCodec;
+use crate::store::{Batch, Store};
+use crate::{Config, Positions};
+
+/// The number of a stretch of the log that goes to the store as one batch.
+pub(crate) type Epoch = u64;
+
+/// How far the eviction hand moves after each use of a shard, while the cache is over its budget.
+const BUCKETS_PER_USE: usize = 8;
+/// How many keys are encoded or looked at for eviction in one hold of a shard's lock.
+const KEYS_PER_HOLD: usize = 32;
+/// How often to try a busy shard, while holding others, before letting go of them.
+const LOCK_TRIES: usize = 200;
+/// How often to let go before waiting for a busy shard with the others held.
+const LOCK_RESTARTS: usize = 16;
+
+/// Where keys come from and go to.
+pub(crate) struct Backing {
+    pub store: Arc<dyn Store>,
+    pub codec: Arc<RowCodec>,
+    pub units_per_row_max: usize,
+    pub units_cached_by_scan_max: u64,
+}
+
+pub(crate) struct Cache {
+    pub backing: Backing,
+    shards: Box<[Mutex<Shard>]>,
+    budget_bytes: usize,
+    report_bytes: usize,
+    bytes: AtomicUsize,
+    stored_epoch: AtomicU64,
+    second: AtomicU32,
+}
+
+impl Cache {
+    pub fn new(config: &Config, backing: Backing, layout: &Arc<Layout>) -> Self {
+        let count = config.shards.next_power_of_two();
+        Self {
+            backing,
+            shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone()))).collect(),
+            budget_bytes: config.cache_bytes,
+            report_bytes: config.cache_bytes / count / 32,
+            bytes: AtomicUsize::new(0),
+            stored_epoch: AtomicU64::new(0),
+            second: AtomicU32::new(0),
+        }
+    }
+
+    /// The last epoch that the store has.
+    pub fn stored_epoch(&self) -> Epoch {
+        self.stored_epoch.load(Ordering::Acquire)
+    }
+
+    /// The uptime of the latest command.
+    fn second(&self) -> u32 {
+        self.second.load(Ordering::Relaxed)
+    }
+
+    pub fn set_second(&self, second: u32) {
+        if second > self.second() {
+            self.second.store(second, Ordering::Relaxed);
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Ordering::Relaxed)
+    }
+
+    fn adjust_bytes(&self, old: usize, new: usize) {
+        self.bytes.fetch_add(new.wrapping_sub(old), Ordering::Relaxed);
+    }
+
+    fn is_over_budget(&self) -> bool {
+        self.bytes() > self.budget_bytes
+    }
+
+    fn is_far_over_budget(&self) -> bool {
+        self.bytes() / 2 > self.budget_bytes
+    }
+
+    fn index(&self, position: Position) -> usize {
+        position.0 as usize & (self.shards.len() - 1)
+    }
+
+    /// Locks the shards of these positions.
+    pub fn lock(&self, positions: impl IntoIterator<Item = Position>) -> Locked<'_> {
+        let mut indexes: SmallVec<[usize; 4]> = positions.into_iter().map(|position| self.index(position)).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        Locked { cache: self, shards: indexes.into_iter().map(|index| (index, self.shards[index].lock())).collect() }
+    }
+
+    /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
+    pub fn lock_all(&self) -> Vec<MutexGuard<'_, Shard>> {
+        let mut held = Vec::with_capacity(self.shards.len());
+        let mut restarts = 0;
+        while let Some(shard) = self.shards.get(held.len()) {
+            let tries = std::iter::repeat_with(|| {
+                std::hint::spin_loop();
+                shard.try_lock()
+            });
+            match tries.take(LOCK_TRIES).flatten().next() {
+                Some(guard) => held.push(guard),
+                None if restarts == LOCK_RESTARTS => held.push(shard.lock()),
+                None => {
+                    restarts += 1;
+                    held.clear();
+                    drop(shard.lock());
+                }
+            }
+        }
+        held
+    }
+
+    /// The rows of the keys that changed in the epoch that was last ended.
+    pub fn write_cut(&self) -> Batch {
+        let mut batch = Batch::default();
+        for shard in &self.shards {
+            let mut holds = (0..).map(|hold| hold * KEYS_PER_HOLD..(hold + 1) * KEYS_PER_HOLD);
+            batch.append(holds.find_map(|keys| shard.lock().write_cut(&self.backing, keys)).unwrap_or_default());
+        }
+        batch
+    }
+
+    /// Notes that the store has the epoch that was last ended, and evicts what that sets free.
+    pub fn cut_is_stored(&self) {
+        self.stored_epoch.fetch_add(1, Ordering::Release);
+        for shard in &self.shards {
+            shard.lock().cut_is_stored();
+        }
+        // Use of a shard evicts from it. This reaches the shards that are not in use.
+        for shard in self.shards.iter().cycle().take(self.shards.len() * 2).take_while(|_| self.is_over_budget()) {
+            shard.lock().evict(self, KEYS_PER_HOLD);
+        }
+    }
+
+    /// Visits the keys in the range that the store may not have as they are now, some perhaps twice.
+    ///
+    /// Every other key is current in the store when it is read after this call.
+    pub fn for_each_unstored(&self, positions: &Positions, mut visit: impl FnMut(&Entry)) {
+        for shard in &self.shards {
+            shard.lock().unstored(positions).for_each(&mut visit);
+        }
+    }
+}
+
+/// Some locked shards.
+pub(crate) struct Locked<'a> {
+    cache: &'a Cache,
+    shards: SmallVec<[(usize, MutexGuard<'a, Shard>); 1]>,
+}
+
+impl Locked<'_> {
+    pub fn shard(&mut self, position: Position) -> &mut Shard {
+        let found = self.shards.binary_search_by_key(&self.cache.index(position), |(index, _)| *index);
+        &mut self.shards[found.expect("the key's shard is locked")].1
+    }
+
+    /// Any of the shards, for what they all have in common.
+    pub fn any(&self) -> Option<&Shard> {
+        self.shards.first().map(|(_, shard)| &**shard)
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        for (_, mut shard) in self.shards.drain(..) {
+            shard.report(self.cache);
+            if self.cache.is_over_budget() {
+                shard.evict(self.cache, BUCKETS_PER_USE);
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! The replica's limits.
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// The replica's limits. Each may be shrunk as far as 1, so that short runs reach every path.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The number of key locks. It is rounded up to a power of two.
+    pub shards: usize,
+    /// The budget for decoded keys. Keys that the store does not have yet stay, whatever it says.
+    pub cache_bytes: usize,
+    /// Writes wait while this much is changed and not yet in the store. Half of it makes a write-back due.
+    pub unwritten_bytes_max: usize,
+    /// Writes wait while this much of the log is not yet published.
+    pub unpublished_bytes_max: usize,
+    /// The budget for the history that links tail.
+    pub history_bytes: usize,
+    /// This much closed log makes a trim due, and writes wait at four times as much. It bounds the restart time.
+    pub log_trim_bytes: usize,
+    /// The size of the first log segments.
+    pub segment_bytes_min: usize,
+    /// The size that log segments grow to under load.
+    pub segment_bytes_max: usize,
+    /// A key with more units than this is stored as one row for each.
+    pub units_per_row_max: usize,
+    /// A scan of a key with at most this many units keeps them all in the cache.
+    pub units_cached_by_scan_max: u64,
+    /// A payload of this size or more is stored apart from its dot.
+    pub payload_apart_bytes_min: usize,
+    /// The most units of a frame that are merged under one set of key locks.
+    pub piece_units_max: usize,
+    /// The most bytes of a frame that are merged under one set of key locks, but for a single larger key.
+    pub piece_bytes_max: usize,
+}
+
+impl Config {
+    /// Limits that keep the replica's own memory within this budget.
+    pub fn for_memory(bytes: usize) -> Self {
+        Self {
+            shards: 1024,
+            cache_bytes: bytes / 8 * 5,
+            unwritten_bytes_max: (bytes / 4).min(256 * MIB),
+            unpublished_bytes_max: (bytes / 32).min(32 * MIB),
+            history_bytes: (bytes / 8).min(256 * MIB),
+            log_trim_bytes: 192 * MIB,
+            segment_bytes_min: MIB,
+            segment_bytes_max: 32 * MIB,
+            units_per_row_max: 32,
+            units_cached_by_scan_max: 4096,
+            payload_apart_bytes_min: KIB,
+            piece_units_max: 256,
+            piece_bytes_max: 512 * KIB,
+        }
+    }
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::for_memory(512 * MIB)
+    }
+}

@@ -1,0 +1,71 @@
+//! What can go wrong on a disk, and why a replica may turn work away.
+
+use std::io;
+
+/// A failure of the store or of the log's device.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StorageError {
+    /// There is no room. Nothing is lost, and the same call may succeed later.
+    #[error("the disk is full")]
+    Full,
+    /// Stored bytes are not what was written.
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    /// The data was written in a format that this build cannot read.
+    #[error("the {what} has format version {found}, and this build reads version {supported}")]
+    Format {
+        /// What was being read.
+        what: &'static str,
+        /// Its version.
+        found: u8,
+        /// The version that this build writes.
+        supported: u8,
+    },
+    /// Any other failure, after which it is unknown what the disk holds.
+    #[error("the disk failed: {0}")]
+    Failed(String),
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+impl From<postcard::Error> for StorageError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Damaged(format!("a record does not decode: {error}"))
+    }
+}
+
+/// Why a command or a frame was not applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A key lies outside the served ranges.
+    #[error("this cell does not serve the key")]
+    NotServed,
+    /// A frame reaches outside the accepted spans.
+    #[error("this cell takes no frames for that span")]
+    NotAccepted,
+    /// The disk is behind. Try again after [`Event::Relieved`](crate::Event::Relieved).
+    #[error("the disk is behind")]
+    Busy,
+    /// Writes are refused until there is room again. Reads are served.
+    #[error("the disk is full, so this cell takes no writes until there is room")]
+    DiskFull,
+    /// The disk failed, and the cell must be restarted.
+    #[error("this cell has stopped, because {0}")]
+    Stopped(StorageError),
+}
+
+impl From<StorageError> for Refusal {
+    fn from(error: StorageError) -> Self {
+        match error {
+            StorageError::Full => Self::DiskFull,
+            other => Self::Stopped(other),
+        }
+    }
+}

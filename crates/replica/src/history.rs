@@ -1,0 +1,114 @@
+//! History: the latest synced changes, decoded once for all the links that tail them.
+
+use std::collections::VecDeque;
+use std::mem::{size_of, size_of_val};
+use std::ops::Range;
+use std::sync::Arc;
+
+use cellmesh_crdt::{KeyDelta, Knowledge, Span, Unit, Vector};
+
+use crate::cache::entry::weight;
+use crate::{Lsn, Replica};
+
+/// The link that a frame came over, by a number of the caller's choice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source(pub u64);
+
+/// What caused a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Writes at this cell, or a rise of its own entry or of the round.
+    Local,
+    /// A frame, or a piece of one.
+    Frame {
+        /// The link that it came over.
+        source: Source,
+        /// What its sender knew.
+        upto: Vector,
+        /// Whether it was marked as swept.
+        swept: bool,
+    },
+    /// The span was dropped, so no window may reach back across this record.
+    Drop,
+}
+
+/// One step of the knowledge over a span, with the items that it touched.
+///
+/// At any one place, each record's `before` is the `after` of the record before it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// Where it applies.
+    pub span: Span,
+    /// The knowledge all over the span before the change.
+    pub before: Vector,
+    /// The knowledge all over the span after the change.
+    pub after: Vector,
+    /// What caused it.
+    pub origin: Origin,
+    /// The touched items with their state after the change, sorted by [`KeyDelta::order`].
+    pub keys: Vec<KeyDelta>,
+}
+
+impl Record {
+    fn memory_bytes(&self) -> usize {
+        let key_bytes = |delta: &KeyDelta| {
+            size_of::<KeyDelta>() - size_of::<Unit>() + delta.key.len() + delta.units.iter().map(weight).sum::<usize>()
+        };
+        size_of::<Self>() + size_of_val(self.after.dots()) * 2 + self.keys.iter().map(key_bytes).sum::<usize>()
+    }
+}
+
+/// The synced state that links work from.
+#[derive(Clone, Debug, Default)]
+pub struct Published {
+    /// The knowledge after the last record.
+    pub knowledge: Arc<Knowledge>,
+    /// The positions of the records that history still has.
+    pub history: Range<u64>,
+    /// The place in the log that this reflects.
+    pub lsn: Lsn,
+}
+
+#[derive(Default)]
+pub(crate) struct History {
+    pub published: Published,
+    records: VecDeque<(Arc<Record>, usize)>,
+    bytes: usize,
+}
+
+impl History {
+    /// Takes records with their sizes, and returns those that they push out, to be freed outside the lock.
+    pub fn extend(&mut self, records: Vec<(Arc<Record>, usize)>, bytes_max: usize) -> Vec<Arc<Record>> {
+        self.bytes += records.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        self.published.history.end += records.len() as u64;
+        self.records.extend(records);
+        let mut expelled = Vec::new();
+        while self.bytes > bytes_max
+            && let Some((record, bytes)) = self.records.pop_front()
+        {
+            self.bytes -= bytes;
+            self.published.history.start += 1;
+            expelled.push(record);
+        }
+        expelled
+    }
+
+    pub fn sized(record: Record) -> (Arc<Record>, usize) {
+        let bytes = record.memory_bytes();
+        (Arc::new(record), bytes)
+    }
+}
+
+impl Replica {
+    /// The published knowledge, and how far history reaches.
+    pub fn published(&self) -> Published {
+        self.history.read().published.clone()
+    }
+
+    /// Up to `count_max` records from this position on, or none if history no longer reaches back to it.
+    pub fn history(&self, from: u64, count_max: usize) -> Option<Vec<Arc<Record>>> {
+        let history = self.history.read();
+        let skipped = from.checked_sub(history.published.history.start)?.min(history.records.len() as u64);
+        Some(history.records.range(skipped as usize..).take(count_max).map(|(record, _)| record.clone()).collect())
+    }
+}

@@ -1,0 +1,53 @@
+//! One cell's data: the key cache, the log, the history that links tail, and snapshots for sweeps.
+//!
+//! A change is made in the cache with its keys locked, and takes its place in the log before they are unlocked.
+//! Four steps then carry it on. The replica starts no thread: it reports an [`Event`], and a driver calls the step.
+//!
+//! | step | what it does |
+//! | --- | --- |
+//! | [`Replica::write_log`] | writes and syncs all that is pending as one block, after which replies may leave |
+//! | [`Replica::publish`] | turns synced blocks into history and published knowledge, after which frames may leave |
+//! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
+//! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
+//!
+//! Locks are taken in this order: span, key shards, knowledge, notes, log tail.
+
+mod accept;
+mod browse;
+mod cache;
+mod config;
+mod error;
+mod execute;
+mod health;
+mod history;
+mod log;
+pub mod memory;
+mod notes;
+mod publish;
+mod recover;
+mod replica;
+mod scope;
+mod snapshot;
+mod span_lock;
+mod store;
+mod write_back;
+
+use std::ops::RangeInclusive;
+
+use cellmesh_crdt::Position;
+
+pub use accept::Verdict;
+pub use browse::{KeyInfo, KeyPage};
+pub use config::Config;
+pub use error::{Refusal, StorageError};
+pub use execute::{Access, Executed};
+pub use health::Event;
+pub use history::{Origin, Published, Record, Source};
+pub use log::{LogDevice, Lsn};
+pub use notes::{Note, Notes};
+pub use replica::Replica;
+pub use snapshot::{Snapshot, StoredUnit};
+pub use store::{Batch, Change, RowVisitor, Rows, Store, Table};
+
+/// A stretch of whole ring positions, such as a map range.
+pub type Positions = RangeInclusive<Position>;

@@ -1,0 +1,145 @@
+//! The life of log segments: spare, then open, then closed, and after a trim spare again.
+//!
+//! Overwriting allocated space syncs faster than appending, so segments are made ahead of need and reused.
+//! Every run starts in a segment of its own, and so never writes near a block that a crash may have torn.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use cellmesh_crdt::probe;
+use parking_lot::Mutex;
+
+use super::block::Block;
+use super::{LogDevice, Lsn};
+use crate::{Config, StorageError};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Segment {
+    pub number: u64,
+    pub bytes: usize,
+    /// The place of its last entry.
+    pub last: Lsn,
+}
+
+/// The segment that blocks go to.
+pub(crate) struct Open {
+    segment: Segment,
+    offset: usize,
+}
+
+/// What the next spare will be.
+struct Next {
+    number: u64,
+    bytes: usize,
+}
+
+pub(crate) struct Segments {
+    pub device: Arc<dyn LogDevice>,
+    /// Held while a spare is made, so that spares queue in order of number.
+    next: Mutex<Next>,
+    spares: Mutex<VecDeque<Segment>>,
+    closed: Mutex<VecDeque<Segment>>,
+    closed_bytes: AtomicUsize,
+    bytes_min: usize,
+    bytes_max: usize,
+}
+
+impl Segments {
+    /// `last_number` is the highest number on the device.
+    pub fn new(config: &Config, device: Arc<dyn LogDevice>, last_number: u64) -> Self {
+        Self {
+            device,
+            next: Mutex::new(Next { number: last_number + 1, bytes: config.segment_bytes_min }),
+            spares: Mutex::default(),
+            closed: Mutex::default(),
+            closed_bytes: AtomicUsize::new(0),
+            bytes_min: config.segment_bytes_min,
+            bytes_max: config.segment_bytes_max,
+        }
+    }
+
+    pub fn closed_bytes(&self) -> usize {
+        self.closed_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn close(&self, segment: Segment) {
+        self.closed_bytes.fetch_add(segment.bytes, Ordering::Relaxed);
+        self.closed.lock().push_back(segment);
+    }
+
+    /// Writes and syncs a block. Returns whether that closed a segment or needed one.
+    ///
+    /// With no spare at hand the open segment grows instead, so a commit never waits for one to be made.
+    pub fn append(&self, open: &mut Option<Open>, block: &mut Block) -> Result<bool, StorageError> {
+        let alignment_bytes = self.device.alignment_bytes();
+        let bytes = block.padded_bytes(alignment_bytes);
+        let overflows = open.as_ref().is_none_or(|open| open.offset + bytes > open.segment.bytes);
+        if open.is_none() {
+            self.prepare()?;
+        }
+        if overflows
+            && let Some(segment) = self.spares.lock().pop_front()
+            && let Some(filled) = open.replace(Open { segment, offset: 0 })
+        {
+            self.close(filled.segment);
+        }
+        let Open { segment, offset } = open.as_mut().expect("a spare was prepared");
+        self.device.write(segment.number, *offset, block.seal(segment.number, *offset, alignment_bytes))?;
+        // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
+        self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
+        *offset += bytes;
+        (segment.bytes, segment.last) = (segment.bytes.max(*offset), block.last);
+        Ok(overflows)
+    }
+
+    /// Makes a spare if there is none. Each is twice the size of the last, up to the limit.
+    pub fn prepare(&self) -> Result<(), StorageError> {
+        let mut next = self.next.lock();
+        if self.spares.lock().is_empty() {
+            self.device.create(next.number, next.bytes)?;
+            self.spares.lock().push_back(Segment { number: next.number, bytes: next.bytes, last: Lsn::default() });
+            *next = Next { number: next.number + 1, bytes: (next.bytes * 2).min(self.bytes_max) };
+        }
+        Ok(())
+    }
+
+    /// Frees the closed segments that end at or before this place. Some become spares, up to `spare_bytes_max`.
+    pub fn trim(&self, flushed: Lsn, spare_bytes_max: usize) -> Result<(), StorageError> {
+        while let Some(segment) = self.oldest_closed().filter(|segment| segment.last <= flushed) {
+            self.reuse(segment, spare_bytes_max)?;
+            self.closed.lock().pop_front();
+            self.closed_bytes.fetch_sub(segment.bytes, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn oldest_closed(&self) -> Option<Segment> {
+        self.closed.lock().front().copied()
+    }
+
+    /// Turns a segment with nothing of use in it into a spare, or deletes it if there are enough.
+    pub fn reuse(&self, segment: Segment, spare_bytes_max: usize) -> Result<(), StorageError> {
+        let mut next = self.next.lock();
+        let spare_bytes: usize = self.spares.lock().iter().map(|spare| spare.bytes).sum();
+        if spare_bytes + segment.bytes > spare_bytes_max || segment.bytes < self.bytes_min {
+            return self.device.remove(segment.number);
+        }
+        probe!("a log segment is reused");
+        self.device.renumber(segment.number, next.number)?;
+        self.spares.lock().push_back(Segment { number: next.number, last: Lsn::default(), ..segment });
+        next.number += 1;
+        Ok(())
+    }
+
+    /// Deletes all spares but the next one, and starts again with small ones.
+    pub fn shrink(&self) -> Result<(), StorageError> {
+        let mut next = self.next.lock();
+        next.bytes = self.bytes_min;
+        let mut spares = self.spares.lock();
+        let kept = spares.len().min(1);
+        let surplus = spares.split_off(kept);
+        drop(spares);
+        surplus.iter().try_for_each(|segment| self.device.remove(segment.number))
+    }
+}

@@ -1,0 +1,223 @@
+//! A disk in memory, for tests and the simulator. It can lose power, fill up and fail.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use cellmesh_crdt::{Actor, Blob};
+use parking_lot::{Mutex, MutexGuard};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Batch, Config, LogDevice, Replica, RowVisitor, Rows, StorageError, Store, Table};
+
+const SECTOR_BYTES: usize = 512;
+
+/// How a disk misbehaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fault {
+    /// It works.
+    #[default]
+    None,
+    /// Whatever needs new space fails.
+    Full,
+    /// Log writes are taken, and their sync fails. A crash after that tears them.
+    FailingSync,
+}
+
+#[derive(Clone, Default)]
+struct Tables([Arc<BTreeMap<Vec<u8>, Blob>>; Table::ALL.len()]);
+
+#[derive(Clone, Default)]
+struct Segment {
+    /// The bytes up to the last one written. The rest are zeros.
+    durable: Vec<u8>,
+    bytes: usize,
+    unsynced: Vec<(usize, Vec<u8>)>,
+}
+
+fn overwrite(content: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    content.resize(content.len().max(offset + bytes.len()), 0);
+    content[offset..offset + bytes.len()].copy_from_slice(bytes);
+}
+
+#[derive(Clone, Default)]
+struct State {
+    tables: Tables,
+    flushed: Tables,
+    segments: BTreeMap<u64, Segment>,
+    fault: Fault,
+}
+
+/// A store and a log device in memory. Clones are handles to the same disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+impl MemoryDisk {
+    /// Opens a replica on this disk. Any earlier one must no longer be used.
+    pub fn open(&self, config: Config, actor: Actor) -> Result<Replica, StorageError> {
+        Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), actor)
+    }
+
+    /// Another disk with the same content.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// Starts or ends a fault.
+    pub fn set_fault(&self, fault: Fault) {
+        self.0.lock().fault = fault;
+    }
+
+    /// Loses power. The seed decides which unsynced sectors survive, and whether the store had flushed by itself.
+    pub fn crash(&self, seed: u64) {
+        let mut draws = (0u64..).map(|count| xxh3_64_with_seed(&count.to_le_bytes(), seed));
+        let mut one_in = |odds: u64| draws.next().is_some_and(|draw| draw % odds == 0);
+        let state = &mut *self.0.lock();
+        if one_in(4) {
+            state.flushed = state.tables.clone();
+        }
+        state.tables = state.flushed.clone();
+        for segment in state.segments.values_mut() {
+            for (offset, bytes) in std::mem::take(&mut segment.unsynced) {
+                let whole = one_in(3);
+                for (index, sector) in bytes.chunks(SECTOR_BYTES).enumerate().filter(|_| whole || one_in(2)) {
+                    overwrite(&mut segment.durable, offset + index * SECTOR_BYTES, sector);
+                }
+            }
+        }
+    }
+
+    fn with_room(&self) -> Result<MutexGuard<'_, State>, StorageError> {
+        Some(self.0.lock()).filter(|state| state.fault != Fault::Full).ok_or(StorageError::Full)
+    }
+
+    fn tables(&self) -> Tables {
+        self.0.lock().tables.clone()
+    }
+}
+
+impl Tables {
+    fn range<'a>(&'a self, table: Table, keys: Range<&'a [u8]>) -> impl Iterator<Item = (&'a Vec<u8>, &'a Blob)> {
+        let later = self.0[table as usize].range::<[u8], _>((Bound::Included(keys.start), Bound::Unbounded));
+        later.take_while(move |(key, _)| &key[..] < keys.end)
+    }
+}
+
+impl Rows for Tables {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        Ok(self.0[table as usize].get(key).cloned())
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
+        for (key, value) in self.range(table, keys) {
+            if visit(key, value)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Rows for MemoryDisk {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        self.0.lock().tables.get(table, key)
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
+        self.tables().scan(table, keys, visit)
+    }
+}
+
+impl Store for MemoryDisk {
+    fn write(&self, batch: &Batch) -> Result<(), StorageError> {
+        let tables = &mut self.with_room()?.tables.0;
+        for (table, keys) in &batch.cleared {
+            Arc::make_mut(&mut tables[*table as usize]).retain(|key, _| !keys.contains(key));
+        }
+        for change in &batch.changes {
+            let rows = Arc::make_mut(&mut tables[change.table as usize]);
+            match &change.value {
+                Some(value) => rows.insert(change.key.clone(), value.clone()),
+                None => rows.remove(&change.key),
+            };
+        }
+        Ok(())
+    }
+
+    fn flush(&self) -> Result<(), StorageError> {
+        let state = &mut *self.with_room()?;
+        state.flushed = state.tables.clone();
+        Ok(())
+    }
+
+    fn snapshot(&self) -> Box<dyn Rows> {
+        Box::new(self.tables())
+    }
+
+    fn approximate_bytes(&self, table: Table, keys: Range<&[u8]>) -> u64 {
+        self.tables().range(table, keys).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+}
+
+fn missing(segment: u64) -> StorageError {
+    StorageError::Failed(format!("there is no segment {segment}"))
+}
+
+impl LogDevice for MemoryDisk {
+    fn list(&self) -> Result<Vec<(u64, usize)>, StorageError> {
+        Ok(self.0.lock().segments.iter().map(|(number, segment)| (*number, segment.bytes)).collect())
+    }
+
+    fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
+        let state = self.0.lock();
+        let found = state.segments.get(&segment).ok_or_else(|| missing(segment))?;
+        let mut content = found.durable.clone();
+        found.unsynced.iter().for_each(|(offset, bytes)| overwrite(&mut content, *offset, bytes));
+        Ok(content)
+    }
+
+    fn create(&self, segment: u64, bytes: usize) -> Result<(), StorageError> {
+        self.with_room()?.segments.insert(segment, Segment { bytes, ..Segment::default() });
+        Ok(())
+    }
+
+    fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
+        let segments = &mut self.0.lock().segments;
+        let found = segments.remove(&segment).ok_or_else(|| missing(segment))?;
+        segments.insert(new_number, found);
+        Ok(())
+    }
+
+    fn remove(&self, segment: u64) -> Result<(), StorageError> {
+        self.0.lock().segments.remove(&segment).map(drop).ok_or_else(|| missing(segment))
+    }
+
+    fn alignment_bytes(&self) -> usize {
+        SECTOR_BYTES
+    }
+
+    fn write(&self, segment: u64, offset: usize, bytes: &[u8]) -> Result<(), StorageError> {
+        let state = &mut *self.0.lock();
+        let found = state.segments.get_mut(&segment).ok_or_else(|| missing(segment))?;
+        if state.fault == Fault::Full && offset + bytes.len() > found.bytes {
+            return Err(StorageError::Full);
+        }
+        found.bytes = found.bytes.max(offset + bytes.len());
+        found.unsynced.push((offset, bytes.to_vec()));
+        Ok(())
+    }
+
+    fn sync(&self, segment: u64) -> Result<(), StorageError> {
+        let state = &mut *self.0.lock();
+        if state.fault == Fault::FailingSync {
+            return Err(StorageError::Failed("the sync was made to fail".to_owned()));
+        }
+        let found = state.segments.get_mut(&segment).ok_or_else(|| missing(segment))?;
+        found.unsynced.drain(..).for_each(|(offset, bytes)| overwrite(&mut found.durable, offset, &bytes));
+        Ok(())
+    }
+
+    fn has_room(&self) -> bool {
+        self.with_room().is_ok()
+    }
+}

@@ -1,0 +1,143 @@
+//! Notes: small named values that are saved through the log, in order with the data, and never replicated.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::ops::{Bound, ControlFlow};
+
+use cellmesh_crdt::Blob;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::log::entry::Head;
+use crate::store::{Batch, Table};
+use crate::{Lsn, Refusal, Replica};
+
+/// Starts the row key of every note.
+const ROW_PREFIX: u8 = b'n';
+
+/// A note to save or delete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Its name. Each user of notes starts its names with a prefix of its own.
+    pub name: Blob,
+    /// Its value, or none to delete it.
+    pub value: Option<Blob>,
+}
+
+type Values = BTreeMap<Blob, Option<Blob>>;
+
+/// The notes that the store does not have yet.
+#[derive(Default)]
+pub(crate) struct UnstoredNotes {
+    changed: Values,
+    /// Those from before the last cut.
+    cut: Values,
+    /// The record of the last change to any note.
+    lsn: Lsn,
+}
+
+impl UnstoredNotes {
+    pub fn record(&mut self, notes: Vec<Note>, lsn: Lsn) {
+        self.changed.extend(notes.into_iter().map(|note| (note.name, note.value)));
+        self.lsn = lsn;
+    }
+
+    pub fn cut(&mut self) {
+        self.cut = take(&mut self.changed);
+    }
+
+    pub fn write_cut(&self, batch: &mut Batch) {
+        for (name, value) in &self.cut {
+            batch.set(Table::Meta, row_key(name), value.clone());
+        }
+    }
+
+    pub fn cut_is_stored(&mut self) {
+        self.cut.clear();
+    }
+}
+
+fn row_key(name: &[u8]) -> Vec<u8> {
+    [&[ROW_PREFIX], name].concat()
+}
+
+/// The notes as one command sees them. What it puts is saved in the command's own record.
+pub struct Notes<'a> {
+    replica: &'a Replica,
+    pub(crate) written: Vec<Note>,
+    /// The record that what was read depends on.
+    pub(crate) read_lsn: Cell<Lsn>,
+}
+
+impl<'a> Notes<'a> {
+    pub(crate) fn new(replica: &'a Replica) -> Self {
+        Self { replica, written: Vec::new(), read_lsn: Cell::default() }
+    }
+
+    /// A note's value. If the store cannot be read, the whole command is refused.
+    pub fn get(&self, name: &[u8]) -> Option<Blob> {
+        if let Some(note) = self.written.iter().rfind(|note| *note.name == *name) {
+            return note.value.clone();
+        }
+        let value = self.replica.note(name).ok().flatten();
+        self.read_lsn.set(self.replica.notes.lock().lsn);
+        value
+    }
+
+    /// Saves a note, or deletes it.
+    pub fn put(&mut self, name: &[u8], value: Option<Blob>) {
+        self.written.push(Note { name: name.into(), value });
+    }
+}
+
+impl Replica {
+    /// A note's latest value, synced or not.
+    pub fn note(&self, name: &[u8]) -> Result<Option<Blob>, Refusal> {
+        let unstored = self.notes.lock();
+        if let Some(value) = unstored.changed.get(name).or_else(|| unstored.cut.get(name)) {
+            return Ok(value.clone());
+        }
+        drop(unstored);
+        self.cache.backing.store.get(Table::Meta, &row_key(name)).map_err(|error| self.health.read_failed(error))
+    }
+
+    /// The first notes, in order of name, that have this prefix and are not before `from`.
+    pub fn notes(&self, prefix: &[u8], from: &[u8], count_max: usize) -> Result<Vec<(Blob, Blob)>, Refusal> {
+        let from = from.max(prefix);
+        let unstored = self.notes.lock();
+        let mut found: Values = [&unstored.cut, &unstored.changed]
+            .into_iter()
+            .flat_map(|values| {
+                let later = values.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
+                later
+                    .take_while(|(name, _)| name.starts_with(prefix))
+                    .map(|(name, value)| (name.clone(), value.clone()))
+            })
+            .collect();
+        drop(unstored);
+        let mut stored_count = 0;
+        let rows = &row_key(from)[..]..&[ROW_PREFIX + 1][..];
+        let scanned = self.cache.backing.store.scan(Table::Meta, rows, &mut |row, value| {
+            let name = &row[1..];
+            if stored_count == count_max || !name.starts_with(prefix) {
+                return Ok(ControlFlow::Break(()));
+            }
+            stored_count += usize::from(found.entry(name.into()).or_insert_with(|| Some(value.into())).is_some());
+            Ok(ControlFlow::Continue(()))
+        });
+        scanned.map_err(|error| self.health.read_failed(error))?;
+        Ok(found.into_iter().filter_map(|(name, value)| Some((name, value?))).take(count_max).collect())
+    }
+
+    /// Saves or deletes notes, all or none. It is never refused as busy.
+    pub fn put_notes(&self, notes: Vec<Note>) -> Result<Lsn, Refusal> {
+        self.health()?;
+        let mut unstored = self.notes.lock();
+        let tail = self.tail.lock();
+        let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
+        let lsn = self.append_head(tail, &head).lsn;
+        unstored.record(notes, lsn);
+        Ok(lsn)
+    }
+}

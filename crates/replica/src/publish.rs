@@ -1,0 +1,203 @@
+//! Turning synced blocks into history and published knowledge.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Dot, KeyDelta, Knowledge, Position, Span, Unit, Vector};
+use itertools::Itertools;
+
+use crate::history::History;
+use crate::log::entry::{Entry, Head};
+use crate::log::tail::Commit;
+use crate::{Event, Origin, Positions, Record, Refusal, Replica, StorageError};
+
+/// Local writes to one map range that will share a record.
+struct Writes {
+    last: Position,
+    dot: Dot,
+    keys: Vec<KeyDelta>,
+}
+
+#[derive(Default)]
+pub(crate) struct Publisher {
+    knowledge: Knowledge,
+    /// The knowledge and the history position at the last cut.
+    pub at_cut: (Arc<Knowledge>, u64),
+    /// Whether history is left empty, because no link will read it.
+    discards_history: bool,
+    /// By the first position of their range.
+    writes: BTreeMap<Position, Writes>,
+    records: Vec<Record>,
+    /// The history position of the first of `records`.
+    position: u64,
+    /// How many of `records` came before a cut, and so must stay as they are.
+    sealed: usize,
+}
+
+impl Publisher {
+    /// Goes on from recovered knowledge, at this history position.
+    pub fn resume(&mut self, knowledge: Knowledge, position: u64) {
+        (self.knowledge, self.position) = (knowledge, position);
+    }
+
+    fn read(&mut self, commit: &mut Commit) -> Result<(), StorageError> {
+        let mut merged = take(&mut commit.merged).into_iter();
+        let mut content = commit.block.content();
+        while !content.is_empty() {
+            let entry = Entry::take(&mut content)?;
+            let mut keys = entry.keys();
+            match entry.head {
+                Head::Write { actor, ranges, .. } => {
+                    for range in ranges {
+                        let delta = if self.discards_history { None } else { keys.next().transpose()? };
+                        self.writes_to(range, Dot { actor, sequence: entry.sequence }).extend(delta);
+                    }
+                }
+                Head::Merge { span, gain } => {
+                    let merged = merged.next().expect("each merge entry has its keys beside the block");
+                    self.end_writes(&span);
+                    self.record(&span, &merged.origin, merged.keys, |before| before.join(&gain));
+                }
+                Head::Raise { span, dot } => {
+                    self.end_writes(&span);
+                    self.record(&span, &Origin::Local, Vec::new(), |before| before.with(dot));
+                }
+                Head::Drop { positions, .. } => {
+                    let span = Border::around(positions);
+                    self.end_writes(&span);
+                    self.record(&span, &Origin::Drop, Vec::new(), |_| Vector::default());
+                }
+                Head::Cut => {
+                    self.end_writes(&cellmesh_crdt::RING);
+                    self.sealed = self.records.len();
+                    self.at_cut = (Arc::new(self.knowledge.clone()), self.position + self.sealed as u64);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The deltas that a write with this dot to this range joins.
+    fn writes_to(&mut self, range: Positions, dot: Dot) -> &mut Vec<KeyDelta> {
+        let (first, last) = (*range.start(), *range.end());
+        if self.writes.get(&first).is_none_or(|writes| writes.last != last || writes.dot.actor != dot.actor) {
+            self.end_writes(&Border::around(range));
+        }
+        let writes = self.writes.entry(first).or_insert_with(|| Writes { last, dot, keys: Vec::new() });
+        writes.dot = dot;
+        &mut writes.keys
+    }
+
+    /// Makes records of the gathered writes that may overlap the span, so that they come before its next change.
+    fn end_writes(&mut self, span: &Span) {
+        let Some(start) = span.start.position() else { return };
+        let end = span.end.position().unwrap_or(Position(u64::MAX));
+        let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start);
+        let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(*first) < span.end);
+        for first in overlapping.collect_vec() {
+            let Writes { last, dot, keys } = self.writes.remove(&first).expect("it was just found");
+            self.record(&Border::around(first..=last), &Origin::Local, coalesce(keys), |before| before.with(dot));
+        }
+    }
+
+    /// Adds a record for each stretch of uniform knowledge in the span.
+    fn record(&mut self, span: &Span, origin: &Origin, mut keys: Vec<KeyDelta>, step: impl Fn(&Vector) -> Vector) {
+        let pieces = self.knowledge.pieces(span);
+        let is_uniform = pieces.len() == 1;
+        for (span, before) in pieces {
+            let after = step(&before);
+            let keys = if is_uniform { take(&mut keys) } else { KeyDelta::all_within(&keys, &span).collect() };
+            if after == before && keys.is_empty() {
+                continue;
+            }
+            self.knowledge.set(span.clone(), after.clone());
+            let record = Record { span, before, after, origin: origin.clone(), keys };
+            match self.records[self.sealed..].last_mut() {
+                Some(last) if continues(last, &record) => {
+                    last.span.end = record.span.end;
+                    last.keys.extend(record.keys);
+                }
+                _ => self.records.push(record),
+            }
+        }
+    }
+}
+
+/// Whether two records are pieces of one frame that can be one record again.
+fn continues(earlier: &Record, later: &Record) -> bool {
+    matches!(&later.span.start, Border::At { unit, .. } if unit.is_empty())
+        && matches!(later.origin, Origin::Frame { .. })
+        && earlier.span.end == later.span.start
+        && (&earlier.origin, &earlier.before, &earlier.after) == (&later.origin, &later.before, &later.after)
+}
+
+/// Sorts deltas that are in the order of their writes, and keeps each item's last state.
+fn coalesce(mut deltas: Vec<KeyDelta>) -> Vec<KeyDelta> {
+    deltas.sort_by_cached_key(|delta| (delta.position, delta.key.clone()));
+    deltas.dedup_by(|later, earlier| {
+        let same_key = later.order() == earlier.order();
+        if same_key && later.whole {
+            std::mem::swap(earlier, later);
+        } else if same_key {
+            earlier.units.append(&mut later.units);
+        }
+        same_key
+    });
+    for delta in deltas.iter_mut().filter(|delta| delta.units.len() > 1) {
+        delta.units.sort_by_cached_key(|unit| unit.name.clone());
+        delta.units.dedup_by(|later: &mut Unit, earlier| {
+            let same_unit = later.name == earlier.name;
+            if same_unit {
+                later.parts.drain(..).for_each(|part| earlier.list(part));
+            }
+            same_unit
+        });
+        delta.units.shrink_to_fit();
+    }
+    deltas.shrink_to_fit();
+    deltas
+}
+
+impl Replica {
+    /// Adds all that is synced to history and to the published knowledge, and returns whether there was any.
+    ///
+    /// The less often it is called, the more local writes share a record.
+    pub fn publish(&self) -> bool {
+        let mut publisher = self.publisher.lock();
+        let mut commits = take(&mut *self.synced_commits.lock());
+        let Some(lsn) = commits.last().map(|commit| commit.block.last) else { return false };
+        for commit in &mut commits {
+            publisher.read(commit).expect("the block was encoded by this process");
+        }
+        publisher.end_writes(&cellmesh_crdt::RING);
+        let records = take(&mut publisher.records).into_iter().map(History::sized).collect_vec();
+        (publisher.position, publisher.sealed) = (publisher.position + records.len() as u64, 0);
+        let knowledge = (!records.is_empty()).then(|| Arc::new(publisher.knowledge.clone()));
+
+        let mut history = self.history.write();
+        let expelled = history.extend(records, if publisher.discards_history { 0 } else { self.config.history_bytes });
+        let outdated = knowledge.map(|knowledge| std::mem::replace(&mut history.published.knowledge, knowledge));
+        history.published.lsn = lsn;
+        drop(history);
+        self.health.announce(Event::Published);
+        drop((expelled, outdated));
+
+        let mut tail = self.tail.lock();
+        commits.into_iter().for_each(|commit| tail.recycle(commit.block));
+        self.relieve(tail);
+        true
+    }
+
+    /// Says whether any link may tail history. A cell with no peers saves the work of keeping it.
+    pub fn keep_history(&self, keep: bool) {
+        self.publisher.lock().discards_history = !keep;
+    }
+
+    /// Syncs and publishes all that is in the log.
+    pub fn settle(&self) -> Result<(), Refusal> {
+        self.write_log()?;
+        self.publish();
+        Ok(())
+    }
+}

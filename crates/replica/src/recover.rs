@@ -1,0 +1,153 @@
+//! Opening a replica: the store as it was last flushed, and the log from there on.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Span, Vector, probe};
+
+use crate::log::block;
+use crate::log::entry::{Entry, Head};
+use crate::log::segments::{Segment, Segments};
+use crate::store::meta::Meta;
+use crate::{Config, LogDevice, Lsn, Refusal, Replica, StorageError, Store};
+
+impl Replica {
+    /// Opens what a disk holds. Every start needs a new random actor. Nothing is served or accepted at first.
+    pub fn open(
+        config: Config,
+        store: Arc<dyn Store>,
+        log: Arc<dyn LogDevice>,
+        actor: Actor,
+    ) -> Result<Self, StorageError> {
+        let meta = Meta::read(&*store)?;
+        let mut listed = log.list()?;
+        listed.sort_unstable();
+        let segments = Segments::new(&config, log, listed.last().map_or(0, |(number, _)| *number));
+        let lsn = meta.lsn;
+        let mut replica = Self::assemble(config, store, segments, meta, actor);
+
+        let mut replay = Replay { replica: &replica, lsn, rises: Default::default() };
+        for (number, bytes) in listed {
+            replay.segment(number, bytes)?;
+        }
+        replay.raise_knowledge();
+        let lsn = replay.lsn;
+
+        replica.is_new = lsn == Lsn::default();
+        replica.synced.store(lsn.0, Ordering::Release);
+        replica.tail.get_mut().resume_after(lsn);
+        let knowledge = replica.knowledge.get_mut().clone();
+        let published = &mut replica.history.get_mut().published;
+        // Position 0 stands for the store as it was opened, which history does not reach back to.
+        (published.knowledge, published.history, published.lsn) = (Arc::new(knowledge.clone()), 1..1, lsn);
+        replica.publisher.get_mut().resume(knowledge, 1);
+        Ok(replica)
+    }
+}
+
+struct Replay<'a> {
+    replica: &'a Replica,
+    /// The place of the last entry that the replica has.
+    lsn: Lsn,
+    /// The last write of each actor to each range, where the knowledge does not show it yet.
+    rises: std::collections::BTreeMap<(u64, u64, Actor), u64>,
+}
+
+impl Replay<'_> {
+    fn segment(&mut self, number: u64, bytes: usize) -> Result<(), StorageError> {
+        let segments = &self.replica.segments;
+        let before = self.lsn;
+        for found in block::find_all(number, &segments.device.read(number)?) {
+            let block::Found { first, mut content } = found?;
+            if first.0 > self.lsn.0 + 1 {
+                // A block is written only after the one before it is synced, so this is no torn end.
+                let missing =
+                    format!("log entries {} to {} are missing or fail their checksum", self.lsn.0 + 1, first.0 - 1);
+                return Err(StorageError::Damaged(missing));
+            }
+            let mut lsn = first;
+            while !content.is_empty() {
+                let entry = Entry::take(&mut content)?;
+                if lsn > self.lsn {
+                    self.lsn = lsn;
+                    self.entry(entry)?;
+                }
+                lsn.0 += 1;
+            }
+        }
+        if self.lsn == before {
+            return segments.reuse(Segment { number, bytes, last: before }, self.replica.config.log_trim_bytes);
+        }
+        // What a killed process wrote and never synced has now been seen, so it must outlive a loss of power.
+        segments.device.sync(number)?;
+        segments.close(Segment { number, bytes, last: self.lsn });
+        self.write_back_if_due()
+    }
+
+    fn entry(&mut self, entry: Entry) -> Result<(), StorageError> {
+        let replica = self.replica;
+        let mut keys = entry.keys();
+        match entry.head {
+            Head::Write { actor, ranges, notes } => {
+                keys.try_for_each(|delta| self.apply(&RING, &delta?))?;
+                self.rises.extend(ranges.iter().map(|range| ((range.start().0, range.end().0, actor), entry.sequence)));
+                if !notes.is_empty() {
+                    replica.notes.lock().record(notes, self.lsn);
+                }
+            }
+            Head::Merge { span, gain } => {
+                keys.try_for_each(|delta| self.apply(&span, &delta?))?;
+                replica.knowledge.lock().raise(&span, &gain);
+            }
+            Head::Raise { span, dot } => replica.knowledge.lock().raise(&span, &Vector::from_iter([dot])),
+            Head::Drop { positions, notes } => {
+                probe!("a drop is replayed");
+                self.raise_knowledge();
+                replica.forget(&mut replica.cache.lock_all(), &positions);
+                replica.knowledge.lock().set(Border::around(positions), Vector::default());
+                replica.notes.lock().record(notes, self.lsn);
+            }
+            Head::Cut => {}
+        }
+        Ok(())
+    }
+
+    fn apply(&self, span: &Span, delta: &KeyDelta) -> Result<(), StorageError> {
+        let cache = &self.replica.cache;
+        let mut locked = cache.lock([delta.position]);
+        let shard = locked.shard(delta.position);
+        let mut entry = shard.take(cache, delta.position, &delta.key, None)?;
+        entry.apply(&cache.backing, shard.epoch, span, delta)?;
+        self.replica.tail.lock().dirty_bytes += shard.put_back(cache, entry);
+        Ok(())
+    }
+
+    fn raise_knowledge(&mut self) {
+        let mut knowledge = self.replica.knowledge.lock();
+        for ((first, last, actor), sequence) in take(&mut self.rises) {
+            let span = Border::around(cellmesh_crdt::Position(first)..=cellmesh_crdt::Position(last));
+            knowledge.raise(&span, &Vector::from_iter([Dot { actor, sequence }]));
+        }
+    }
+
+    /// Keeps a long replay inside the memory budget.
+    fn write_back_if_due(&mut self) -> Result<(), StorageError> {
+        let replica = self.replica;
+        let mut tail = replica.tail.lock();
+        if tail.dirty_bytes <= replica.config.unwritten_bytes_max || !replica.segments.device.has_room() {
+            return Ok(());
+        }
+        probe!("a replay writes back");
+        tail.resume_after(self.lsn);
+        drop(tail);
+        self.raise_knowledge();
+        let knowledge = Arc::new(replica.knowledge.lock().clone());
+        match replica.cut(|tail| tail.lsn()) {
+            Ok(Some(mut cut)) => replica.store_cut(&mut cut, knowledge, 0),
+            Ok(None) => Ok(()),
+            Err(Refusal::Stopped(error)) => Err(error),
+            Err(other) => Err(StorageError::Failed(other.to_string())),
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The replica's shared state, and what can be asked of it as a whole.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans};
+use parking_lot::{Mutex, RwLock};
+
+use crate::cache::{Backing, Cache};
+use crate::health::Health;
+use crate::history::History;
+use crate::log::segments::Segments;
+use crate::log::tail::{Commit, LogWriter, Tail};
+use crate::notes::UnstoredNotes;
+use crate::publish::Publisher;
+use crate::scope::Layout;
+use crate::snapshot::Stored;
+use crate::span_lock::SpanLock;
+use crate::store::meta::Meta;
+use crate::store::row::RowCodec;
+use crate::write_back::Cut;
+use crate::{Config, Event, Lsn, Refusal, Store};
+
+/// One cell's data. All methods may be called from any thread.
+pub struct Replica {
+    pub(crate) config: Config,
+    pub(crate) cache: Cache,
+    pub(crate) span_lock: SpanLock,
+    pub(crate) accepted: RwLock<Spans>,
+    /// The knowledge at the end of the log, but for the tail's rises: use [`Replica::lock_knowledge`].
+    pub(crate) knowledge: Mutex<Knowledge>,
+    pub(crate) notes: Mutex<UnstoredNotes>,
+    pub(crate) tail: Mutex<Tail>,
+    pub(crate) log_writer: Mutex<LogWriter>,
+    pub(crate) segments: Segments,
+    pub(crate) synced: AtomicU64,
+    pub(crate) synced_commits: Mutex<Vec<Commit>>,
+    pub(crate) publisher: Mutex<Publisher>,
+    pub(crate) history: RwLock<History>,
+    /// Held for a whole write-back. It keeps an epoch that found the disk full.
+    pub(crate) unstored_cut: Mutex<Option<Cut>>,
+    pub(crate) stored: Mutex<Arc<Stored>>,
+    /// Held while the log is trimmed, or kept from being trimmed.
+    pub(crate) trimming: Mutex<()>,
+    /// The latest time of another cell's write that was near enough to this cell's clock.
+    pub(crate) adopted_time_ms: AtomicU64,
+    pub(crate) fresh_names: AtomicU64,
+    pub(crate) busy: AtomicBool,
+    pub(crate) is_new: bool,
+    pub(crate) health: Arc<Health>,
+}
+
+impl Replica {
+    /// A replica with the store's state, before its log is replayed.
+    pub(crate) fn assemble(
+        config: Config,
+        store: Arc<dyn Store>,
+        segments: Segments,
+        meta: Meta,
+        actor: Actor,
+    ) -> Self {
+        let Meta { lsn, knowledge, actors } = meta;
+        let stored =
+            Stored { rows: store.snapshot(), knowledge: Arc::new(knowledge.clone()), lsn, history_position: 0 };
+        let backing = Backing {
+            store,
+            codec: Arc::new(RowCodec { actors, payload_apart_bytes_min: config.payload_apart_bytes_min }),
+            units_per_row_max: config.units_per_row_max,
+            units_cached_by_scan_max: config.units_cached_by_scan_max,
+        };
+        Self {
+            cache: Cache::new(&config, backing, &Arc::new(Layout::new(actor))),
+            config,
+            span_lock: SpanLock::default(),
+            accepted: RwLock::default(),
+            knowledge: Mutex::new(knowledge),
+            notes: Mutex::default(),
+            tail: Mutex::new(Tail::new(actor, lsn)),
+            log_writer: Mutex::default(),
+            segments,
+            synced: AtomicU64::new(lsn.0),
+            synced_commits: Mutex::default(),
+            publisher: Mutex::default(),
+            history: RwLock::default(),
+            unstored_cut: Mutex::default(),
+            stored: Mutex::new(Arc::new(stored)),
+            trimming: Mutex::default(),
+            adopted_time_ms: AtomicU64::new(0),
+            fresh_names: AtomicU64::new(0),
+            busy: AtomicBool::new(false),
+            is_new: false,
+            health: Arc::default(),
+        }
+    }
+
+    /// Sets the one observer of events. The steps may have work from before, so a driver starts by calling each.
+    pub fn observe(&self, observer: impl Fn(Event) + Send + Sync + 'static) {
+        assert!(self.health.observer.set(Box::new(observer)).is_ok(), "a replica has one observer");
+    }
+
+    /// Whether the disk held nothing when the replica was opened.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// The actor that writes now.
+    pub fn actor(&self) -> Actor {
+        self.last_dot().actor
+    }
+
+    /// The actor's last write, synced or not. Its sequence number is 0 if there was none.
+    pub fn last_dot(&self) -> Dot {
+        self.tail.lock().last_dot
+    }
+
+    /// The place up to which the log is on disk.
+    pub fn synced(&self) -> Lsn {
+        Lsn(self.synced.load(Ordering::Acquire))
+    }
+
+    /// The knowledge over a span as of the end of the log. It may be told once the place that comes with it is synced.
+    pub fn latest(&self, span: &Span) -> (Knowledge, Lsn) {
+        let (knowledge, lsn) = self.lock_knowledge();
+        (knowledge.within(span), lsn)
+    }
+
+    /// About how much memory the cached keys take.
+    pub fn cache_bytes(&self) -> usize {
+        self.cache.bytes()
+    }
+
+    /// Why a write would be refused now for more than a moment, if it would.
+    pub fn health(&self) -> Result<(), Refusal> {
+        self.health.check_room()
+    }
+
+    /// Why a write would be refused now, if it would.
+    pub fn check_writable(&self) -> Result<(), Refusal> {
+        self.health()?;
+        if self.busy.load(Ordering::Relaxed) { Err(Refusal::Busy) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,181 @@
+//! What the cell serves and accepts, who writes, and the changes to knowledge that touch no item.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, RING, Span, Spans, Vector, overlap, probe};
+use parking_lot::MutexGuard;
+
+use crate::cache::Epoch;
+use crate::cache::shard::Shard;
+use crate::log::entry::Head;
+use crate::log::tail::Rises;
+use crate::{Lsn, Note, Positions, Refusal, Replica};
+
+/// What a command must know of its keys' surroundings. It changes only while every shard is locked.
+#[derive(Clone)]
+pub(crate) struct Layout {
+    actor: Actor,
+    /// The served map ranges in order, each with its latest collection round.
+    served: Vec<(Positions, u64)>,
+    /// The dropped ranges whose rows the store may still have, each with the epoch that deletes them.
+    pub dropped: Vec<(Positions, Epoch)>,
+}
+
+/// The served range that a key lies in.
+pub(crate) struct Served {
+    pub actor: Actor,
+    pub index: usize,
+    pub positions: Positions,
+    pub round: u64,
+}
+
+impl Layout {
+    pub fn new(actor: Actor) -> Self {
+        Self { actor, served: Vec::new(), dropped: Vec::new() }
+    }
+
+    pub fn served(&self, position: Position) -> Option<Served> {
+        let index = self.served.partition_point(|(range, _)| *range.end() < position);
+        let (range, round) = self.served.get(index).filter(|(range, _)| range.contains(&position))?;
+        Some(Served { actor: self.actor, index, positions: range.clone(), round: *round })
+    }
+
+    /// Whether the store's rows at this position are left over from before a drop.
+    pub fn hides(&self, position: Position, stored: Epoch) -> bool {
+        self.dropped.iter().any(|(range, epoch)| *epoch > stored && range.contains(&position))
+    }
+
+    fn rounds_over(&self, span: &Span) -> impl Iterator<Item = u64> {
+        self.served.iter().filter(|(range, _)| meets(range, span)).map(|(_, round)| *round)
+    }
+}
+
+fn meets(range: &Positions, span: &Span) -> bool {
+    overlap(&Border::around(range.clone()), span).is_some()
+}
+
+fn change_layout(shards: &mut [MutexGuard<Shard>], change: impl FnOnce(&mut Layout)) {
+    let mut layout = Layout::clone(&shards[0].layout);
+    change(&mut layout);
+    let layout = Arc::new(layout);
+    shards.iter_mut().for_each(|shard| shard.layout = layout.clone());
+}
+
+impl Replica {
+    /// Sets the map ranges whose keys commands may use. They must not overlap. At first there are none.
+    ///
+    /// A write raises the cell's own entry over its range. Once this returns, no write lands outside them.
+    pub fn set_served(&self, mut ranges: Vec<Positions>) {
+        ranges.sort_unstable_by_key(|range| *range.start());
+        assert!(ranges.is_sorted_by(|left, right| left.end() < right.start()), "served ranges overlap");
+        let mut shards = self.cache.lock_all();
+        let (knowledge, _) = self.lock_knowledge();
+        self.tail.lock().rises = Rises::over(ranges.iter().cloned());
+        change_layout(&mut shards, |layout| {
+            let with_round = |range: Positions| {
+                let span = Border::around(range.clone());
+                let known = knowledge.pieces(&span).into_iter().map(|(_, vector)| vector.get(Actor::ROUND));
+                let round = known.chain(layout.rounds_over(&span)).max().unwrap_or(0);
+                (range, round)
+            };
+            layout.served = ranges.into_iter().map(with_round).collect();
+        });
+    }
+
+    /// Sets the spans that frames are accepted for. At first there are none.
+    ///
+    /// It waits for the merges under way, so once it returns no merge lands outside them.
+    pub fn set_accepted(&self, spans: Spans) {
+        if *self.accepted.read() != spans {
+            let _merges_paused = self.span_lock.lock(&RING);
+            *self.accepted.write() = spans;
+        }
+    }
+
+    /// Makes all later writes in the name of a new actor, as a cell must before it serves a range that it dropped.
+    pub fn renew_actor(&self, actor: Actor) {
+        let mut shards = self.cache.lock_all();
+        let _rises_taken = self.lock_knowledge();
+        self.tail.lock().last_dot = Dot { actor, sequence: 0 };
+        change_layout(&mut shards, |layout| layout.actor = actor);
+    }
+
+    /// Raises the cell's own entry over all that it serves, so that neighbouring knowledge coalesces.
+    ///
+    /// Call it now and then. It logs nothing if there was no write since the last call.
+    pub fn raise_own_entry(&self) -> Result<(), Refusal> {
+        self.health()?;
+        // Any one shard keeps the layout from changing.
+        let mut locked = self.cache.lock([Position(0)]);
+        let layout = &locked.shard(Position(0)).layout;
+        let served: Spans = layout.served.iter().map(|(range, _)| Border::around(range.clone())).collect();
+        let dot = self.last_dot();
+        let (mut knowledge, _) = self.lock_knowledge();
+        for span in served {
+            self.raise(&mut knowledge, span, dot);
+        }
+        Ok(())
+    }
+
+    /// Adds a collection round to the knowledge over a span.
+    pub fn open_round(&self, span: &Span, round: u64) -> Result<Lsn, Refusal> {
+        self.health()?;
+        let _merges_paused = self.span_lock.lock(span);
+        self.hear_of_round(span, round);
+        self.raise(&mut self.lock_knowledge().0, span.clone(), Dot { actor: Actor::ROUND, sequence: round });
+        // A range that began to be served between the two steps took its round from the knowledge before.
+        self.hear_of_round(span, round);
+        Ok(self.tail.lock().lsn())
+    }
+
+    fn raise(&self, knowledge: &mut Knowledge, span: Span, dot: Dot) {
+        let vector = Vector::from_iter([dot]);
+        if !knowledge.covers(&span, &vector) {
+            knowledge.raise(&span, &vector);
+            self.append_head(self.tail.lock(), &Head::Raise { span, dot });
+        }
+    }
+
+    /// Tells commands of a round. It must come before the knowledge shows the round, so that no run of an earlier
+    /// round is extended after a report has named this one.
+    pub(crate) fn hear_of_round(&self, span: &Span, round: u64) {
+        let is_news = |layout: &Layout| layout.rounds_over(span).any(|known| known < round);
+        if round > 0 && is_news(&self.cache.lock([Position(0)]).shard(Position(0)).layout) {
+            change_layout(&mut self.cache.lock_all(), |layout| {
+                let within = layout.served.iter_mut().filter(|(range, _)| meets(range, span));
+                within.for_each(|(_, known)| *known = round.max(*known));
+            });
+        }
+    }
+
+    /// Deletes all data and knowledge in a range that is not served, and saves the notes in the same entry.
+    pub fn drop_range(&self, positions: Positions, notes: Vec<Note>) -> Result<Lsn, Refusal> {
+        // A drop is let through on a full disk, since it is a way to make room.
+        self.health.check_not_stopped()?;
+        probe!("a range is dropped");
+        let span = Border::around(positions.clone());
+        let _merges_paused = self.span_lock.lock(&span);
+        let mut shards = self.cache.lock_all();
+        assert!(shards[0].layout.rounds_over(&span).next().is_none(), "a served range is dropped");
+        self.forget(&mut shards, &positions);
+        let (mut knowledge, _) = self.lock_knowledge();
+        knowledge.set(span, Vector::default());
+        let mut unstored_notes = self.notes.lock();
+        let lsn = self.append_head(self.tail.lock(), &Head::Drop { positions, notes: notes.clone() }).lsn;
+        unstored_notes.record(notes, lsn);
+        Ok(lsn)
+    }
+
+    /// Takes a range's keys out of the cache, and hides its rows until the next batch has deleted them.
+    pub(crate) fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
+        let (epoch, stored) = (shards[0].epoch, self.cache.stored_epoch());
+        change_layout(shards, |layout| {
+            layout.dropped.retain(|(_, deleted_in)| *deleted_in > stored);
+            layout.dropped.push((positions.clone(), epoch));
+        });
+        for shard in shards {
+            shard.forget(&self.cache.backing, positions);
+            shard.report(&self.cache);
+        }
+    }
+}

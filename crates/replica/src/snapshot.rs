@@ -1,0 +1,143 @@
+//! Snapshots: rows and the knowledge that they amount to, for a sweep to walk at its own pace.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit};
+
+use crate::health::Health;
+use crate::store::row::{Apart, Decoded, Head, RowCodec};
+use crate::store::{Rows, Table, row_key};
+use crate::{Lsn, Refusal, Replica, StorageError};
+
+/// The store after its latest batch.
+pub(crate) struct Stored {
+    pub rows: Box<dyn Rows>,
+    pub knowledge: Arc<Knowledge>,
+    pub lsn: Lsn,
+    pub history_position: u64,
+}
+
+/// A unit with all its dots. Its large payloads are empty until [`Snapshot::load`] reads them.
+#[derive(Clone, Debug)]
+pub struct StoredUnit {
+    /// The key's position.
+    pub position: Position,
+    /// The key.
+    pub key: Blob,
+    /// The unit.
+    pub unit: Unit,
+    apart: Vec<Apart>,
+    has_own_row: bool,
+}
+
+impl StoredUnit {
+    /// The bytes of the unit's names and payloads, the large ones included.
+    pub fn content_bytes(&self) -> usize {
+        self.unit.content_bytes() + self.apart.iter().map(|apart| apart.bytes).sum::<usize>()
+    }
+}
+
+/// One span's synced state at one moment. It keeps the store from freeing space, so hold it no longer than needed.
+#[derive(Clone)]
+pub struct Snapshot {
+    stored: Arc<Stored>,
+    codec: Arc<RowCodec>,
+    history_position: u64,
+    health: Arc<Health>,
+}
+
+impl Snapshot {
+    /// The knowledge that the rows amount to.
+    pub fn knowledge(&self) -> &Arc<Knowledge> {
+        &self.stored.knowledge
+    }
+
+    /// Where the span's history goes on from.
+    pub fn history_position(&self) -> u64 {
+        self.history_position
+    }
+
+    /// Visits the units in a span, in order, until the visitor breaks.
+    pub fn scan(&self, span: &Span, mut visit: impl FnMut(StoredUnit) -> ControlFlow<()>) -> Result<(), Refusal> {
+        scan_rows(&*self.stored.rows, &self.codec, span, &mut visit).map_err(|error| self.health.read_failed(error))
+    }
+
+    /// The wanted parts of a unit, with all their payloads.
+    pub fn load(&self, stored: &StoredUnit, wanted: impl Fn(&Part) -> bool) -> Result<Unit, Refusal> {
+        let StoredUnit { position, key, unit, .. } = stored;
+        let row = || match stored.has_own_row {
+            true => row_key::unit(*position, key, &unit.name),
+            false => row_key::head(*position, key),
+        };
+        let mut loaded = Unit::named(unit.name.clone());
+        for (index, part) in unit.parts.iter().enumerate().filter(|(_, part)| wanted(part)) {
+            let mut part = part.clone();
+            for apart in stored.apart.iter().filter(|apart| apart.part == index) {
+                let payload = apart.read(&*self.stored.rows, &row());
+                part.versions[apart.version].payload = payload.map_err(|error| self.health.read_failed(error))?;
+            }
+            loaded.parts.push(part);
+        }
+        Ok(loaded)
+    }
+}
+
+/// Visits the stored units in a span, in order.
+pub(crate) fn scan_rows(
+    rows: &dyn Rows,
+    codec: &RowCodec,
+    span: &Span,
+    visit: &mut dyn FnMut(StoredUnit) -> ControlFlow<()>,
+) -> Result<(), StorageError> {
+    let mut visit_row = |row: &[u8], value: &[u8]| {
+        let row_key::Parsed { position, key, unit: name } = row_key::parse(row)?;
+        let Decoded { units, apart } = match name {
+            Some(name) => codec.decode_unit(name, value)?,
+            None => match codec.decode_head(value)? {
+                Head::Whole(decoded) => decoded,
+                Head::Split { .. } => Decoded::default(),
+            },
+        };
+        let is_within =
+            |name: &[u8]| span.start.precedes(position, &key, name) && !span.end.precedes(position, &key, name);
+        Ok(units.into_iter().enumerate().filter(|(_, unit)| is_within(&unit.name)).try_for_each(|(index, unit)| {
+            let apart = apart.iter().filter(|apart| apart.unit == index).copied().collect();
+            visit(StoredUnit { position, key: key.clone(), unit, apart, has_own_row: name.is_some() })
+        }))
+    };
+    if let Border::At { position, key, unit } = &span.start
+        && !unit.is_empty()
+    {
+        let row = row_key::head(*position, key);
+        if let Some(value) = rows.get(Table::Items, &row)?
+            && visit_row(&row, &value)?.is_break()
+        {
+            return Ok(());
+        }
+    }
+    if span.is_empty() {
+        return Ok(());
+    }
+    rows.scan(Table::Items, row_key::borrow(&row_key::span(span)), &mut visit_row)
+}
+
+impl Replica {
+    /// A snapshot that is valid within the span, and has all that was published there before the call.
+    ///
+    /// If the store is behind there, this writes back first. On a disk that takes no writes it is as recent as
+    /// the store.
+    pub fn snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
+        let published = self.published();
+        let mut stored = self.stored.lock().clone();
+        let mut history_position = published.history.end;
+        if stored.knowledge.within(span) != published.knowledge.within(span) {
+            // A failure is in the replica's health, and what the store has can still be sent.
+            let _ = self.write_back();
+            stored = self.stored.lock().clone();
+            history_position = stored.history_position;
+        }
+        self.health.check_readable()?;
+        Ok(Snapshot { stored, codec: self.cache.backing.codec.clone(), history_position, health: self.health.clone() })
+    }
+}

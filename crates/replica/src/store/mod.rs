@@ -1,0 +1,109 @@
+//! The sorted store behind the cache, and how keys are laid out in it.
+
+pub(crate) mod actors;
+pub(crate) mod meta;
+pub(crate) mod row;
+pub(crate) mod row_key;
+
+use std::ops::{ControlFlow, Range};
+
+use cellmesh_crdt::Blob;
+use serde::{Deserialize, Serialize};
+
+use crate::StorageError;
+
+/// One of the store's sorted tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    /// Knowledge, the place in the log, and notes.
+    Meta,
+    /// Keys with their dots and small payloads.
+    Items,
+    /// Large payloads.
+    Payloads,
+}
+
+impl Table {
+    /// Every table, in the order of their discriminants.
+    pub const ALL: [Self; 3] = [Self::Meta, Self::Items, Self::Payloads];
+}
+
+/// One row to write or delete.
+#[derive(Clone, Debug)]
+pub struct Change {
+    /// The row's table.
+    pub table: Table,
+    /// The row's key.
+    pub key: Vec<u8>,
+    /// Its new value, or none to delete it.
+    pub value: Option<Blob>,
+}
+
+/// Changes that take effect together: first the cleared ranges, then the rows.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// Ranges of row keys to empty.
+    pub cleared: Vec<(Table, Range<Vec<u8>>)>,
+    /// Rows to write or delete, each at most once.
+    pub changes: Vec<Change>,
+}
+
+impl Batch {
+    pub(crate) fn set(&mut self, table: Table, key: Vec<u8>, value: Option<Blob>) {
+        self.changes.push(Change { table, key, value });
+    }
+
+    /// Empties a range of rows, and the payloads that are stored apart from them.
+    pub(crate) fn clear_items(&mut self, rows: Range<Vec<u8>>) {
+        self.cleared.extend([(Table::Items, rows.clone()), (Table::Payloads, rows)]);
+    }
+
+    pub(crate) fn append(&mut self, other: Self) {
+        self.cleared.extend(other.cleared);
+        self.changes.extend(other.changes);
+    }
+}
+
+/// Takes a row's key and value, and says whether to go on.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StorageError> + 'a;
+
+/// Rows to read: the live store, or a snapshot of it.
+pub trait Rows: Send + Sync {
+    /// The value of one row.
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError>;
+
+    /// Visits a range of rows in order, as they were when the call began.
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError>;
+}
+
+/// A sorted store with no log of its own. After a crash it holds some prefix of its batches, each one whole.
+pub trait Store: Rows {
+    /// Applies a batch, which need not be durable yet.
+    fn write(&self, batch: &Batch) -> Result<(), StorageError>;
+
+    /// Makes every batch that was written before the call durable.
+    fn flush(&self) -> Result<(), StorageError>;
+
+    /// The rows as they are now.
+    fn snapshot(&self) -> Box<dyn Rows>;
+
+    /// About how many bytes a range of rows takes.
+    fn approximate_bytes(&self, table: Table, keys: Range<&[u8]>) -> u64;
+}
+
+/// Appends one value to a stored record.
+pub(crate) fn put(output: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::to_io(value, output).expect("writing to memory cannot fail");
+}
+
+/// Reads one value off the front of a stored record.
+pub(crate) fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, StorageError> {
+    let (value, rest) = postcard::take_from_bytes(input)?;
+    *input = rest;
+    Ok(value)
+}
+
+/// The error for stored bytes that make no sense.
+pub(crate) fn damaged(what: &str) -> StorageError {
+    StorageError::Damaged(what.to_owned())
+}

@@ -1,0 +1,188 @@
+//! Row values: units with their dots. Large payloads are stored apart, so that a sweep need not read them.
+//!
+//! A head row holds a small key whole, or else the number of units that the key is split into.
+
+use std::slice;
+
+use cellmesh_crdt::{Blob, Dot, Part, Unit, Version};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::actors::ActorTable;
+use super::{Batch, Rows, Table, damaged, put, row_key, take};
+use crate::StorageError;
+
+const WHOLE: u8 = 0;
+const SPLIT: u8 = 1;
+
+pub(crate) type Units = SmallVec<[Unit; 1]>;
+
+/// Which payloads the store holds apart from one row, so that those that stay are not written again.
+pub(crate) type Fingerprints = Box<[u64]>;
+
+/// Where a payload that is stored apart belongs in its row's units.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Apart {
+    pub ordinal: usize,
+    pub unit: usize,
+    pub part: usize,
+    pub version: usize,
+    pub bytes: usize,
+}
+
+impl Apart {
+    pub fn read(&self, rows: &dyn Rows, row: &[u8]) -> Result<Blob, StorageError> {
+        let payload = rows.get(Table::Payloads, &row_key::payload(row, self.ordinal))?;
+        payload.filter(|payload| payload.len() == self.bytes).ok_or_else(|| damaged("a large payload is missing"))
+    }
+}
+
+/// A row's units. The payloads that are stored apart are empty until [`Decoded::complete`].
+#[derive(Default)]
+pub(crate) struct Decoded {
+    pub units: Units,
+    pub apart: Vec<Apart>,
+}
+
+impl Decoded {
+    pub fn complete(mut self, rows: &dyn Rows, row: &[u8]) -> Result<(Units, Fingerprints), StorageError> {
+        let mut fingerprints = Vec::with_capacity(self.apart.len());
+        for apart in &self.apart {
+            let Unit { name, parts } = &mut self.units[apart.unit];
+            let part = &mut parts[apart.part];
+            part.versions[apart.version].payload = apart.read(rows, row)?;
+            fingerprints.push(fingerprint(name, &part.name, part.versions[apart.version].dot));
+        }
+        Ok((self.units, fingerprints.into()))
+    }
+}
+
+pub(crate) enum Head {
+    Whole(Decoded),
+    Split { units: u64 },
+}
+
+/// An item and a dot name one payload for ever.
+fn fingerprint(unit: &[u8], part: &[u8], dot: Dot) -> u64 {
+    let names = xxh3_64_with_seed(part, xxh3_64_with_seed(unit, dot.actor.0));
+    xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names)
+}
+
+/// What a row is to hold.
+pub(crate) enum Content<'a> {
+    Nothing,
+    Whole(&'a [Unit]),
+    Split { units: u64 },
+    Unit(&'a Unit),
+}
+
+pub(crate) struct RowCodec {
+    pub actors: ActorTable,
+    pub payload_apart_bytes_min: usize,
+}
+
+impl RowCodec {
+    /// Adds a row to the batch, with the changes to its payloads since `stored` was last brought up to date.
+    pub fn write(&self, row: Vec<u8>, content: &Content, stored: &mut Fingerprints, batch: &mut Batch) {
+        let mut fingerprints = Vec::new();
+        let value = self.encode(content, &mut |fingerprint, payload| {
+            if stored.get(fingerprints.len()) != Some(&fingerprint) {
+                batch.set(Table::Payloads, row_key::payload(&row, fingerprints.len()), Some(payload.clone()));
+            }
+            fingerprints.push(fingerprint);
+        });
+        for ordinal in fingerprints.len()..stored.len() {
+            batch.set(Table::Payloads, row_key::payload(&row, ordinal), None);
+        }
+        *stored = fingerprints.into();
+        batch.set(Table::Items, row, value);
+    }
+
+    /// A row's value. Each payload that belongs apart is passed to `apart` with its fingerprint.
+    pub fn encode(&self, content: &Content, apart: &mut dyn FnMut(u64, &Blob)) -> Option<Blob> {
+        let mut value = Vec::with_capacity(512);
+        let units = match *content {
+            Content::Nothing => return None,
+            Content::Split { units } => {
+                put(&mut value, &(SPLIT, units));
+                &[]
+            }
+            Content::Whole(units) => {
+                value.push(WHOLE);
+                units
+            }
+            Content::Unit(unit) => slice::from_ref(unit),
+        };
+        for unit in units {
+            if matches!(content, Content::Whole(_)) {
+                put(&mut value, &unit.name);
+            }
+            self.encode_parts(unit, &mut value, apart);
+        }
+        Some(Blob::new(&value))
+    }
+
+    fn encode_parts(&self, unit: &Unit, value: &mut Vec<u8>, apart: &mut dyn FnMut(u64, &Blob)) {
+        put(value, &unit.parts.len());
+        for part in &unit.parts {
+            put(value, &(&part.name, part.versions.len()));
+            for Version { dot, time_ms, payload } in &part.versions {
+                let is_apart = payload.len() >= self.payload_apart_bytes_min;
+                let size = payload.len() << 1 | usize::from(is_apart);
+                put(value, &(self.actors.index(dot.actor), dot.sequence, time_ms, size));
+                if is_apart {
+                    apart(fingerprint(&unit.name, &part.name, *dot), payload);
+                } else {
+                    value.extend_from_slice(payload);
+                }
+            }
+        }
+    }
+
+    pub fn decode_head(&self, mut value: &[u8]) -> Result<Head, StorageError> {
+        match take(&mut value)? {
+            SPLIT => Ok(Head::Split { units: take(&mut value)? }),
+            WHOLE => {
+                let mut decoded = Decoded::default();
+                while !value.is_empty() {
+                    let name = take(&mut value)?;
+                    self.decode_parts(name, &mut value, &mut decoded)?;
+                }
+                Ok(Head::Whole(decoded))
+            }
+            _ => Err(damaged("a head row is of an unknown kind")),
+        }
+    }
+
+    pub fn decode_unit(&self, name: &[u8], mut value: &[u8]) -> Result<Decoded, StorageError> {
+        let mut decoded = Decoded::default();
+        self.decode_parts(name.into(), &mut value, &mut decoded)?;
+        Ok(decoded)
+    }
+
+    fn decode_parts(&self, name: Blob, value: &mut &[u8], decoded: &mut Decoded) -> Result<(), StorageError> {
+        let mut unit = Unit::named(name);
+        for part_index in 0..take(value)? {
+            let mut part = Part { name: take(value)?, versions: SmallVec::new() };
+            for version in 0..take(value)? {
+                let (actor, sequence, time_ms, size): (usize, u64, u64, usize) = take(value)?;
+                let bytes = size >> 1;
+                let payload = if size & 1 == 1 {
+                    let (ordinal, unit) = (decoded.apart.len(), decoded.units.len());
+                    decoded.apart.push(Apart { ordinal, unit, part: part_index, version, bytes });
+                    Blob::default()
+                } else {
+                    value.split_off(..bytes).ok_or_else(|| damaged("a row is cut short"))?.into()
+                };
+                part.versions.push(Version {
+                    dot: Dot { actor: self.actors.actor(actor)?, sequence },
+                    time_ms,
+                    payload,
+                });
+            }
+            unit.parts.push(part);
+        }
+        decoded.units.push(unit);
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Bringing the store up to one place in the log, and freeing the log below it.
+
+use std::mem::take;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Knowledge};
+use parking_lot::MutexGuard;
+
+use crate::log::entry::Head;
+use crate::snapshot::Stored;
+use crate::store::meta::{self, Meta};
+use crate::store::{Batch, Table, row_key};
+use crate::{Lsn, Refusal, Replica, StorageError};
+
+/// An ended epoch, encoded.
+pub(crate) struct Cut {
+    pub batch: Batch,
+    pub lsn: Lsn,
+}
+
+impl Replica {
+    /// Writes all that has changed to the store, and returns whether anything had.
+    ///
+    /// It syncs and publishes the log as far as it needs to, since the store takes only synced changes.
+    pub fn write_back(&self) -> Result<bool, Refusal> {
+        let mut unstored = self.unstored_cut.lock();
+        let retried = self.store_synced(&mut unstored)?;
+        *unstored = self.cut(|tail| self.append_head(tail, &Head::Cut).lsn)?;
+        Ok(self.store_synced(&mut unstored)? || retried)
+    }
+
+    fn store_synced(&self, unstored: &mut Option<Cut>) -> Result<bool, Refusal> {
+        let Some(cut) = unstored else { return Ok(false) };
+        self.settle()?;
+        let (knowledge, history_position) = self.publisher.lock().at_cut.clone();
+        self.store_cut(cut, knowledge, history_position).map_err(|error| self.health.write_failed(error))?;
+        *unstored = None;
+        Ok(true)
+    }
+
+    /// Ends the epoch and encodes it, unless nothing was logged in it. `place` says where in the log it ends.
+    pub(crate) fn cut(
+        &self,
+        place: impl FnOnce(MutexGuard<crate::log::tail::Tail>) -> Lsn,
+    ) -> Result<Option<Cut>, Refusal> {
+        if self.tail.lock().is_cut() {
+            return Ok(None);
+        }
+        let mut shards = self.cache.lock_all();
+        self.health.check_not_stopped()?;
+        let (epoch, layout) = (shards[0].epoch, shards[0].layout.clone());
+        shards.iter_mut().for_each(|shard| shard.cut());
+        // With these two held as well, nothing else can be logged.
+        let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());
+        notes.cut();
+        let lsn = place(self.tail.lock());
+        let mut tail = self.tail.lock();
+        (tail.cut, tail.cut_bytes) = (lsn, take(&mut tail.dirty_bytes));
+        drop((tail, notes, knowledge, shards));
+
+        let mut batch = self.cache.write_cut();
+        self.notes.lock().write_cut(&mut batch);
+        for (positions, _) in layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch) {
+            batch.clear_items(row_key::span(&Border::around(positions.clone())));
+        }
+        Ok(Some(Cut { batch, lsn }))
+    }
+
+    /// Writes an epoch's batch, with the knowledge at its end.
+    pub(crate) fn store_cut(
+        &self,
+        cut: &mut Cut,
+        knowledge: Arc<Knowledge>,
+        history_position: u64,
+    ) -> Result<(), StorageError> {
+        let backing = &self.cache.backing;
+        let meta = Meta::encode(cut.lsn, &knowledge, &backing.codec.actors);
+        cut.batch.set(Table::Meta, meta::ROW_KEY.to_vec(), Some(meta.into()));
+        let written = backing.store.write(&cut.batch);
+        cut.batch.changes.pop();
+        written?;
+        let stored = Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position };
+        *self.stored.lock() = Arc::new(stored);
+        self.notes.lock().cut_is_stored();
+        self.cache.cut_is_stored();
+        let mut tail = self.tail.lock();
+        tail.cut_bytes = 0;
+        self.relieve(tail);
+        Ok(())
+    }
+
+    /// Writes back, flushes the store, and frees the segments that a restart no longer needs.
+    pub fn trim_log(&self) -> Result<(), Refusal> {
+        let _trimming = self.trimming.lock();
+        self.write_back()?;
+        let lsn = self.stored.lock().lsn;
+        let trimmed = self.cache.backing.store.flush().and_then(|()| {
+            // As much as is written between two trims is kept for reuse.
+            self.segments.trim(lsn, self.config.log_trim_bytes * 2)
+        });
+        trimmed.map_err(|error| self.health.write_failed(error))?;
+        self.relieve(self.tail.lock());
+        Ok(())
+    }
+
+    /// Trims the log and gives its spare space back, as suits a cell that has gone quiet.
+    pub fn shrink_log(&self) -> Result<(), Refusal> {
+        self.trim_log()?;
+        self.segments.shrink().map_err(|error| self.health.write_failed(error))
+    }
+
+    /// Makes a spare log segment if there is none, and finds out whether the disk is full.
+    ///
+    /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
+    pub fn prepare_log(&self) -> Result<(), Refusal> {
+        self.health.check_not_stopped()?;
+        let prepared = if self.segments.device.has_room() { self.segments.prepare() } else { Err(StorageError::Full) };
+        prepared.map_err(|error| self.health.write_failed(error))?;
+        if self.health().is_err() {
+            self.write_back()?;
+            self.health.set_disk_full(false);
+        }
+        Ok(())
+    }
+}
