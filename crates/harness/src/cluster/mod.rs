@@ -1,0 +1,270 @@
+//! A cluster of real processes on this machine, with a relay on every link and the means to break each part.
+
+mod file;
+mod plan;
+mod processes;
+mod reshape;
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tempfile::TempDir;
+
+use self::file::ClusterFile;
+pub(crate) use self::file::unused_loopback;
+pub use self::plan::{CellPlan, ClusterPlan, Tier};
+use self::processes::Processes;
+use crate::{Client, Command, PATIENCE, Relay, wait_for};
+
+const LOG_TAIL_LINES: usize = 15;
+
+/// Running cells, called by name. Dropping it kills them.
+pub struct Cluster {
+    /// Cuts, caps and counts the links.
+    pub relay: Relay,
+    plan: ClusterPlan,
+    file: Mutex<ClusterFile>,
+    processes: Mutex<Processes>,
+    directory: PathBuf,
+    // Declared after the processes, so that they are gone before their folders go.
+    _temporary: Option<TempDir>,
+}
+
+impl Cluster {
+    /// Provisions and starts the cells, and waits until all have caught up.
+    pub async fn start(plan: ClusterPlan) -> Result<Self> {
+        let cluster = Self::provision(plan).await?;
+        cluster.serve_all().await?;
+        Ok(cluster)
+    }
+
+    /// Starts every cell, and waits until all have caught up.
+    pub async fn serve_all(&self) -> Result<()> {
+        self.names().iter().try_for_each(|cell| self.spawn(cell))?;
+        self.wait_until_caught_up().await
+    }
+
+    /// Provisions the cells and starts none of them.
+    pub async fn provision(plan: ClusterPlan) -> Result<Self> {
+        // The relay listens once for each pair of cells.
+        let files_max = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: files_max, maximum: files_max })?;
+        let (directory, temporary) = match &plan.directory {
+            Some(directory) => {
+                fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+                ensure!(fs::read_dir(directory)?.next().is_none(), "{} is not empty", directory.display());
+                (directory.clone(), None)
+            }
+            None => TempDir::with_prefix("cellmesh-").map(|folder| (folder.path().to_owned(), Some(folder)))?,
+        };
+        let cluster = Self {
+            relay: Relay::default(),
+            file: Mutex::new(ClusterFile { copies: plan.copies, horizon: plan.horizon.clone(), cells: Vec::new() }),
+            processes: Mutex::new(Processes::new()?),
+            plan,
+            directory,
+            _temporary: temporary,
+        };
+        cluster.add_to_file(cluster.plan.cells.clone()).await?;
+        Ok(cluster)
+    }
+
+    /// Provisions one more cell and starts it.
+    pub async fn add(&self, cell: CellPlan) -> Result<()> {
+        self.add_to_file(vec![cell.clone()]).await?;
+        self.serve(&cell.name).await
+    }
+
+    async fn add_to_file(&self, cells: Vec<CellPlan>) -> Result<()> {
+        let path = self.directory.join("cluster.toml");
+        self.file.lock().add(cells, &self.relay)?;
+        fs::write(&path, toml::to_string(&*self.file.lock())?)?;
+        let mut command = tokio::process::Command::new(&self.plan.program);
+        command.arg("provision").arg(&path).arg("--out").arg(self.directory.join("cells"));
+        let output = command.output().await.with_context(|| format!("cannot run {}", self.plan.program.display()))?;
+        ensure!(output.status.success(), "provision failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// The names of all cells, in the order of the plan.
+    pub fn names(&self) -> Vec<String> {
+        self.file.lock().cells.iter().map(|entry| entry.plan.name.clone()).collect()
+    }
+
+    /// The names of the cells of one tier.
+    pub fn names_in(&self, tier: Tier) -> Vec<String> {
+        let file = self.file.lock();
+        file.cells.iter().filter(|entry| entry.plan.tier == tier).map(|entry| entry.plan.name.clone()).collect()
+    }
+
+    /// Where `cell` takes clients.
+    pub fn address(&self, cell: &str) -> Result<SocketAddr> {
+        let file = self.file.lock();
+        Ok(file.cells.iter().find(|entry| entry.plan.name == cell).with_context(|| format!("no cell {cell}"))?.client)
+    }
+
+    /// The folder that `cell` is served from.
+    pub fn folder(&self, cell: &str) -> PathBuf {
+        self.directory.join("cells").join(cell)
+    }
+
+    /// The process of `cell`, if it was started and not stopped.
+    pub fn process_id(&self, cell: &str) -> Option<u32> {
+        self.processes.lock().id(cell)
+    }
+
+    /// Opens a session at `cell`.
+    pub async fn connect(&self, cell: &str) -> Result<Client> {
+        Client::connect(self.address(cell)?, None).await
+    }
+
+    /// Opens a session that reads what `cell` stores, and never waits on a link for it.
+    pub async fn connect_local(&self, cell: &str) -> Result<Client> {
+        let mut client = self.connect(cell).await?;
+        client.run("MESH READS LOCAL").await?;
+        Ok(client)
+    }
+
+    /// Runs one command in a new session, and returns the reply as text. An error reply is an error.
+    pub async fn run(&self, cell: &str, command: impl Into<Command>) -> Result<String> {
+        let reply = self.connect(cell).await?.run(command).await.with_context(|| format!("at {cell}"))?;
+        Ok(crate::render(&reply))
+    }
+
+    /// Waits until `read` gives `expected` from what `cell` stores.
+    pub async fn wait_for_reply(&self, cell: &str, read: impl Into<Command>, expected: &str) -> Result<()> {
+        let read = &read.into();
+        self.wait_for(&format!("{read:?} to give {expected} at {cell}"), || async {
+            let reply = self.connect_local(cell).await?.show(read).await?;
+            ensure!(reply == expected, "it gives {reply}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until every running cell says that it has caught up, all on the same map.
+    pub async fn wait_until_caught_up(&self) -> Result<()> {
+        let running: Vec<_> = self.names().into_iter().filter(|cell| self.process_id(cell).is_some()).collect();
+        self.wait_for("the cells to catch up", || async {
+            let ask = |cell| async move { self.connect(cell).await?.status().await };
+            let statuses = try_join_all(running.iter().map(String::as_str).map(ask)).await?;
+            let newest = statuses.iter().map(|status| status.map_version).max().unwrap_or_default();
+            let behind: Vec<_> = statuses.iter().filter(|cell| !cell.caught_up || cell.map_version < newest).collect();
+            ensure!(behind.is_empty(), "the newest map is {newest}, and these are behind: {behind:?}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Like [`wait_for`], but fails at once when a cell has ended by itself.
+    pub async fn wait_for<T, F>(&self, what: &str, mut attempt: impl FnMut() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        wait_for(what, PATIENCE, || {
+            let attempt = attempt();
+            async {
+                match self.check_alive() {
+                    Ok(()) => attempt.await.map(Ok),
+                    Err(ended) => Ok(Err(ended)),
+                }
+            }
+        })
+        .await?
+    }
+
+    /// Fails, with the end of its log, if a cell has ended by itself.
+    pub fn check_alive(&self) -> Result<()> {
+        let Some((cell, status)) = self.processes.lock().find_ended() else { return Ok(()) };
+        let log = self.log(&cell)?;
+        let lines: Vec<_> = log.lines().collect();
+        bail!("{cell} ended with {status}:\n{}", lines[lines.len().saturating_sub(LOG_TAIL_LINES)..].join("\n"))
+    }
+
+    /// All that `cell` has printed, over all its runs.
+    pub fn log(&self, cell: &str) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(self.log_path(cell))?).into_owned())
+    }
+
+    fn log_path(&self, cell: &str) -> PathBuf {
+        self.directory.join(format!("{cell}.log"))
+    }
+
+    /// Starts `cell`, and waits until it takes connections.
+    pub async fn serve(&self, cell: &str) -> Result<()> {
+        self.spawn(cell)?;
+        self.wait_for(&format!("{cell} to listen"), || self.connect(cell)).await.map(drop)
+    }
+
+    /// Starts `cell` without waiting for it.
+    pub fn spawn(&self, cell: &str) -> Result<()> {
+        self.spawn_through(cell, process::Command::new(&self.plan.program))
+    }
+
+    /// Starts `cell` by adding the arguments of `serve` to `command`, which may set an environment or wrap the program.
+    pub fn spawn_through(&self, cell: &str, mut command: process::Command) -> Result<()> {
+        let log = File::options().create(true).append(true).open(self.log_path(cell))?;
+        command.arg("serve").arg("--dir").arg(self.folder(cell)).args(&self.plan.serve_arguments);
+        command.envs(self.plan.environment.iter().cloned()).stdout(log.try_clone()?).stderr(log);
+        self.processes.lock().spawn(cell, &mut command)
+    }
+
+    /// Kills `cell` with SIGKILL, and waits until it is gone.
+    pub async fn kill(&self, cell: &str) -> Result<()> {
+        self.end(cell, Signal::KILL).await.map(drop)
+    }
+
+    /// Asks `cell` to stop with SIGTERM, and returns how it ended.
+    pub async fn stop(&self, cell: &str) -> Result<process::ExitStatus> {
+        self.end(cell, Signal::TERM).await
+    }
+
+    async fn end(&self, cell: &str, signal: Signal) -> Result<process::ExitStatus> {
+        self.check_alive()?;
+        self.processes.lock().signal(cell, signal)?;
+        let mut child = self.processes.lock().take(cell)?;
+        Ok(tokio::task::spawn_blocking(move || child.wait()).await??)
+    }
+
+    /// Freezes `cell` with SIGSTOP.
+    pub fn pause(&self, cell: &str) -> Result<()> {
+        self.processes.lock().signal(cell, Signal::STOP)
+    }
+
+    /// Lets a paused cell go on.
+    pub fn resume(&self, cell: &str) -> Result<()> {
+        self.processes.lock().signal(cell, Signal::CONT)
+    }
+
+    /// Empties the disk of a cell that is not running.
+    pub fn wipe(&self, cell: &str) -> Result<()> {
+        ensure!(self.process_id(cell).is_none(), "{cell} is running");
+        Ok(fs::remove_dir_all(self.folder(cell).join("data"))?)
+    }
+
+    /// Copies the disk of a cell that is not running, and returns where the copy is.
+    pub async fn copy_disk(&self, cell: &str) -> Result<PathBuf> {
+        ensure!(self.process_id(cell).is_none(), "{cell} is running");
+        let copy = TempDir::with_prefix_in(format!("{cell}-disk-"), &self.directory)?.keep();
+        copy_folder(&self.folder(cell).join("data"), &copy).await?;
+        Ok(copy)
+    }
+
+    /// Replaces the disk of a cell that is not running by a copy.
+    pub async fn restore_disk(&self, cell: &str, copy: &Path) -> Result<()> {
+        self.wipe(cell)?;
+        copy_folder(copy, &self.folder(cell).join("data")).await
+    }
+}
+
+async fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    let status = tokio::process::Command::new("cp").arg("-aT").args([from, to]).status().await?;
+    ensure!(status.success(), "cannot copy {} to {}", from.display(), to.display());
+    Ok(())
+}
