@@ -3,7 +3,9 @@
 
 mod cell;
 mod clock;
+pub mod consensus;
 mod listen;
+mod spec;
 
 pub use cell::{Cell, Options};
 pub use clock::Clock;

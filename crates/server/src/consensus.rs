@@ -1,0 +1,114 @@
+//! Runs a core cell's part in Raft over the Raft lane.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::{Buf, Bytes};
+use cellmesh_consensus::{Consensus, Options, Transport};
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::{ClusterId, Map};
+use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
+use cellmesh_settings::CellSettings;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+use tokio::time::timeout;
+
+use crate::spec::spec_of;
+
+/// A call gives up on a cell with no link this soon, so that a proposal moves on to the next voter.
+const LINK_WAIT_MAX: Duration = Duration::from_millis(500);
+/// The dialing that a call began goes on for this long, for the calls that follow.
+const DIAL_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// A message is one of these bytes, a call's number, and the payload. An empty answer is a refusal.
+const REQUEST: u8 = 0;
+const ANSWER: u8 = 1;
+
+/// Starts Raft on a core cell. `known` must already hold the map from the cell's disk, if there is one.
+pub fn start(
+    settings: &CellSettings,
+    data: &Path,
+    network: &Network,
+    known: watch::Receiver<Option<Arc<Map>>>,
+) -> Result<Arc<Consensus>> {
+    let specs = settings.cluster.cells.iter().map(spec_of).collect::<Result<Vec<_>>>()?;
+    let (copies, founders) = (settings.cluster.copies, settings.founders.clone());
+    let options = Options {
+        me: settings.name.clone(),
+        file: data.join("raft"),
+        founders: founders.clone(),
+        first_map: Box::new(move |id| Map::first(ClusterId(id), copies, &specs, &founders)),
+        known,
+    };
+    let calls = Arc::new(Calls {
+        network: network.clone(),
+        consensus: OnceLock::new(),
+        next_number: AtomicU64::new(0),
+        waiting: Arc::default(),
+    });
+    let consensus = Arc::new(Consensus::start(options, calls.clone()).context("reading the Raft file")?);
+    calls.consensus.get_or_init(|| Arc::downgrade(&consensus));
+    network.add_handler(&[Lane::Raft], calls);
+    Ok(consensus)
+}
+
+type Waiting = HashMap<(LinkId, u64), oneshot::Sender<Bytes>>;
+
+struct Calls {
+    network: Network,
+    consensus: OnceLock<Weak<Consensus>>,
+    next_number: AtomicU64,
+    waiting: Arc<Mutex<Waiting>>,
+}
+
+fn message(kind: u8, number: u64, payload: &[u8]) -> Vec<u8> {
+    [&[kind], &number.to_be_bytes()[..], payload].concat()
+}
+
+impl Transport for Calls {
+    fn call(&self, cell: &CellId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+        let (network, cell, waiting) = (self.network.clone(), cell.clone(), self.waiting.clone());
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        Box::pin(async move {
+            let dial = tokio::spawn(async move { timeout(DIAL_TIME_MAX, network.connect(&cell)).await });
+            let link = timeout(LINK_WAIT_MAX, dial).await.ok()?.ok()?.ok()?;
+            let (sender, answer) = oneshot::channel();
+            {
+                let mut waiting = waiting.lock();
+                waiting.retain(|_, caller| !caller.is_closed());
+                waiting.insert((link.id(), number), sender);
+            }
+            link.send(Lane::Raft, message(REQUEST, number, &request)).then_some(())?;
+            answer.await.ok()
+        })
+    }
+}
+
+impl Handler for Calls {
+    fn message(&self, link: &Link, _: Lane, mut payload: Bytes) {
+        match (link.peer_tier(), payload.try_get_u8(), payload.try_get_u64()) {
+            (Tier::Core, Ok(REQUEST), Ok(number)) => {
+                let (link, consensus) = (link.clone(), self.consensus.get().and_then(Weak::upgrade));
+                tokio::spawn(async move {
+                    let answer = consensus?.answer(&payload).await.unwrap_or_default();
+                    Some(link.send(Lane::Raft, message(ANSWER, number, &answer)))
+                });
+            }
+            (Tier::Core, Ok(ANSWER), Ok(number)) => {
+                if let Some(caller) = self.waiting.lock().remove(&(link.id(), number)) {
+                    caller.send(payload).ok();
+                }
+            }
+            _ => link.close("only core cells may use the Raft lane, with whole messages"),
+        }
+    }
+
+    fn link_down(&self, link: &Link) {
+        self.waiting.lock().retain(|(id, _), _| *id != link.id());
+    }
+}
