@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::ops::ControlFlow;
 
-use crate::{Actor, Blob, Unit, Vector, Version};
+use crate::{Actor, Blob, Closings, Unit, Vector, Version};
 
 /// The length of a name from [`Key::fresh_name`].
 pub const NAME_BYTES: usize = 16;
@@ -41,6 +41,11 @@ pub trait Key {
 
     /// The latest collection round that the cell has heard of for this key.
     fn round(&mut self) -> u64;
+
+    /// The rounds that have closed over this key.
+    fn closings(&mut self) -> Closings {
+        Closings::default()
+    }
 
     /// What the cell has seen of all of this key, its own committed writes included.
     fn seen(&mut self) -> Vector;

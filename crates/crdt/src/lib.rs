@@ -4,6 +4,7 @@
 //! disks, links or the map.
 
 mod cell;
+mod closing;
 mod frame;
 mod item;
 mod key;
@@ -15,6 +16,7 @@ mod time;
 mod vector;
 
 pub use cell::CellId;
+pub use closing::{Closing, Closings};
 pub use frame::{Frame, Reach};
 pub use item::{KeyDelta, Part, Unit, Version, Versions};
 pub use key::{Key, Memo, NAME_BYTES};
