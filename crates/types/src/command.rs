@@ -1,0 +1,149 @@
+//! The table of data commands: how each is called, which keys it names, and how it is run.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use cellmesh_crdt::Key;
+use cellmesh_resp::{Reply, parse_integer};
+use foldhash::fast::FixedState;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use crate::arguments::{self, Args};
+use crate::commands;
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+
+/// The distinct keys of one command, in order of first mention.
+pub type KeyNames<'a> = SmallVec<[&'a [u8]; 2]>;
+
+/// A command that works on keys.
+#[derive(Clone, Copy, Debug)]
+pub struct Command {
+    /// In lower case.
+    pub name: &'static str,
+    /// The number of arguments with the name, as Redis gives it: a negative one is a least number.
+    pub arity: i32,
+    /// Whether it may change a key.
+    pub is_write: bool,
+    handler: Handler,
+}
+
+/// Gets the key, and the arguments after it.
+pub(crate) type OneKeyHandler = fn(&mut Entry, Args) -> Outcome;
+
+/// Gets the keys, and the arguments after the command's name.
+pub(crate) type ManyKeysHandler = fn(&mut Keys, Args) -> Outcome;
+
+#[derive(Clone, Copy, Debug)]
+enum Handler {
+    One(OneKeyHandler),
+    Many(KeyLayout, ManyKeysHandler),
+}
+
+/// Where the keys are among the arguments after a command's name.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum KeyLayout {
+    /// The first two.
+    Two,
+    /// All but this many at the end.
+    AllBut(usize),
+    /// The first of each group of this many.
+    Every(usize),
+    /// A number, then that many keys.
+    Counted,
+    /// A destination, a number, then that many keys.
+    DestinationAndCounted,
+}
+
+impl Command {
+    pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
+        Self { name, arity, is_write: false, handler: Handler::One(handler) }
+    }
+
+    pub(crate) const fn write(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
+        Self { name, arity, is_write: true, handler: Handler::One(handler) }
+    }
+
+    pub(crate) const fn read_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
+        Self { name, arity, is_write: false, handler: Handler::Many(keys, handler) }
+    }
+
+    pub(crate) const fn write_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
+        Self { name, arity, is_write: true, handler: Handler::Many(keys, handler) }
+    }
+
+    /// Every data command.
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        commands::FAMILIES.iter().copied().flatten()
+    }
+
+    /// The command with this name, in any case.
+    pub fn find(name: &[u8]) -> Option<&'static Self> {
+        static BY_NAME: LazyLock<HashMap<&[u8], &Command, FixedState>> =
+            LazyLock::new(|| Command::all().map(|command| (command.name.as_bytes(), command)).collect());
+        BY_NAME.get(&*arguments::keyword(name)).copied()
+    }
+
+    /// Checks the number of arguments, the name included, and gives the error reply if it is wrong.
+    pub fn check_arity(&self, argument_count: usize) -> Result<(), Reply> {
+        let wanted = self.arity.unsigned_abs() as usize;
+        let fits = if self.arity < 0 { argument_count >= wanted } else { argument_count == wanted };
+        if fits { Ok(()) } else { Err(Failure::wrong_arity(self.name).into()) }
+    }
+
+    /// The indexes in `args` of the keys, repeats included. `args` starts with the command's name.
+    ///
+    /// If a number of keys is wrong there may be none, and [`Self::run`] then gives the error.
+    pub fn key_positions(&self, args: &[&[u8]]) -> impl Iterator<Item = usize> + use<> {
+        let counted = |at: usize| {
+            let count = args.get(at).and_then(|text| usize::try_from(parse_integer(text)?).ok());
+            at + 1..at + 1 + count.filter(|count| *count < args.len() - at).unwrap_or(0)
+        };
+        let (destination, rest, step): (_, Range<usize>, _) = match self.handler {
+            Handler::One(_) => (None, 1..2, 1),
+            Handler::Many(KeyLayout::Two, _) => (None, 1..3, 1),
+            Handler::Many(KeyLayout::AllBut(others), _) => (None, 1..args.len().saturating_sub(others), 1),
+            Handler::Many(KeyLayout::Every(step), _) => (None, 1..args.len(), step),
+            Handler::Many(KeyLayout::Counted, _) => (None, counted(1), 1),
+            Handler::Many(KeyLayout::DestinationAndCounted, _) => (Some(1), counted(2), 1),
+        };
+        let argument_count = args.len();
+        destination.into_iter().chain(rest.step_by(step)).filter(move |position| *position < argument_count)
+    }
+
+    /// The keys that [`Self::run`] needs.
+    pub fn keys<'a>(&self, args: &[&'a [u8]]) -> KeyNames<'a> {
+        match self.handler {
+            Handler::One(_) => args.get(1).into_iter().copied().collect(),
+            Handler::Many(..) => self.key_positions(args).map(|position| args[position]).unique().collect(),
+        }
+    }
+
+    /// Runs the command on the locked keys that [`Self::keys`] names, in that order. `args` starts with the
+    /// command's name. After an error reply, nothing has been written.
+    pub fn run(&self, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
+        if let Err(reply) = self.check_arity(args.len()) {
+            return reply;
+        }
+        let outcome = match self.handler {
+            Handler::One(handler) => Entry::with(keys[0], |entry| handler(entry, &args[2..])),
+            Handler::Many(_, handler) => {
+                let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
+                handler(&mut Keys(self.keys(args).into_iter().zip_eq(locked).collect()), &args[1..])
+            }
+        };
+        outcome.unwrap_or_else(Reply::from)
+    }
+}
+
+/// The locked keys of a command that names several.
+pub(crate) struct Keys<'a>(HashMap<&'a [u8], &'a mut dyn Key>);
+
+impl Keys<'_> {
+    /// Works on the key with this name.
+    pub(crate) fn with<'a, T>(&'a mut self, name: &[u8], work: impl FnOnce(&mut Entry<'a>) -> T) -> T {
+        Entry::with(*self.0.get_mut(name).expect("a command uses only the keys that its layout names"), work)
+    }
+}

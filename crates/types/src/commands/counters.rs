@@ -1,0 +1,102 @@
+//! Increments of strings and hash fields.
+
+use cellmesh_crdt::Key;
+use cellmesh_resp::{Reply, parse_integer};
+
+use super::strings::STRING_UNIT;
+use crate::arguments::{Args, integer};
+use crate::command::Command;
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+use crate::index;
+use crate::kind::Kind;
+use crate::number::{self, Amount, LongDouble, WHOLE_UNIT};
+use crate::value::{self, Text};
+
+pub(super) const COMMANDS: &[Command] = &[
+    Command::write("incr", 2, |entry, _| add_to_string(entry, 1)),
+    Command::write("decr", 2, |entry, _| add_to_string(entry, -1)),
+    Command::write("incrby", 3, |entry, args| add_to_string(entry, integer(args[0])?)),
+    Command::write("decrby", 3, subtract_from_string),
+    Command::write("incrbyfloat", 3, add_float_to_string),
+    Command::write("hincrby", 4, add_to_field),
+    Command::write("hincrbyfloat", 4, add_float_to_field),
+];
+
+/// With more parts than this, remembering a counter's value costs less than adding its runs up again.
+const UNCACHED_PARTS_MAX: usize = 4;
+
+fn add_to_string(entry: &mut Entry, step: i64) -> Outcome {
+    entry.expect(Kind::String)?;
+    add_integer(entry, STRING_UNIT, step, Failure::NOT_INTEGER)
+}
+
+fn subtract_from_string(entry: &mut Entry, args: Args) -> Outcome {
+    add_to_string(entry, integer(args[0])?.checked_neg().ok_or(Failure::new("ERR decrement would overflow"))?)
+}
+
+fn add_to_field(entry: &mut Entry, args: Args) -> Outcome {
+    let step = integer(args[1])?;
+    entry.expect(Kind::Hash)?;
+    add_integer(entry, &Kind::Hash.unit_name(args[0]), step, Failure::new("ERR hash value is not an integer"))
+}
+
+fn add_float_to_string(entry: &mut Entry, args: Args) -> Outcome {
+    entry.expect(Kind::String)?;
+    let step = LongDouble::parse(args[0]).ok_or(Failure::NOT_FLOAT)?;
+    add_float(entry, STRING_UNIT, step, Failure::NOT_FLOAT)
+}
+
+fn add_float_to_field(entry: &mut Entry, args: Args) -> Outcome {
+    let step = LongDouble::parse(args[1]).ok_or(Failure::NOT_FLOAT)?;
+    if !step.is_finite() {
+        return Err(Failure::new("ERR value is NaN or Infinity"));
+    }
+    entry.expect(Kind::Hash)?;
+    add_float(entry, &Kind::Hash.unit_name(args[0]), step, Failure::new("ERR hash value is not a float"))
+}
+
+fn add_integer(entry: &mut Entry, unit_name: &[u8], step: i64, not_integer: Failure) -> Outcome {
+    let old = match read(entry, unit_name) {
+        None => Some(0),
+        Some(Text::Plain(text)) => parse_integer(&text).map(i128::from),
+        Some(Text::Counter(amount)) => amount.to_i128(),
+    };
+    let Some(old) = old else { return Err(not_integer) };
+    // A sum that merging took beyond 64 bits can be stepped back into range.
+    let Ok(new) = i64::try_from(old.saturating_add(step.into())) else {
+        let overflow = Failure::new("ERR increment or decrement would overflow");
+        return Err(if i64::try_from(old).is_ok() { overflow } else { not_integer });
+    };
+    add(entry, unit_name, &step.into(), new.into());
+    Ok(new.into())
+}
+
+fn add_float(entry: &mut Entry, unit_name: &[u8], step: LongDouble, not_float: Failure) -> Outcome {
+    let old_text = read(entry, unit_name).map_or_else(|| "0".into(), Text::into_bytes);
+    let new = LongDouble::parse(&old_text).ok_or(not_float)?.printed_sum(step);
+    let new = new.ok_or(Failure::new("ERR increment would produce NaN or Infinity"))?;
+    let new_text = Text::Counter(new.clone()).into_bytes();
+    match Amount::parse(&old_text) {
+        Some(old) => add(entry, unit_name, &(&new - &old), new),
+        // Hexadecimal text takes no increments on top.
+        None => value::assign(entry, unit_name, new_text.clone()),
+    }
+    Ok(Reply::Bulk(new_text))
+}
+
+/// A string or a field. A counter with many writers is not added up again until it changes.
+fn read(entry: &mut Entry, unit_name: &[u8]) -> Option<Text> {
+    let counter = index::existing(entry.shown()).and_then(|indexes| indexes.counter.as_deref());
+    match counter.filter(|(name, _)| **name == *unit_name) {
+        Some((_, amount)) => Some(Text::Counter(amount.clone())),
+        None => entry.read(unit_name, Text::read),
+    }
+}
+
+fn add(entry: &mut Entry, unit_name: &[u8], step: &Amount, new: Amount) {
+    number::increment(entry, unit_name, WHOLE_UNIT, step);
+    if entry.unit(unit_name).is_some_and(|unit| unit.parts.len() > UNCACHED_PARTS_MAX) {
+        index::of(entry.shown()).counter = Some(Box::new((unit_name.into(), new)));
+    }
+}

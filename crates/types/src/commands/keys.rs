@@ -1,0 +1,96 @@
+//! Commands for a key of any type.
+
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
+use cellmesh_resp::Reply;
+
+use crate::arguments::{Args, integer, keyword, value_of};
+use crate::command::{Command, KeyLayout, Keys};
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+use crate::kind::Kind;
+use crate::value::{self, ASSIGNMENT};
+
+pub(super) const COMMANDS: &[Command] = &[
+    Command::read("type", 2, |entry, _| Ok(Reply::status(entry.kind().map_or("none", Kind::name)))),
+    Command::read_many("exists", -2, KeyLayout::AllBut(0), count_existing),
+    Command::read_many("touch", -2, KeyLayout::AllBut(0), count_existing),
+    Command::write_many("del", -2, KeyLayout::AllBut(0), delete),
+    Command::write_many("unlink", -2, KeyLayout::AllBut(0), delete),
+    Command::write_many("copy", -3, KeyLayout::Two, copy),
+    Command::write_many("rename", 3, KeyLayout::Two, |keys, args| rename(keys, args, true).map(|_| Reply::OK)),
+    Command::write_many("renamenx", 3, KeyLayout::Two, |keys, args| rename(keys, args, false).map(Reply::from)),
+];
+
+fn count_existing(keys: &mut Keys, names: Args) -> Outcome {
+    Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::exists)).count()))
+}
+
+fn delete(keys: &mut Keys, names: Args) -> Outcome {
+    Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::delete)).count()))
+}
+
+fn copy(keys: &mut Keys, args: Args) -> Outcome {
+    let (mut replaces, mut options) = (false, args[2..].iter());
+    while let Some(option) = options.next() {
+        match &*keyword(option) {
+            b"replace" => replaces = true,
+            b"db" if integer(value_of(&mut options)?)? == 0 => {}
+            b"db" => return Err(Failure::new("ERR DB index is out of range")),
+            _ => return Err(Failure::SYNTAX),
+        }
+    }
+    if args[0] == args[1] {
+        return Err(Failure::new("ERR source and destination objects are the same"));
+    }
+    let contents = keys.with(args[0], Contents::read);
+    Ok(contents.is_some_and(|contents| keys.with(args[1], |entry| contents.write(entry, replaces))).into())
+}
+
+fn rename(keys: &mut Keys, args: Args, replaces: bool) -> Outcome<bool> {
+    let contents = keys.with(args[0], Contents::read).ok_or(Failure::new("ERR no such key"))?;
+    let has_moved = args[0] != args[1] && keys.with(args[1], |entry| contents.write(entry, replaces));
+    Ok(has_moved && keys.with(args[0], Entry::delete))
+}
+
+/// What a key shows, as assignments with no history.
+struct Contents {
+    kind: Kind,
+    /// Each member with its payload.
+    members: Vec<(Blob, Blob)>,
+    deadline_ms: Option<u64>,
+}
+
+impl Contents {
+    fn read(entry: &mut Entry) -> Option<Self> {
+        let kind = entry.kind()?;
+        let payload = |unit: &Unit, closings: &[Closing]| match kind {
+            Kind::String | Kind::Hash | Kind::Document => value::text(unit, closings),
+            Kind::Ranked => value::score(unit, closings).map(value::encode_score),
+            Kind::Set | Kind::Graph => value::assigned(unit).cloned(),
+        };
+        Some(Self { kind, members: entry.members(kind, payload), deadline_ms: entry.deadline_ms() })
+    }
+
+    /// Makes the key hold just this, unless it exists and may not be replaced.
+    fn write(self, entry: &mut Entry, replaces: bool) -> bool {
+        if !replaces && entry.exists() {
+            return false;
+        }
+        entry.delete();
+        let time_ms = if self.kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
+        for (member, payload) in self.members {
+            entry.put(&self.kind.unit_name(&member), ASSIGNMENT, time_ms, payload);
+        }
+        if self.deadline_ms.is_some() {
+            entry.set_deadline(self.deadline_ms);
+        }
+        true
+    }
+}
+
+/// Stores the result of a command such as `SUNIONSTORE`, and replies with its size.
+pub(super) fn store(keys: &mut Keys, destination: &[u8], kind: Kind, members: Vec<(Blob, Blob)>) -> Reply {
+    let size = Reply::count(members.len());
+    keys.with(destination, |entry| Contents { kind, members, deadline_ms: None }.write(entry, true));
+    size
+}

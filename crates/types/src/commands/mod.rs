@@ -1,0 +1,32 @@
+//! The commands, by family. Each checks its arguments in the order that Redis does, and writes only afterwards.
+
+mod counters;
+mod graphs;
+mod hashes;
+mod keys;
+mod lifetimes;
+mod members;
+mod paths;
+mod ranked;
+mod sampling;
+mod scans;
+mod sets;
+mod strings;
+
+use crate::Command;
+
+pub(crate) const FAMILIES: &[&[Command]] = &[
+    counters::COMMANDS,
+    graphs::COMMANDS,
+    hashes::COMMANDS,
+    keys::COMMANDS,
+    lifetimes::COMMANDS,
+    paths::COMMANDS,
+    ranked::combine::COMMANDS,
+    ranked::members::COMMANDS,
+    ranked::ranges::COMMANDS,
+    sampling::COMMANDS,
+    scans::COMMANDS,
+    sets::COMMANDS,
+    strings::COMMANDS,
+];

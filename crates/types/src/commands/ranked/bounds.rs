@@ -1,0 +1,82 @@
+//! The three ways to name a stretch of a ranked list: by rank, by score and by the members' bytes.
+
+use std::ops::Range;
+
+use crate::arguments::{self, integer};
+use crate::failure::{Failure, Outcome};
+use crate::index::{RankTree, Scored};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum By {
+    Rank,
+    Score,
+    Bytes,
+}
+
+pub(super) enum Stretch<'a> {
+    /// Both included. A negative one counts from the end.
+    Ranks(i64, i64),
+    Between(Border<'a>, Border<'a>),
+}
+
+/// A place between two members.
+pub(super) enum Border<'a> {
+    Start,
+    End,
+    Score { score: f64, is_after: bool },
+    Bytes { bytes: &'a [u8], is_after: bool },
+}
+
+impl<'a> Stretch<'a> {
+    pub(super) fn parse(by: By, low: &'a [u8], high: &'a [u8]) -> Outcome<Self> {
+        Ok(match by {
+            By::Rank => Self::Ranks(integer(low)?, integer(high)?),
+            By::Score => Self::Between(Border::score(low, false)?, Border::score(high, true)?),
+            By::Bytes => Self::Between(Border::bytes(low, false)?, Border::bytes(high, true)?),
+        })
+    }
+
+    /// The ranks, counted from the lowest score. `is_reversed` says where [`Self::Ranks`] count from.
+    pub(super) fn ranks(&self, order: &RankTree<Scored>, is_reversed: bool) -> Range<usize> {
+        let (start, end) = match self {
+            Self::Between(low, high) => (low.rank(order), high.rank(order)),
+            Self::Ranks(first, last) => {
+                let size = order.len() as i64;
+                let offset = |index: i64| if index < 0 { index + size } else { index };
+                let (start, end) = (offset(*first).clamp(0, size), offset(*last).clamp(-1, size - 1) + 1);
+                let (start, end) = if is_reversed { (size - end, size - start) } else { (start, end) };
+                (start as usize, end as usize)
+            }
+        };
+        start..end.max(start)
+    }
+}
+
+impl<'a> Border<'a> {
+    fn score(text: &[u8], is_high: bool) -> Outcome<Self> {
+        let (is_excluded, text) = text.strip_prefix(b"(").map_or((false, text), |rest| (true, rest));
+        let score = if text.is_empty() { Ok(0.0) } else { arguments::float(text) };
+        let score = score.map_err(|_| Failure::new("ERR min or max is not a float"))?;
+        Ok(Self::Score { score, is_after: is_high != is_excluded })
+    }
+
+    fn bytes(text: &'a [u8], is_high: bool) -> Outcome<Self> {
+        match text {
+            b"-" => Ok(Self::Start),
+            b"+" => Ok(Self::End),
+            [b'[', bytes @ ..] => Ok(Self::Bytes { bytes, is_after: is_high }),
+            [b'(', bytes @ ..] => Ok(Self::Bytes { bytes, is_after: !is_high }),
+            _ => Err(Failure::new("ERR min or max not valid string range item")),
+        }
+    }
+
+    /// How many members lie before it.
+    fn rank(&self, order: &RankTree<Scored>) -> usize {
+        order.partition_point(|item| match *self {
+            Self::Start => false,
+            Self::End => true,
+            Self::Score { score, is_after } => item.score < score || (is_after && item.score == score),
+            Self::Bytes { bytes, is_after } => *item.member < *bytes || (is_after && *item.member == *bytes),
+        })
+    }
+}

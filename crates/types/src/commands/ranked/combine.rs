@@ -1,0 +1,173 @@
+//! Unions, intersections and differences of ranked lists. A set counts as a list whose scores are all 1.
+
+use std::collections::HashMap;
+
+use cellmesh_crdt::{Blob, Closing, Unit};
+use cellmesh_resp::Reply;
+
+use crate::arguments::{self, Args, integer, keyword};
+use crate::command::{Command, KeyLayout, Keys};
+use crate::commands::sets;
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+use crate::index::{self, Scored};
+use crate::kind::Kind;
+use crate::value;
+
+const STORED: KeyLayout = KeyLayout::DestinationAndCounted;
+
+pub(crate) const COMMANDS: &[Command] = &[
+    Command::read_many("zunion", -3, KeyLayout::Counted, |keys, args| list(keys, args, Operation::Union)),
+    Command::read_many("zinter", -3, KeyLayout::Counted, |keys, args| list(keys, args, Operation::Intersection)),
+    Command::read_many("zdiff", -3, KeyLayout::Counted, |keys, args| list(keys, args, Operation::Difference)),
+    Command::read_many("zintercard", -3, KeyLayout::Counted, count_intersection),
+    Command::write_many("zunionstore", -4, STORED, |keys, args| store(keys, args, Operation::Union)),
+    Command::write_many("zinterstore", -4, STORED, |keys, args| store(keys, args, Operation::Intersection)),
+    Command::write_many("zdiffstore", -4, STORED, |keys, args| store(keys, args, Operation::Difference)),
+];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Operation {
+    Union,
+    Intersection,
+    Difference,
+}
+
+struct Source<'a> {
+    name: &'a [u8],
+    kind: Kind,
+    size: usize,
+    weight: f64,
+}
+
+struct Combination<'a> {
+    operation: Operation,
+    sources: Vec<Source<'a>>,
+    aggregate: fn(f64, f64) -> f64,
+    has_scores: bool,
+}
+
+fn list(keys: &mut Keys, args: Args, operation: Operation) -> Outcome {
+    let (mut combination, options) = Combination::open(keys, args, operation, "")?;
+    combination.read_options(options, false)?;
+    let has_scores = combination.has_scores;
+    let mut items = combination.run(keys);
+    items.sort_unstable();
+    Ok(super::reply(items, has_scores))
+}
+
+fn store(keys: &mut Keys, args: Args, operation: Operation) -> Outcome {
+    let (mut combination, options) = Combination::open(keys, &args[1..], operation, "store")?;
+    combination.read_options(options, true)?;
+    let mut items = combination.run(keys);
+    items.sort_unstable_by(|left, right| (*left.member).cmp(&right.member));
+    Ok(super::store(keys, args[0], items))
+}
+
+fn count_intersection(keys: &mut Keys, args: Args) -> Outcome {
+    let (combination, options) = Combination::open(keys, args, Operation::Intersection, "card")?;
+    let limit = sets::read_limit(options)?;
+    Ok(Reply::count(combination.run(keys).len().min(limit)))
+}
+
+impl<'a> Combination<'a> {
+    /// Checks the keys, and also returns the options that follow them.
+    fn open(keys: &mut Keys, args: Args<'a>, operation: Operation, name_suffix: &str) -> Outcome<(Self, Args<'a>)> {
+        if integer(args[0])? < 1 {
+            let stem = match operation {
+                Operation::Union => "zunion",
+                Operation::Intersection => "zinter",
+                Operation::Difference => "zdiff",
+            };
+            return Err(format!("ERR at least 1 input key is needed for '{stem}{name_suffix}' command").into());
+        }
+        let (names, options) = arguments::counted_keys(args)?;
+        let sources = names.iter().map(|name| keys.with(name, |entry| Source::open(entry, name)));
+        Ok((Self { operation, sources: sources.collect::<Outcome<_>>()?, aggregate: add, has_scores: false }, options))
+    }
+
+    fn read_options(&mut self, mut options: Args, is_stored: bool) -> Outcome<()> {
+        let has_weights = self.operation != Operation::Difference;
+        while let [option, rest @ ..] = options {
+            let values_used = match (&*keyword(option), rest) {
+                (b"weights", _) if has_weights && rest.len() >= self.sources.len() => {
+                    for (source, weight) in self.sources.iter_mut().zip(rest) {
+                        let weight = arguments::float(weight);
+                        source.weight = weight.map_err(|_| Failure::new("ERR weight value is not a float"))?;
+                    }
+                    self.sources.len()
+                }
+                (b"aggregate", [how, ..]) if has_weights => {
+                    self.aggregate = match &*keyword(how) {
+                        b"sum" => add,
+                        b"min" => |kept, other| if other < kept { other } else { kept },
+                        b"max" => |kept, other| if other > kept { other } else { kept },
+                        _ => return Err(Failure::SYNTAX),
+                    };
+                    1
+                }
+                (b"withscores", _) if !is_stored => {
+                    self.has_scores = true;
+                    0
+                }
+                _ => return Err(Failure::SYNTAX),
+            };
+            options = &rest[values_used..];
+        }
+        Ok(())
+    }
+
+    /// The result, in no order.
+    fn run(mut self, keys: &mut Keys) -> Vec<Scored> {
+        if self.operation != Operation::Difference {
+            // An intersection then looks up few members, and floats are added in the order that Redis adds them.
+            self.sources.sort_by_key(|source| source.size);
+        }
+        if self.operation == Operation::Union {
+            let mut scores: HashMap<Blob, f64> = HashMap::new();
+            for Scored { score, member } in self.sources.iter().flat_map(|source| source.all(keys)) {
+                scores.entry(member).and_modify(|kept| *kept = (self.aggregate)(*kept, score)).or_insert(score);
+            }
+            return scores.into_iter().map(|(member, score)| Scored { score, member }).collect();
+        }
+        let mut items = self.sources[0].all(keys);
+        for source in &self.sources[1..] {
+            keys.with(source.name, |entry| {
+                items.retain_mut(|item| {
+                    let other =
+                        entry.read(&source.kind.unit_name(&item.member), |unit, closings| source.score(unit, closings));
+                    item.score = other.map_or(item.score, |other| (self.aggregate)(item.score, other));
+                    other.is_some() == (self.operation == Operation::Intersection)
+                });
+            });
+        }
+        items
+    }
+}
+
+impl<'a> Source<'a> {
+    fn open(entry: &mut Entry, name: &'a [u8]) -> Outcome<Self> {
+        let kind = if entry.kind() == Some(Kind::Set) { Kind::Set } else { Kind::Ranked };
+        entry.expect(kind)?;
+        Ok(Self { name, kind, size: index::count(entry.shown(), kind), weight: 1.0 })
+    }
+
+    fn score(&self, unit: &Unit, closings: &[Closing]) -> Option<f64> {
+        Some(self.weight * if self.kind == Kind::Set { 1.0 } else { value::score(unit, closings)? })
+    }
+
+    fn all(&self, keys: &mut Keys) -> Vec<Scored> {
+        let members =
+            keys.with(self.name, |entry| entry.members(self.kind, |unit, closings| self.score(unit, closings)));
+        members.into_iter().map(|(member, score)| Scored { score: zero_if_nan(score), member }).collect()
+    }
+}
+
+fn add(left: f64, right: f64) -> f64 {
+    zero_if_nan(left + right)
+}
+
+/// Redis takes infinity minus infinity, and infinity times zero, for zero.
+fn zero_if_nan(score: f64) -> f64 {
+    if score.is_nan() { 0.0 } else { score }
+}

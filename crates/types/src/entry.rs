@@ -1,0 +1,256 @@
+//! One key as one command sees it: of one type, and without what has expired.
+//!
+//! Commands read and write through an [`Entry`], so none of them needs to know about deadlines or mixed types.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version, probe};
+
+use crate::expiry::{self, Coverage, EXPIRY_UNIT};
+use crate::failure::{Failure, Outcome};
+use crate::kind::{Kind, Tags, for_each_unit, member_of};
+use crate::memory_key::MemoryKey;
+use crate::{index, removal, value};
+
+/// A locked key behind the rules of type and expiry. Its [`Key::memo`] is a slot for a decoded document.
+pub(crate) struct Entry<'a> {
+    stored: &'a mut dyn Key,
+    /// What reads see in place of an expired key. The first write makes the stored key the same.
+    survivors: Option<Box<MemoryKey>>,
+    tags: Tags,
+    closings: Closings,
+    /// The deadlines that this command's writes fall under. Known once it has begun to write.
+    coverage: Option<Coverage>,
+    /// The type that the command asked for.
+    expected: Option<Kind>,
+    is_writing: bool,
+    has_added: bool,
+    has_removed: bool,
+}
+
+impl<'a> Entry<'a> {
+    /// Runs one command's work on a key.
+    pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
+        let (mut tags, closings) = (index::tags(stored), stored.closings());
+        let deadline_ms = tags.has_expiry().then(|| stored.unit(EXPIRY_UNIT).and_then(expiry::deadline_ms)).flatten();
+        let has_expired = deadline_ms.is_some_and(|deadline| expiry::has_passed(deadline, stored.clock_ms()));
+        let mut survivors = has_expired.then(|| Box::new(expiry::survivors(stored)));
+        if let Some(survivors) = &mut survivors {
+            tags = Tags::read(&mut **survivors);
+        }
+        let mut entry = Self {
+            stored,
+            survivors,
+            tags,
+            closings,
+            coverage: None,
+            expected: None,
+            is_writing: false,
+            has_added: false,
+            has_removed: false,
+        };
+        let result = work(&mut entry);
+        entry.finish();
+        result
+    }
+
+    /// The type that shows, unless the key does not exist.
+    pub(crate) fn kind(&mut self) -> Option<Kind> {
+        self.tags.kinds().find(|kind| self.shows(*kind))
+    }
+
+    pub(crate) fn exists(&mut self) -> bool {
+        self.kind().is_some()
+    }
+
+    /// Refuses a key that shows another type. One that does not exist passes.
+    pub(crate) fn expect(&mut self, kind: Kind) -> Outcome<()> {
+        self.expected = Some(kind);
+        let fits = self.tags.has_no_type_but(kind) || self.kind().is_none_or(|shown| shown == kind);
+        if fits { Ok(()) } else { Err(Failure::WRONG_TYPE) }
+    }
+
+    /// Interprets one unit, if it is there.
+    pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
+        let key = match &mut self.survivors {
+            Some(survivors) => &mut **survivors,
+            None => &mut *self.stored,
+        };
+        read(key.unit(name)?, &self.closings)
+    }
+
+    pub(crate) fn has_unit(&mut self, name: &[u8]) -> bool {
+        self.read(name, |unit, closings| value::is_visible(unit, closings).then_some(())).is_some()
+    }
+
+    /// Interprets every member of a collection, in byte order.
+    pub(crate) fn members<T>(&mut self, kind: Kind, read: impl Fn(&Unit, &[Closing]) -> Option<T>) -> Vec<(Blob, T)> {
+        let (closings, mut members) = (self.closings.clone(), Vec::new());
+        for_each_unit(self.shown(), &[kind.tag()], |unit| {
+            members.extend(read(unit, &closings).map(|value| (member_of(unit), value)));
+        });
+        members
+    }
+
+    /// Removes a unit if it shows, and says whether it did.
+    pub(crate) fn remove_unit(&mut self, name: &[u8]) -> bool {
+        let was_there = self.has_unit(name);
+        if was_there {
+            removal::remove_unit(self, name);
+        }
+        was_there
+    }
+
+    /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
+    pub(crate) fn shown(&mut self) -> &mut dyn Key {
+        match &mut self.survivors {
+            Some(survivors) => &mut **survivors,
+            None => self.stored,
+        }
+    }
+
+    /// Removes the key in every type, with its expiry, and says whether it existed.
+    pub(crate) fn delete(&mut self) -> bool {
+        let existed = self.exists();
+        if existed || self.tags.has_expiry() || self.survivors.is_some() {
+            self.begin_write();
+            removal::remove_key(self.stored, self.tags);
+            (self.tags, self.coverage, self.has_removed) = (index::tags(self.stored), None, false);
+        }
+        existed
+    }
+
+    /// Makes way for a value that replaces the key whatever its type, as `SET` does. A value of this type stays.
+    pub(crate) fn make_way_for(&mut self, kind: Kind, keeps_deadline: bool) {
+        if self.tags.has_only(kind) {
+            return;
+        }
+        self.begin_write();
+        if self.tags.kinds().any(|other| other != kind && self.shows(other)) {
+            let deadline_ms = keeps_deadline.then(|| self.deadline_ms()).flatten();
+            self.delete();
+            if deadline_ms.is_some() {
+                self.set_deadline(deadline_ms);
+            }
+        } else if !keeps_deadline {
+            removal::remove_unit(self.stored, EXPIRY_UNIT);
+            self.coverage = None;
+        }
+    }
+
+    /// When the key expires, unless it never does.
+    pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
+        let expiry = self.tags.has_expiry().then(|| self.shown().unit(EXPIRY_UNIT))??;
+        let (deadline_ms, coverage) = (expiry::deadline_ms(expiry)?, Coverage::read(expiry)?);
+        expiry::covers_anything(self.stored, &coverage).then_some(deadline_ms)
+    }
+
+    /// Gives the key this life, whatever it had. `None` is `PERSIST`.
+    pub(crate) fn set_deadline(&mut self, deadline_ms: Option<u64>) {
+        self.begin_write();
+        let clock_ms = self.clock_ms();
+        let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
+        expiry::set_deadline(self.stored, self.tags, deadline_ms);
+        self.tags.add(EXPIRY_UNIT);
+        self.coverage = None;
+    }
+
+    /// Settles the key's expiry before its first change, so that a refused or idle command writes nothing.
+    pub(crate) fn begin_write(&mut self) {
+        if std::mem::replace(&mut self.is_writing, true) {
+            return;
+        }
+        if self.survivors.take().is_some() {
+            expiry::delete_covered(self.stored);
+            self.tags = index::tags(self.stored);
+        } else if self.tags.has_expiry() {
+            self.coverage = self.stored.unit(EXPIRY_UNIT).and_then(Coverage::read);
+            let stored = &mut *self.stored;
+            let is_idle = self.coverage.as_ref().is_some_and(|coverage| !expiry::covers_anything(stored, coverage));
+            if is_idle && stored.unit(EXPIRY_UNIT).and_then(expiry::deadline_ms).is_some() {
+                probe!("a deadline that covers nothing removed");
+                removal::remove_unit(stored, EXPIRY_UNIT);
+                self.coverage = None;
+            }
+        }
+    }
+
+    /// The deadlines that a write falls under, after [`Self::begin_write`].
+    pub(crate) fn coverage(&self) -> Option<Coverage> {
+        self.coverage.clone()
+    }
+
+    fn shows(&mut self, kind: Kind) -> bool {
+        if kind.is_collection() { index::has_members(self.shown(), kind) } else { self.has_unit(&[kind.tag()]) }
+    }
+
+    fn finish(&mut self) {
+        // A key ends with its last member. Its deadline goes too, and a hidden type must not surface.
+        let emptied = self.expected.filter(|kind| self.has_removed && !self.tags.has_only(*kind));
+        if emptied.is_some_and(|kind| !self.shows(kind)) {
+            self.delete();
+        }
+        if let Some(coverage) = self.coverage.as_ref().filter(|_| self.has_added) {
+            expiry::claim(self.stored, coverage);
+        }
+    }
+}
+
+impl Key for Entry<'_> {
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.shown().unit(name)
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.shown().scan(from, visit);
+    }
+
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        self.begin_write();
+        self.tags.add(unit);
+        self.has_added = true;
+        self.stored.put(unit, part, time_ms, payload);
+    }
+
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        self.begin_write();
+        self.has_removed = true;
+        self.stored.retain(unit, part, keep);
+    }
+
+    fn clear(&mut self) {
+        self.delete();
+    }
+
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        &mut index::of(self.shown()).document
+    }
+
+    fn actor(&self) -> Actor {
+        self.stored.actor()
+    }
+
+    fn round(&mut self) -> u64 {
+        self.stored.round()
+    }
+
+    fn closings(&mut self) -> Closings {
+        self.closings.clone()
+    }
+
+    fn seen(&mut self) -> Vector {
+        self.stored.seen()
+    }
+
+    fn hybrid_time_ms(&mut self) -> u64 {
+        self.stored.hybrid_time_ms()
+    }
+
+    fn clock_ms(&self) -> u64 {
+        self.stored.clock_ms()
+    }
+
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
+        self.stored.fresh_name()
+    }
+}

@@ -1,0 +1,118 @@
+//! What the cluster commands report about a key: its type, the values that lost, and its size.
+
+use cellmesh_crdt::{Actor, Closing, Key, Unit, Version};
+use cellmesh_resp::format_double;
+
+use crate::edge::{self, Edge};
+use crate::entry::Entry;
+use crate::kind::{Kind, for_each_unit, member_of};
+use crate::number::{self, Number, WHOLE_UNIT};
+use crate::value::{self, ASSIGNMENT, Text};
+
+/// The type that the key shows, unless it does not exist.
+pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
+    Entry::with(key, Entry::kind)
+}
+
+/// A value that was saved but does not show, or an increment that is in doubt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    /// The type that it was written as.
+    pub kind: Kind,
+    /// The field, the member, the JSON path or `from -> to`. It is empty for a string.
+    pub path: String,
+    /// The value, with any bytes that are not UTF-8 replaced.
+    pub value: String,
+    /// Who wrote it.
+    pub actor: Actor,
+    /// Its hybrid time, or 0 for increments and set members, which carry none.
+    pub time_ms: u64,
+}
+
+impl Conflict {
+    pub(crate) fn new(kind: Kind, path: String, value: String, version: &Version) -> Self {
+        Self { kind, path, value, actor: version.dot.actor, time_ms: version.time_ms }
+    }
+}
+
+/// The concurrent values that lost, in the order of their units.
+pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
+    Entry::with(key, |entry| {
+        let (shown, closings, mut conflicts) = (entry.kind(), entry.closings(), Vec::new());
+        for_each_unit(entry, b"", |unit| match Kind::of(unit) {
+            None => {}
+            Some(kind) => {
+                let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
+                conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));
+            }
+        });
+        conflicts
+    })
+}
+
+fn lost_values<'a>(kind: Kind, unit: &'a Unit, is_shown: bool, closings: &'a [Closing]) -> Vec<(&'a Version, String)> {
+    let assignments = unit.versions(ASSIGNMENT);
+    let shown_payload = value::assigned(unit).filter(|_| is_shown);
+    let losers = assignments.iter().filter(|version| Some(&version.payload) != shown_payload);
+    let mut lost: Vec<_> = losers.map(|version| (version, describe(kind, unit, version))).collect();
+
+    let takes_increments = match kind {
+        Kind::Ranked => value::exact_score(unit, closings).is_some(),
+        _ => !matches!(Text::read(unit, closings), Some(Text::Plain(_))),
+    };
+    let number = Number::read(unit, WHOLE_UNIT, closings);
+    let mut increments: Vec<_> = number.doubted().collect();
+    if !(is_shown && takes_increments) {
+        increments.retain(|doubted| !number.counted().any(|counted| counted == *doubted));
+        increments.extend(number.counted());
+    }
+    lost.extend(increments.into_iter().map(|(version, worth)| (version, worth.to_string())));
+    lost
+}
+
+fn path(kind: Kind, unit: &Unit) -> String {
+    match edge::ends(unit).filter(|_| kind == Kind::Graph) {
+        Some(ends) => format!("{} -> {}", readable(&ends.from), readable(&ends.to)),
+        None => readable(&member_of(unit)),
+    }
+}
+
+fn describe(kind: Kind, unit: &Unit, version: &Version) -> String {
+    match kind {
+        Kind::String | Kind::Hash | Kind::Document => readable(&version.payload),
+        Kind::Set => readable(&member_of(unit)),
+        Kind::Ranked => value::decode_score(&version.payload).map(format_double).unwrap_or_default(),
+        Kind::Graph => Edge::decode(version).map_or_else(String::new, |Edge { weight, json }| match json {
+            Some(json) => format!("{} {}", format_double(weight), readable(json)),
+            None => format_double(weight),
+        }),
+    }
+}
+
+fn readable(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}
+
+/// The size of a key's items, before the store compresses them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyInfo {
+    /// Members' names and assigned values.
+    pub value_bytes: usize,
+    /// Everything else: dots, times, lengths, the parts of numbers, and deadlines.
+    pub metadata_bytes: usize,
+}
+
+/// Measures all that this cell keeps of a key, shown or not.
+pub fn key_info(key: &mut dyn Key) -> KeyInfo {
+    let mut info = KeyInfo::default();
+    for_each_unit(key, b"", |unit| {
+        let stored_bytes = postcard::experimental::serialized_size(unit).expect("a unit is plain data");
+        let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part)).peekable();
+        let is_value = Kind::of(unit).is_some() && (plain_parts.peek().is_some() || value::is_visible(unit, &[]));
+        let payloads = plain_parts.filter_map(|part| value::winner(&part.versions)).map(|winner| winner.payload.len());
+        let value_bytes = if is_value { member_of(unit).len() + payloads.sum::<usize>() } else { 0 };
+        info.value_bytes += value_bytes;
+        info.metadata_bytes += stored_bytes - value_bytes;
+    });
+    info
+}

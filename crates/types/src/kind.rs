@@ -1,0 +1,150 @@
+//! The types of value, and how a unit's name tells its type.
+//!
+//! No item records a key's type. Each unit's name starts with a tag, and the key shows the first type that has
+//! something to show.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Key, Unit};
+
+use crate::expiry::EXPIRY_UNIT;
+use crate::payload::{self, Buffer};
+
+/// A type of value. Where cells wrote different types to one key, the earliest in this list shows.
+///
+/// The numbers are the stored tags. A new layout for a type takes a new tag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A string or a counter.
+    String = 1,
+    /// A JSON document.
+    Document = 2,
+    /// Fields with values.
+    Hash = 3,
+    /// Members with scores.
+    Ranked = 4,
+    /// Members.
+    Set = 5,
+    /// Weighted edges.
+    Graph = 6,
+}
+
+impl Kind {
+    pub(crate) const ALL: [Self; 6] = [Self::String, Self::Document, Self::Hash, Self::Ranked, Self::Set, Self::Graph];
+
+    /// What `TYPE` replies.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Document => "ReJSON-RL",
+            Self::Hash => "hash",
+            Self::Ranked => "zset",
+            Self::Set => "set",
+            Self::Graph => "graph",
+        }
+    }
+
+    pub(crate) const fn tag(self) -> u8 {
+        self as u8
+    }
+
+    /// Its place in [`Self::ALL`].
+    pub(crate) const fn ordinal(self) -> usize {
+        self as usize - 1
+    }
+
+    pub(crate) fn of(unit: &Unit) -> Option<Self> {
+        Self::ALL.get(usize::from(unit.name.first()?.checked_sub(1)?)).copied()
+    }
+
+    /// Whether it has a unit for each member, not one for the whole value.
+    pub(crate) fn is_collection(self) -> bool {
+        !matches!(self, Self::String | Self::Document)
+    }
+
+    /// Whether its units can hold increments.
+    pub(crate) fn has_numbers(self) -> bool {
+        !matches!(self, Self::Set | Self::Graph)
+    }
+
+    /// The name of a member's unit.
+    pub(crate) fn unit_name(self, member: &[u8]) -> Buffer {
+        payload::join(&[&[self.tag()], member])
+    }
+}
+
+/// The member that a unit of a collection stands for.
+pub(crate) fn member_of(unit: &Unit) -> Blob {
+    unit.name.slice(1..)
+}
+
+/// Visits the units whose names start with `prefix`, in order, and says whether the visitor broke off.
+pub(crate) fn scan_prefix(key: &mut dyn Key, prefix: &[u8], mut visit: impl FnMut(&Unit) -> ControlFlow<()>) -> bool {
+    let mut flow = ControlFlow::Continue(());
+    key.scan(prefix, &mut |unit| {
+        if !(*unit.name).starts_with(prefix) {
+            return ControlFlow::Break(());
+        }
+        flow = visit(unit);
+        flow
+    });
+    flow.is_break()
+}
+
+/// Visits every unit whose name starts with `prefix`, in order.
+pub(crate) fn for_each_unit(key: &mut dyn Key, prefix: &[u8], mut visit: impl FnMut(&Unit)) {
+    scan_prefix(key, prefix, |unit| {
+        visit(unit);
+        ControlFlow::Continue(())
+    });
+}
+
+/// The tags that a key's units may have. A tag that is not here is surely unused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Tags(u8);
+
+impl Tags {
+    /// Looks at no more than one unit of each type.
+    pub(crate) fn read(key: &mut dyn Key) -> Self {
+        let mut tags = Self::default();
+        let mut resume_at = Some(EXPIRY_UNIT[0]);
+        while let Some(from) = resume_at.take() {
+            key.scan(&[from], &mut |unit| {
+                tags.add(&unit.name);
+                resume_at = Kind::of(unit).filter(|kind| kind.is_collection()).map(|kind| kind.tag() + 1);
+                if resume_at.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        tags
+    }
+
+    pub(crate) fn add(&mut self, unit_name: &[u8]) {
+        self.0 |= unit_name.first().and_then(|tag| 1_u8.checked_shl((*tag).into())).unwrap_or(0);
+    }
+
+    pub(crate) fn has(self, kind: Kind) -> bool {
+        self.0 & (1 << kind.tag()) != 0
+    }
+
+    pub(crate) fn has_expiry(self) -> bool {
+        self.0 & (1 << EXPIRY_UNIT[0]) != 0
+    }
+
+    /// Whether there is no other tag, not even the expiry's.
+    pub(crate) fn has_only(self, kind: Kind) -> bool {
+        self.0 & !(1 << kind.tag()) == 0
+    }
+
+    /// Whether there is no other type's tag.
+    pub(crate) fn has_no_type_but(self, kind: Kind) -> bool {
+        Self(self.0 & !(1 << EXPIRY_UNIT[0])).has_only(kind)
+    }
+
+    pub(crate) fn has_collection(self) -> bool {
+        self.0 >= 1 << Kind::Hash.tag()
+    }
+
+    pub(crate) fn kinds(self) -> impl Iterator<Item = Kind> {
+        Kind::ALL.into_iter().filter(move |kind| self.has(*kind))
+    }
+}

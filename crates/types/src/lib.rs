@@ -1,0 +1,29 @@
+//! The data types and their commands: what reads and writes do with a key's versions.
+//!
+//! Replicas merge versions without knowing what they mean. All meaning is here: a [`Command`] runs over locked keys
+//! and reads them the same way at every cell, so equal versions give equal answers. `docs/merging.md` has the rules.
+
+mod arguments;
+mod command;
+mod commands;
+mod edge;
+mod entry;
+mod expiry;
+mod failure;
+mod glob;
+mod index;
+mod inspect;
+mod kind;
+mod memory_key;
+mod number;
+mod payload;
+mod removal;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod value;
+
+pub use command::{Command, KeyNames};
+pub use expiry::{EXPIRY_UNIT, deadline_ms, delete_expired};
+pub use glob::glob_matches;
+pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};
+pub use kind::Kind;

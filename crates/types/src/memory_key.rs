@@ -1,0 +1,143 @@
+//! A key that lives only in memory: a place to work out what a removal would leave, without making it.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, ControlFlow};
+
+use cellmesh_crdt::{Actor, Blob, Closings, Dot, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
+use smallvec::smallvec;
+
+/// What a cell tells a key about itself.
+#[derive(Clone, Debug)]
+pub(crate) struct Surroundings {
+    pub(crate) actor: Actor,
+    pub(crate) seen: Vector,
+    pub(crate) closings: Closings,
+    pub(crate) clock_ms: u64,
+    pub(crate) hybrid_time_ms: u64,
+    pub(crate) names_made: u64,
+}
+
+pub(crate) struct MemoryKey {
+    pub(crate) surroundings: Surroundings,
+    /// Ordered by plain bytes, which is how lookups compare.
+    units: BTreeMap<Box<[u8]>, Unit>,
+    memo: Option<Box<dyn Memo>>,
+    /// The units that hold pending dots.
+    #[cfg(feature = "testing")]
+    written: Vec<Blob>,
+}
+
+impl MemoryKey {
+    pub(crate) fn new(surroundings: Surroundings) -> Self {
+        Self {
+            surroundings,
+            units: BTreeMap::new(),
+            memo: None,
+            #[cfg(feature = "testing")]
+            written: Vec::new(),
+        }
+    }
+
+    /// An empty key that reads and removes as `key` does.
+    pub(crate) fn beside(key: &mut dyn Key) -> Self {
+        let (actor, closings, clock_ms) = (key.actor(), key.closings(), key.clock_ms());
+        Self::new(Surroundings { actor, seen: Vector::default(), closings, clock_ms, hybrid_time_ms: 0, names_made: 0 })
+    }
+
+    pub(crate) fn units(&self) -> impl Iterator<Item = &Unit> {
+        self.units.values()
+    }
+
+    pub(crate) fn replace_unit(&mut self, unit: Unit) {
+        self.change(&unit.name.clone(), |old| *old = unit);
+    }
+
+    /// Numbers the pending versions.
+    #[cfg(feature = "testing")]
+    pub(crate) fn commit(&mut self, dot: Dot) {
+        for name in self.written.drain(..) {
+            let parts = self.units.get_mut(&*name).into_iter().flat_map(|unit| &mut unit.parts);
+            let pending = parts.flat_map(|part| &mut part.versions).filter(|version| version.dot.is_pending());
+            pending.for_each(|version| version.dot = dot);
+        }
+    }
+
+    fn change(&mut self, name: &[u8], change: impl FnOnce(&mut Unit)) {
+        let unit = self.units.entry(name.into()).or_insert_with(|| Unit::named(name.into()));
+        if let Some(memo) = &mut self.memo {
+            memo.before_change(unit);
+        }
+        change(unit);
+        if let Some(memo) = &mut self.memo {
+            memo.after_change(unit);
+        }
+        if unit.parts.is_empty() {
+            self.units.remove(name);
+        }
+    }
+}
+
+impl Key for MemoryKey {
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.units.get(name)
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        let _ = self
+            .units
+            .range::<[u8], _>((Bound::Included(from), Bound::Unbounded))
+            .try_for_each(|(_, unit)| visit(unit));
+    }
+
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        #[cfg(feature = "testing")]
+        self.written.push(unit.into());
+        let version = Version { dot: Dot::pending(self.surroundings.actor), time_ms, payload };
+        self.change(unit, |unit| unit.set(Part { name: part.into(), versions: smallvec![version] }));
+    }
+
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        self.change(unit, |unit| {
+            let versions = unit.versions(part).iter().filter(|version| keep(version)).cloned().collect();
+            unit.set(Part { name: part.into(), versions });
+        });
+    }
+
+    fn clear(&mut self) {
+        self.units.clear();
+        self.memo = None;
+    }
+
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        &mut self.memo
+    }
+
+    fn actor(&self) -> Actor {
+        self.surroundings.actor
+    }
+
+    fn round(&mut self) -> u64 {
+        self.surroundings.seen.get(Actor::ROUND)
+    }
+
+    fn closings(&mut self) -> Closings {
+        self.surroundings.closings.clone()
+    }
+
+    fn seen(&mut self) -> Vector {
+        self.surroundings.seen.clone()
+    }
+
+    fn hybrid_time_ms(&mut self) -> u64 {
+        self.surroundings.hybrid_time_ms
+    }
+
+    fn clock_ms(&self) -> u64 {
+        self.surroundings.clock_ms
+    }
+
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
+        self.surroundings.names_made += 1;
+        (u128::from(self.surroundings.actor.0) << u64::BITS | u128::from(self.surroundings.names_made)).to_be_bytes()
+    }
+}

@@ -1,0 +1,185 @@
+//! The stored form of a number's parts.
+//!
+//! A part's name is `0xFF`, the place, an id and a role. So the parts of one number lie together at the end of the
+//! unit, those about one actor lie together among them, and deletion and expiry find the numbers of any type.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::{Actor, Blob, Dot, Part, Unit, Version};
+
+use super::Amount;
+use crate::payload::{self, Buffer};
+
+const NUMBER_PREFIX: u8 = 0xFF;
+
+/// What a part is to its number. The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Its id is the actor, and a slot that tells the actor's runs apart.
+    Run = 0,
+    /// Its id is the run's first dot.
+    Cut = 1,
+    /// Its id is the run's first dot.
+    Mark = 2,
+    /// It has no id.
+    Stub = 3,
+    /// Its id is the round.
+    Anchor = 4,
+    /// Its id is the round.
+    Fold = 5,
+}
+
+impl Role {
+    const ALL: [Self; 6] = [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold];
+
+    fn id_bytes(self) -> usize {
+        match self {
+            Self::Run => size_of::<Actor>() + size_of::<u16>(),
+            Self::Cut | Self::Mark => size_of::<Dot>(),
+            Self::Stub => 0,
+            Self::Anchor | Self::Fold => size_of::<u32>(),
+        }
+    }
+
+    pub(crate) fn part_name(self, place: &[u8], id: &[u8]) -> Buffer {
+        debug_assert_eq!(id.len(), self.id_bytes());
+        payload::join(&[&[NUMBER_PREFIX], place, id, &[self as u8]])
+    }
+}
+
+/// One version of one of a number's parts, with the part's name taken apart.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Item<'a> {
+    pub(crate) part: &'a Blob,
+    pub(crate) place: &'a [u8],
+    pub(crate) role: Role,
+    id: &'a [u8],
+    pub(crate) version: &'a Version,
+}
+
+impl<'a> Item<'a> {
+    pub(crate) fn all(parts: &'a [Part]) -> impl Iterator<Item = Self> {
+        parts.iter().flat_map(|part| part.versions.iter().filter_map(|version| Self::new(&part.name, version)))
+    }
+
+    /// The items of one number whose ids start with `id_prefix`.
+    pub(crate) fn at(unit: &'a Unit, place: &[u8], id_prefix: &[u8]) -> impl Iterator<Item = Self> + use<'a> {
+        let prefix = payload::join(&[&[NUMBER_PREFIX], place, id_prefix]);
+        let rest = &unit.parts[unit.find(&prefix).unwrap_or_else(|index| index)..];
+        let parts = &rest[..rest.partition_point(|part| (*part.name).starts_with(&prefix))];
+        let place_bytes = place.len();
+        Self::all(parts).filter(move |item| item.place.len() == place_bytes)
+    }
+
+    fn new(part: &'a Blob, version: &'a Version) -> Option<Self> {
+        let [NUMBER_PREFIX, middle @ .., role] = &**part else { return None };
+        let role = *Role::ALL.get(usize::from(*role))?;
+        let (place, id) = middle.split_at(middle.len().checked_sub(role.id_bytes())?);
+        Some(Self { part, place, role, id, version })
+    }
+
+    fn round_in_id(&self) -> Option<u64> {
+        Some(u32::from_be_bytes(self.id.try_into().ok()?).into())
+    }
+}
+
+pub(crate) fn is_number_part(part: &Part) -> bool {
+    part.name.first() == Some(&NUMBER_PREFIX)
+}
+
+/// The parts of all the unit's numbers.
+pub(crate) fn number_parts(unit: &Unit) -> &[Part] {
+    &unit.parts[unit.parts.partition_point(|part| !is_number_part(part))..]
+}
+
+/// The places at which the unit has any part of a number.
+pub(crate) fn places(unit: &Unit) -> BTreeSet<&[u8]> {
+    Item::all(number_parts(unit)).map(|item| item.place).collect()
+}
+
+/// One actor's increments, added up.
+#[derive(Clone, Debug)]
+pub(crate) struct Run<'a> {
+    pub(crate) item: Item<'a>,
+    /// The dot of its first increment, which names it.
+    pub(crate) first: Dot,
+    /// The round that it began in. It is never extended in a later one.
+    pub(crate) round: u64,
+    pub(crate) total: Amount,
+}
+
+impl<'a> Run<'a> {
+    /// Stored for the first dot while that is the version's own dot, which has no number until the commit.
+    const OWN_SEQUENCE: u64 = 0;
+
+    pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
+        let (round, first_sequence, total) = (item.role == Role::Run).then(|| payload::decode(item.version))??;
+        let dot = item.version.dot;
+        let first = if first_sequence == Self::OWN_SEQUENCE { dot } else { Dot { sequence: first_sequence, ..dot } };
+        Some(Self { item, first, round, total })
+    }
+
+    pub(super) fn part_name(place: &[u8], actor: Actor, slot: u16) -> Buffer {
+        Role::Run.part_name(place, &payload::join(&[&actor.0.to_be_bytes(), &slot.to_be_bytes()]))
+    }
+
+    pub(super) fn payload(round: u64, first: Dot, total: &Amount) -> Blob {
+        payload::encode(&(round, if first.is_pending() { Self::OWN_SEQUENCE } else { first.sequence }, total))
+    }
+
+    /// The name and payload of a cut or a mark at the run's present state.
+    pub(super) fn cut(&self, role: Role) -> (Buffer, Blob) {
+        (self.cut_name(role), payload::encode(&(self.round, self.item.version.dot.sequence, &self.total)))
+    }
+
+    pub(super) fn cut_name(&self, role: Role) -> Buffer {
+        let id = payload::join(&[&self.first.actor.0.to_be_bytes(), &self.first.sequence.to_be_bytes()]);
+        role.part_name(self.item.place, &id)
+    }
+
+    /// The cut or the mark that had seen most of this run.
+    pub(crate) fn highest(&self, role: Role, unit: &'a Unit) -> Option<Cut<'a>> {
+        let part = unit.find(&self.cut_name(role)).ok()?;
+        Cut::highest(&unit.parts[part])
+    }
+}
+
+/// A cut or a mark: how much of a run its writer had seen.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut<'a> {
+    pub(crate) item: Item<'a>,
+    /// The run's first dot.
+    pub(crate) run: Dot,
+    /// The sequence number of the run's last increment that was seen. It orders cuts as a count of steps would.
+    pub(crate) seen_sequence: u64,
+    pub(crate) total: Amount,
+}
+
+impl<'a> Cut<'a> {
+    pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
+        let (&[actor, sequence], []) = item.id.as_chunks() else { return None };
+        let run = Dot { actor: Actor(u64::from_be_bytes(actor)), sequence: u64::from_be_bytes(sequence) };
+        let (_round, seen_sequence, total): (u64, _, _) = payload::decode(item.version)?;
+        Some(Self { item, run, seen_sequence, total })
+    }
+
+    pub(super) fn highest(part: &'a Part) -> Option<Self> {
+        Item::all(std::slice::from_ref(part)).filter_map(Self::decode).max_by_key(|cut| cut.seen_sequence)
+    }
+}
+
+/// The worth of all the runs that one round took in.
+#[derive(Clone, Debug)]
+pub(crate) struct Fold<'a> {
+    pub(crate) item: Item<'a>,
+    pub(crate) round: u64,
+    pub(crate) anchor: Dot,
+    pub(crate) total: Amount,
+}
+
+impl<'a> Fold<'a> {
+    pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
+        let (anchor, total) = (item.role == Role::Fold).then(|| payload::decode(item.version))??;
+        Some(Self { item, round: item.round_in_id()?, anchor, total })
+    }
+}

@@ -1,0 +1,104 @@
+//! What a number's increments are worth, and which of them are in doubt.
+
+use cellmesh_crdt::{Closing, Dot, Unit, Version};
+use smallvec::SmallVec;
+
+use super::Amount;
+use super::parts::{Fold, Item, Role, Run, is_number_part};
+
+/// The sum of the increments at one place, or `None` if none counts.
+pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amount> {
+    unit.parts.last().filter(|part| is_number_part(part))?;
+    Number::read(unit, place, closings).counted().map(|(_, worth)| worth).reduce(|sum, worth| &sum + &worth)
+}
+
+/// The decoded increments at one place.
+pub(crate) struct Number<'a> {
+    unit: &'a Unit,
+    closings: &'a [Closing],
+    pub(crate) runs: SmallVec<[Run<'a>; 2]>,
+    pub(crate) folds: Vec<Fold<'a>>,
+    pub(crate) anchors: Vec<Item<'a>>,
+    has_cut: bool,
+    has_stub: bool,
+}
+
+impl<'a> Number<'a> {
+    pub(crate) fn read(unit: &'a Unit, place: &[u8], closings: &'a [Closing]) -> Self {
+        let (runs, folds, anchors) = Default::default();
+        let mut number = Self { unit, closings, runs, folds, anchors, has_cut: false, has_stub: false };
+        for item in Item::at(unit, place, b"") {
+            match item.role {
+                Role::Run => number.runs.extend(Run::decode(item)),
+                Role::Fold => number.folds.extend(Fold::decode(item)),
+                Role::Anchor => number.anchors.push(item),
+                Role::Cut => number.has_cut = true,
+                Role::Stub => number.has_stub = true,
+                Role::Mark => {}
+            }
+        }
+        number
+    }
+
+    /// The worth of each run and fold that adds to the number.
+    pub(crate) fn counted(&self) -> impl Iterator<Item = (&'a Version, Amount)> {
+        let is_set_aside = |run: &Run| {
+            let saw_it_begin = |fold| self.closing_of(fold).is_some_and(|closing| closing.known.has(run.first));
+            self.counted_folds().any(|fold| run.round < fold.round && saw_it_begin(fold))
+        };
+        let runs = self.runs.iter().filter(move |run| !is_set_aside(run));
+        let runs = runs.filter_map(|run| Some((run.item.version, self.worth(run)?)));
+        runs.chain(self.counted_folds().map(|fold| (fold.item.version, fold.total.clone())))
+    }
+
+    /// The worth of each run and fold that an old disk has put in doubt.
+    pub(crate) fn doubted(&self) -> impl Iterator<Item = (&'a Version, Amount)> {
+        let late_folds = self.folds.iter().filter(|fold| self.is_late(fold));
+        let overtaken_folds = self.counted_folds().filter(|fold| self.has_stub || self.missed_a_closing(fold));
+        let folds = late_folds.chain(overtaken_folds).map(|fold| (fold.item.version, fold.total.clone()));
+        // A late run went on after a closing had taken it for ended.
+        let is_late = |run: &&Run| self.missed(run.round, run.item.version.dot).any(|late| late.known.has(run.first));
+        folds.chain(self.runs.iter().filter(is_late).filter_map(|run| Some((run.item.version, self.worth(run)?))))
+    }
+
+    /// Whether a deadline that covers these versions would take anything from the number.
+    pub(crate) fn loses_to(&self, is_covered: impl Fn(&Version) -> bool) -> bool {
+        let seen_by = |run: &Run, role| run.highest(role, self.unit).map(|cut| cut.seen_sequence);
+        self.counted().any(|(version, _)| is_covered(version))
+            || self.counted_folds().next().is_some() && self.anchors.iter().any(|anchor| is_covered(anchor.version))
+            || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
+    }
+
+    /// What the run added beyond its highest cut, unless that cut had seen all of it.
+    pub(crate) fn worth(&self, run: &Run) -> Option<Amount> {
+        match self.has_cut.then(|| run.highest(Role::Cut, self.unit)).flatten() {
+            Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total),
+            None => Some(run.total.clone()),
+        }
+    }
+
+    /// At most one, if the rules of collection hold.
+    pub(crate) fn counted_folds(&self) -> impl Iterator<Item = &Fold<'a>> {
+        let is_anchored = |fold: &Fold| self.anchors.iter().any(|anchor| anchor.version.dot == fold.anchor);
+        self.folds.iter().filter(move |fold| is_anchored(fold) && !self.is_late(fold))
+    }
+
+    fn is_late(&self, fold: &Fold) -> bool {
+        self.missed(fold.round, fold.item.version.dot).next().is_some()
+    }
+
+    /// Whether the fold's own closing had not seen the closing of an earlier round.
+    fn missed_a_closing(&self, fold: &Fold) -> bool {
+        let missed = |own: &Closing| self.closings.iter().any(|old| old.round < own.round && !own.known.has(old.dot));
+        self.closing_of(fold).is_some_and(missed)
+    }
+
+    /// The closings of later rounds that had not seen this dot.
+    fn missed(&self, round: u64, dot: Dot) -> impl Iterator<Item = &Closing> {
+        self.closings.iter().filter(move |closing| closing.round > round && !closing.known.has(dot))
+    }
+
+    fn closing_of(&self, fold: &Fold) -> Option<&Closing> {
+        self.closings.iter().find(|closing| closing.round == fold.round)
+    }
+}

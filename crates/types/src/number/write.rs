@@ -1,0 +1,136 @@
+//! How increments, replacements and expiry change a number's parts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{Actor, Blob, Dot, Key, Part, Unit, Version, probe};
+use smallvec::SmallVec;
+
+use super::Amount;
+use super::parts::{Cut, Item, Role, Run, is_number_part, number_parts};
+use crate::entry::Entry;
+use crate::payload::Buffer;
+
+/// Adds to the number at one place.
+pub(crate) fn increment(entry: &mut Entry, unit_name: &[u8], place: &[u8], amount: &Amount) {
+    let amount = if planted::on(Bug::DoubledIncrement) { amount + amount } else { amount.clone() };
+    entry.begin_write();
+    let (actor, round) = (entry.actor(), entry.round());
+    let coverage = entry.coverage();
+    let no_unit = Unit::default();
+    let unit = entry.unit(unit_name).unwrap_or(&no_unit);
+    let own_items = || Item::at(unit, place, &actor.0.to_be_bytes());
+    let own_runs = || own_items().filter_map(Run::decode);
+
+    // What was added unseen by a deadline outlives it, so it must not share a run with what is added under it.
+    let shares_fate = |run: &Run| coverage.as_ref().is_none_or(|coverage| coverage.has(run.item.version.dot));
+    let open_run = own_runs().find(|run| run.round == round && shares_fate(run));
+    if let Some(run) = open_run {
+        let (name, payload) = (run.item.part.clone(), Run::payload(round, run.first, &(&run.total + &amount)));
+        return entry.put(unit_name, &name, 0, payload);
+    }
+
+    let on_vanished_run = |cut: &Cut| own_runs().all(|run| run.first != cut.run);
+    let spent: SmallVec<[Blob; 2]> =
+        own_items().filter_map(Cut::decode).filter(on_vanished_run).map(|cut| cut.item.part.clone()).collect();
+    let mut names = (0..=u16::MAX).map(|slot| Run::part_name(place, actor, slot));
+    let name = names.find(|name| unit.find(name).is_err()).expect("an actor keeps few runs on one number");
+    for cut in spent {
+        probe!("cut on a vanished run deleted");
+        entry.remove(unit_name, &cut);
+    }
+    entry.put(unit_name, &name, 0, Run::payload(round, Dot::pending(actor), &amount));
+}
+
+/// Takes away all increments at the chosen places. The caller replaces or removes the assignments.
+pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8]) -> bool) {
+    edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
+}
+
+/// Takes away the increments that a deadline covers: whole runs, and the marked stretch of those that went on.
+pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], is_covered: impl Fn(Dot) -> bool) {
+    edit(key, unit_name, |unit, actor| {
+        let mut edits = Edits::ending(unit, actor, |item| item.role == Role::Mark || is_covered(item.version.dot));
+        for run in runs(unit).filter(|run| !is_covered(run.item.version.dot)) {
+            let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
+            if let Some(mark) = run.highest(Role::Mark, unit).filter(|mark| mark.seen_sequence > seen_by_cut) {
+                probe!("a run outlived a deadline");
+                edits.puts.insert(run.cut_name(Role::Cut), mark.item.version.payload.clone());
+            }
+        }
+        edits
+    });
+}
+
+/// Notes how far other actors' runs have come, for a deadline that is being set.
+pub(crate) fn mark(key: &mut dyn Key, unit_name: &[u8]) {
+    edit(key, unit_name, |unit, actor| Edits {
+        puts: unmarked_runs(unit, actor).map(|run| run.cut(Role::Mark)).collect(),
+        ..Edits::default()
+    });
+}
+
+/// Whether [`mark`] has anything to do.
+pub(crate) fn has_unmarked_run(unit: &Unit, actor: Actor) -> bool {
+    unmarked_runs(unit, actor).next().is_some()
+}
+
+/// The one version that can stand for all of a cut or a stub.
+pub(crate) fn strongest_version(part: &Part) -> Option<&Version> {
+    Cut::highest(part).map(|cut| cut.item.version).or(part.versions.first())
+}
+
+fn runs(unit: &Unit) -> impl Iterator<Item = Run<'_>> {
+    Item::all(number_parts(unit)).filter_map(Run::decode)
+}
+
+fn unmarked_runs(unit: &Unit, actor: Actor) -> impl Iterator<Item = Run<'_>> {
+    let is_marked = |run: &Run| {
+        run.highest(Role::Mark, unit).is_some_and(|mark| mark.seen_sequence >= run.item.version.dot.sequence)
+    };
+    runs(unit).filter(move |run| run.first.actor != actor && !is_marked(run))
+}
+
+/// Changes that are planned while a unit is borrowed, and made afterwards.
+#[derive(Default)]
+struct Edits {
+    removals: Vec<(Blob, Dot)>,
+    puts: BTreeMap<Buffer, Blob>,
+}
+
+impl Edits {
+    /// Removes the items that end, but a cut only with its run: a run that is not here may still arrive.
+    fn ending(unit: &Unit, actor: Actor, ends: impl Fn(&Item) -> bool) -> Self {
+        let mut edits = Self::default();
+        let mut spent_cuts = BTreeSet::new();
+        for run in runs(unit).filter(|run| ends(&run.item)) {
+            spent_cuts.insert(run.cut_name(Role::Cut));
+            // An actor knows that its own run is gone, so it will never extend it.
+            if run.first.actor != actor {
+                edits.puts.extend([run.cut(Role::Cut)]);
+            }
+        }
+        for item in Item::all(number_parts(unit)) {
+            let is_removed = if item.role == Role::Cut { spent_cuts.contains(&**item.part) } else { ends(&item) };
+            if is_removed {
+                edits.removals.push((item.part.clone(), item.version.dot));
+                if matches!(item.role, Role::Run | Role::Fold | Role::Stub) {
+                    edits.puts.insert(Role::Stub.part_name(item.place, b""), Blob::default());
+                }
+            }
+        }
+        edits
+    }
+}
+
+fn edit(key: &mut dyn Key, unit_name: &[u8], plan: impl FnOnce(&Unit, Actor) -> Edits) {
+    let actor = key.actor();
+    let Some(unit) = key.unit(unit_name).filter(|unit| unit.parts.last().is_some_and(is_number_part)) else { return };
+    let Edits { removals, puts } = plan(unit, actor);
+    for (part, dot) in removals.into_iter().filter(|(part, _)| !puts.contains_key(&**part)) {
+        key.retain(unit_name, &part, &|version| version.dot != dot);
+    }
+    for (part, payload) in puts {
+        key.put(unit_name, &part, 0, payload);
+    }
+}

@@ -1,0 +1,26 @@
+//! The encoding of structured payloads.
+
+use cellmesh_crdt::{Blob, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Bytes under construction, which stay off the heap while they are short.
+pub(crate) type Buffer = SmallVec<[u8; 64]>;
+
+pub(crate) fn encode(value: &impl Serialize) -> Blob {
+    Blob::new(&postcard::to_io(value, Buffer::new()).expect("payloads are plain data, and memory takes any write"))
+}
+
+/// A payload that does not decode reads as absent, and does so at every cell.
+pub(crate) fn decode<'a, T: Deserialize<'a>>(version: &'a Version) -> Option<T> {
+    postcard::from_bytes(&version.payload).ok()
+}
+
+/// The pieces, one after another.
+pub(crate) fn join(pieces: &[&[u8]]) -> Buffer {
+    let mut joined = Buffer::new();
+    for piece in pieces {
+        joined.extend_from_slice(piece);
+    }
+    joined
+}
