@@ -1,5 +1,6 @@
 //! The `cellmesh` program. Each subcommand has a module with its `Arguments` and a `run` function.
 
+mod checks;
 mod provision;
 mod serve;
 
@@ -18,12 +19,15 @@ enum Command {
     Provision(provision::Arguments),
     /// Run one cell
     Serve(serve::Arguments),
+    /// Ride out a blackout on a fresh local cluster, and check every answer
+    Drill(cellmesh_drill::blackout::Options),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Provision(arguments) => provision::run(&arguments),
         Command::Serve(arguments) => serve::run(arguments),
+        Command::Drill(options) => checks::drill(options),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,140 @@
+//! Each row of the merge table, on real cells that are cut off from each other while they write.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cellmesh_harness::{Cluster, Command, Cut};
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use crate::start;
+
+const A: &str = "field-1";
+const B: &str = "field-2";
+const C: &str = "core-1";
+
+/// One case. `K` in a command stands for the row's own key.
+struct Row {
+    name: &'static str,
+    /// Run at the core, and seen by all.
+    before: &'static [&'static str],
+    /// Run in this order, with no cell hearing of another's.
+    apart: &'static [(&'static str, &'static str)],
+    /// Reads, and what they give at every cell afterwards.
+    after: &'static [(&'static str, &'static str)],
+    /// Text in `MESH CONFLICTS`, or `None` if that lists nothing.
+    conflict: Option<&'static str>,
+}
+
+const ROW: Row = Row { name: "", before: &[], apart: &[], after: &[], conflict: None };
+
+#[rustfmt::skip]
+const ROWS: &[Row] = &[
+    Row { name: "increments", before: &["SET K 10"], apart: &[(A, "INCRBY K 1"), (B, "INCRBY K 2"), (C, "DECRBY K 4")], after: &[("GET K", "9")], ..ROW },
+    Row { name: "hash-increments", apart: &[(A, "HINCRBY K f 1"), (B, "HINCRBY K f 2")], after: &[("HGET K f", "3")], ..ROW },
+    Row { name: "score-increments", before: &["ZADD K 1 m"], apart: &[(A, "ZINCRBY K 2 m"), (B, "ZINCRBY K 0.5 m")], after: &[("ZSCORE K m", "3.5")], ..ROW },
+    Row { name: "json-increments", before: &[r#"JSON.SET K $ {"n":1}"#], apart: &[(A, "JSON.NUMINCRBY K $.n 2"), (B, "JSON.NUMINCRBY K $.n 4")], after: &[("JSON.GET K", r#"{"n":7}"#)], ..ROW },
+    Row { name: "delete-and-increment", before: &["INCRBY K 10"], apart: &[(A, "DEL K"), (B, "INCRBY K 3")], after: &[("GET K", "3")], ..ROW },
+    Row { name: "two-deletes-and-increment", before: &["INCRBY K 10"], apart: &[(A, "DEL K"), (B, "DEL K"), (C, "INCRBY K 3")], after: &[("GET K", "3")], ..ROW },
+    Row { name: "set-and-decrement", before: &["INCRBY K 10"], apart: &[(A, "SET K 100"), (C, "DECRBY K 3")], after: &[("GET K", "97")], ..ROW },
+    Row { name: "two-sets-with-decrements", apart: &[(A, "SET K 100"), (A, "DECRBY K 1"), (B, "SET K 90"), (B, "DECRBY K 2")], after: &[("GET K", "87")], conflict: Some("100"), ..ROW },
+    Row { name: "zadd-and-zincrby", before: &["ZADD K 10 m"], apart: &[(A, "ZINCRBY K 3 m"), (B, "ZADD K 100 m")], after: &[("ZSCORE K m", "103")], ..ROW },
+    Row { name: "two-sets", apart: &[(B, "SET K earlier"), (A, "SET K later")], after: &[("GET K", "later")], conflict: Some("earlier"), ..ROW },
+    Row { name: "one-field", apart: &[(A, "HSET K f earlier"), (B, "HSET K f later")], after: &[("HGET K f", "later")], conflict: Some("earlier"), ..ROW },
+    Row { name: "one-score", apart: &[(A, "ZADD K 777 m"), (B, "ZADD K 2 m")], after: &[("ZSCORE K m", "2")], conflict: Some("777"), ..ROW },
+    Row { name: "one-edge", apart: &[(A, "EDGE.ADD K x y 777"), (B, "EDGE.ADD K x y 2")], after: &[("EDGE.GET K x y", "[2, nil]"), ("EDGE.IN K y", "[[x, 2]]")], conflict: Some("777"), ..ROW },
+    Row { name: "one-path", before: &[r#"JSON.SET K $ {"a":0}"#], apart: &[(A, "JSON.SET K $.a 777"), (B, "JSON.SET K $.a 2")], after: &[("JSON.GET K", r#"{"a":2}"#)], conflict: Some("777") },
+    Row { name: "a-write-that-saw-another", before: &["SET K first"], apart: &[(A, "SET K second")], after: &[("GET K", "second")], ..ROW },
+    Row { name: "different-fields", apart: &[(A, "HSET K a 1"), (B, "HSET K b 2")], after: &[("HMGET K a b", "[1, 2]"), ("HLEN K", "2")], ..ROW },
+    Row { name: "different-members", apart: &[(A, "ZADD K 2 a"), (B, "ZADD K 1 b")], after: &[("ZRANGE K 0 -1", "[b, a]")], ..ROW },
+    Row { name: "different-edges", apart: &[(A, "EDGE.ADD K x y 1"), (B, "EDGE.ADD K y z 2")], after: &[("EDGE.PATH 1 K x z", "[3, [x, y, z]]")], ..ROW },
+    Row { name: "different-paths", before: &[r#"JSON.SET K $ {"a":0,"b":0}"#], apart: &[(A, "JSON.SET K $.a 1"), (B, "JSON.SET K $.b 2")], after: &[("JSON.GET K", r#"{"a":1,"b":2}"#)], ..ROW },
+    Row { name: "sadd-and-srem", before: &["SADD K m"], apart: &[(A, "SADD K m"), (B, "SREM K m")], after: &[("SMEMBERS K", "[m]")], ..ROW },
+    Row { name: "hset-and-hdel", before: &["HSET K f v"], apart: &[(A, "HSET K f v"), (B, "HDEL K f")], after: &[("HGET K f", "v")], ..ROW },
+    Row { name: "zadd-and-zrem", before: &["ZADD K 1 m"], apart: &[(A, "ZADD K 1 m"), (B, "ZREM K m")], after: &[("ZSCORE K m", "1")], ..ROW },
+    Row { name: "edge-add-and-del", before: &["EDGE.ADD K x y 1"], apart: &[(A, "EDGE.ADD K x y 1"), (B, "EDGE.DEL K x y")], after: &[("EDGE.COUNT K", "1")], ..ROW },
+    Row { name: "del-and-member", before: &["SADD K a b"], apart: &[(A, "SADD K c"), (B, "DEL K")], after: &[("SMEMBERS K", "[c]")], ..ROW },
+    Row { name: "del-and-field", before: &["HSET K a 1 b 2"], apart: &[(A, "HSET K b 3"), (B, "DEL K")], after: &[("HGETALL K", "[b, 3]")], ..ROW },
+    Row { name: "del-and-path", before: &[r#"JSON.SET K $ {"a":1,"b":2}"#], apart: &[(A, "JSON.SET K $.b 3"), (B, "DEL K")], after: &[("JSON.GET K", r#"{"b":3}"#)], ..ROW },
+    Row { name: "new-document-and-path", before: &[r#"JSON.SET K $ {"a":1,"b":2}"#], apart: &[(A, "JSON.SET K $.b 3"), (B, r#"JSON.SET K $ {"b":0,"c":4}"#)], after: &[("JSON.GET K", r#"{"b":3,"c":4}"#)], ..ROW },
+    Row { name: "path-no-longer-fits", before: &[r#"JSON.SET K $ {"a":{"b":1}}"#], apart: &[(A, "JSON.SET K $.a.b 777"), (B, r#"JSON.SET K $ {"a":5}"#)], after: &[("JSON.GET K", r#"{"a":5}"#)], conflict: Some("777") },
+    Row { name: "two-expiries", before: &["SET K v"], apart: &[(A, "EXPIREAT K 4000000000"), (B, "PEXPIRE K 1")], after: &[("GET K", "v"), ("EXPIRETIME K", "4000000000")], ..ROW },
+    Row { name: "expire-and-persist", before: &["SET K v EX 1000"], apart: &[(A, "PERSIST K"), (B, "PEXPIRE K 1")], after: &[("GET K", "v"), ("TTL K", "-1")], ..ROW },
+    Row { name: "expire-and-write", before: &["SADD K old"], apart: &[(A, "SADD K new"), (B, "PEXPIRE K 1")], after: &[("SMEMBERS K", "[new]")], ..ROW },
+    Row { name: "two-appends", before: &["JSON.SET K $ [1]"], apart: &[(A, "JSON.ARRAPPEND K $ 2"), (B, "JSON.ARRAPPEND K $ 3")], after: &[("JSON.GET K $[0]", "[1]"), ("JSON.GET K $[?(@==2)]", "[2]"), ("JSON.GET K $[?(@==3)]", "[3]"), ("JSON.ARRLEN K $", "[3]")], ..ROW },
+    Row { name: "new-document-and-append", before: &[r#"JSON.SET K $ {"a":[1]}"#], apart: &[(A, "JSON.ARRAPPEND K $.a 2"), (B, r#"JSON.SET K $ {"a":[7,8]}"#)], after: &[("JSON.GET K", r#"{"a":[7,8,2]}"#)], ..ROW },
+    Row { name: "append-to-no-array", before: &[r#"JSON.SET K $ {"a":[1]}"#], apart: &[(A, "JSON.ARRAPPEND K $.a 777"), (B, r#"JSON.SET K $ {"b":1}"#)], after: &[("JSON.GET K", r#"{"b":1}"#)], conflict: Some("777") },
+    Row { name: "pop-and-edit", before: &[r#"JSON.SET K $ [{"n":1},{"n":2}]"#], apart: &[(A, "JSON.SET K $[0].n 777"), (B, "JSON.ARRPOP K $ 0")], after: &[("JSON.GET K", r#"[{"n":2}]"#)], conflict: Some("777") },
+    Row { name: "new-document-and-element-edit", before: &[r#"JSON.SET K $ [{"n":1}]"#], apart: &[(A, "JSON.SET K $[0].n 777"), (B, r#"JSON.SET K $ [{"n":5}]"#)], after: &[("JSON.GET K", r#"[{"n":5}]"#)], conflict: Some("777") },
+    Row { name: "object-deleted-and-written", before: &[r#"JSON.SET K $ {"o":{"a":1,"b":2}}"#], apart: &[(A, "JSON.SET K $.o.b 3"), (B, "JSON.DEL K $.o")], after: &[("JSON.GET K", r#"{"o":{"b":3}}"#)], ..ROW },
+    Row { name: "text-and-increment", apart: &[(A, "SET K abc"), (B, "INCRBY K 777")], after: &[("GET K", "abc")], conflict: Some("777"), ..ROW },
+    Row { name: "removal-stays", before: &["SADD K a b"], apart: &[(C, "SREM K a")], after: &[("SMEMBERS K", "[b]")], ..ROW },
+    Row { name: "different-types", apart: &[(A, "SADD K both"), (B, "HSET K both both")], after: &[("EXISTS K", "1")], conflict: Some("both"), ..ROW },
+    Row { name: "sum-beyond-64-bits", apart: &[(A, "INCRBY K 9223372036854775807"), (B, "INCRBY K 9223372036854775807")], after: &[("GET K", "18446744073709551614")], ..ROW },
+    Row { name: "float-sums", apart: &[(A, "INCRBYFLOAT K 0.5"), (B, "INCRBYFLOAT K 0.25"), (C, "INCRBYFLOAT K 1")], after: &[("GET K", "1.75")], ..ROW },
+];
+
+impl Row {
+    fn command(&self, line: &str) -> Command {
+        line.split(' ').map(|word| if word == "K" { self.name } else { word }).fold(Command::default(), Command::with)
+    }
+
+    /// The reply that shows the whole key. A key of another type gives the same error everywhere.
+    async fn snapshot(&self, cluster: &Cluster, cell: &str) -> Result<String> {
+        let reads = ["TYPE K", "GET K", "JSON.GET K", "HLEN K", "SCARD K", "ZCARD K", "EDGE.COUNT K"];
+        let replies = cluster.connect_local(cell).await?.pipeline(&reads.map(|read| self.command(read))).await?;
+        Ok(format!("{replies:?}"))
+    }
+
+    async fn check_same_everywhere(&self, cluster: &Cluster) -> Result<()> {
+        let at_core = self.snapshot(cluster, C).await?;
+        for cell in [A, B] {
+            let here = self.snapshot(cluster, cell).await?;
+            ensure!(here == at_core, "{}: {cell} has {here}, and the core {at_core}", self.name);
+        }
+        Ok(())
+    }
+
+    async fn check(&self, cluster: &Cluster) -> Result<()> {
+        for cell in [A, B, C] {
+            let mut client = cluster.connect_local(cell).await?;
+            for (read, expected) in self.after {
+                let reply = client.show(self.command(read)).await?;
+                ensure!(reply == *expected, "{}: {read} gives {reply} at {cell}, not {expected}", self.name);
+            }
+            let conflicts = client.show(self.command("MESH CONFLICTS K")).await?;
+            let is_right = self.conflict.map_or(conflicts == "[]", |loser| conflicts.contains(loser));
+            ensure!(is_right, "{}: the conflicts at {cell} are {conflicts}", self.name);
+        }
+        self.check_same_everywhere(cluster).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_row_merges_as_the_table_says() -> Result<()> {
+    let cluster = start(1, 2).await?;
+    for row in ROWS {
+        for line in row.before {
+            cluster.run(C, row.command(line)).await?;
+        }
+    }
+    for row in ROWS {
+        cluster.wait_for("the first values to spread", || row.check_same_everywhere(&cluster)).await?;
+    }
+
+    cluster.relay.isolate(C, Cut::Reset);
+    for row in ROWS {
+        for (cell, line) in row.apart {
+            cluster.run(cell, row.command(line)).await?;
+            // Makes the next write later by the clock, and lets an expiry of one millisecond end.
+            sleep(Duration::from_millis(3)).await;
+        }
+    }
+    cluster.relay.heal();
+
+    cluster.wait_until_caught_up().await?;
+    let results = join_all(ROWS.iter().map(|row| cluster.wait_for("the merge", || row.check(&cluster)))).await;
+    let failures: Vec<_> = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Brings the dark cells back under load, and measures the merge against its floor.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use cellmesh_harness::{Cut, Traffic};
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::Drill;
+use super::floor::floor;
+use super::report::{Link, ProgressPoint};
+use super::watch::take_sample;
+use crate::load::Tally;
+use crate::mix::Tag;
+
+/// How long a flapping link stays down.
+const FLAP_OUTAGE: Duration = Duration::from_millis(200);
+
+pub struct Merge {
+    /// When it was seen to end, and when every key had been read; `None` if it never ended.
+    pub seconds: Option<(f64, f64)>,
+    pub progress: Vec<ProgressPoint>,
+    /// From the cut to the end of the foreground load.
+    pub written_ns: Range<u64>,
+    /// What each dark cell's link carried from its return until the sample had merged.
+    pub carried: Vec<Traffic>,
+    pub foreground: [Tally; 2],
+}
+
+impl Drill {
+    pub(super) async fn merge(self: &Arc<Self>, dark_ns: u64) -> Result<Merge> {
+        let changed = self.oracle.keys_written(&(dark_ns..u64::MAX));
+        let targets = self.keys_by_cell(&mut self.cluster.connect(&self.names[0]).await?, &changed).await?;
+        let (sample, rest) = take_sample(targets, self.options.seed);
+        let traffic = || self.dark_names().iter().map(|cell| self.cluster.relay.traffic(cell)).collect_vec();
+
+        let (traffic_before, return_ns) = (traffic(), self.oracle.note_return());
+        self.cluster.relay.heal();
+        let foreground = self.start_foreground(self.cells());
+        let sampled = tokio::select! {
+            sampled = self.watch(sample, return_ns) => sampled?,
+            never = self.flap() => match never {},
+        };
+        self.cluster.relay.heal();
+        let (sampled_ns, traffic_after) = (self.oracle.now_ns(), traffic());
+        let foreground = foreground.finish().await?;
+
+        let since_return = |time_ns: u64| Duration::from_nanos(time_ns - return_ns).as_secs_f64();
+        let mut seconds = None;
+        if sampled.is_complete {
+            let confirmed = self.watch(rest, return_ns).await?;
+            let (ended_ns, confirmed_ns) = (sampled_ns.max(confirmed.last_arrival_ns), self.oracle.now_ns());
+            seconds = confirmed.is_complete.then(|| (since_return(ended_ns), since_return(confirmed_ns)));
+        }
+        let point = |(time_ns, merged_share)| ProgressPoint { seconds: since_return(time_ns), merged_share };
+        let difference = |(before, after): (Traffic, Traffic)| Traffic {
+            sent_bytes: after.sent_bytes - before.sent_bytes,
+            received_bytes: after.received_bytes - before.received_bytes,
+        };
+        Ok(Merge {
+            seconds,
+            progress: sampled.progress.into_iter().map(point).collect(),
+            written_ns: dark_ns..sampled_ns,
+            carried: traffic_before.into_iter().zip(traffic_after).map(difference).collect(),
+            foreground,
+        })
+    }
+
+    async fn flap(&self) -> std::convert::Infallible {
+        let Some(period) = self.options.flap else { return std::future::pending().await };
+        loop {
+            sleep(period).await;
+            self.dark_names().iter().for_each(|cell| self.cluster.relay.isolate(cell, Cut::Reset));
+            sleep(FLAP_OUTAGE).await;
+            self.cluster.relay.heal();
+        }
+    }
+
+    /// What each dark cell's link carried, beside its floor.
+    pub(super) async fn links(self: &Arc<Self>, merge: &Merge) -> Result<Vec<Link>> {
+        let keys = Arc::new(self.oracle.keys_written(&merge.written_ns));
+        let floors = self.options.dark_cells().map(|cell| {
+            let (oracle, keys, written_ns) = (Arc::clone(&self.oracle), Arc::clone(&keys), merge.written_ns.clone());
+            let tags = Tag::held_by(cell - self.options.core);
+            spawn_blocking(move || floor(&oracle, &keys, &written_ns, cell, tags))
+        });
+        let floors = try_join_all(floors).await?;
+        itertools::izip!(self.dark_names(), floors, &merge.carried)
+            .map(|(cell, floor, carried)| Ok(Link { cell: cell.clone(), floor: floor?, carried: *carried }))
+            .collect()
+    }
+}

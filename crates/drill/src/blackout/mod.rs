@@ -1,0 +1,182 @@
+//! The drill: load, blackout, splits and moves, return, merge, check.
+
+mod floor;
+mod merge;
+mod options;
+mod replicas;
+mod report;
+mod reshape;
+mod traffic;
+mod watch;
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use cellmesh_harness::{Cluster, Cut, Tier, Traffic};
+use indicatif::{ProgressBar, ProgressFinish};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+pub use self::options::Options;
+pub use self::report::Report;
+use self::report::Tiers;
+use crate::load::Tally;
+use crate::mix::Mix;
+use crate::oracle::Oracle;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// Runs the drill on a fresh cluster of `program`. A wrong answer is in the report; an error means that it could not go on.
+pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
+    let oracle = Arc::default();
+    let cluster = Cluster::provision(options.plan(program)).await?;
+    let mix = |cell| Mutex::new(Mix::new(options.recipe(), cell, options.field_index(cell)));
+    let drill = Arc::new(Drill {
+        names: cluster.names(),
+        mixes: (0..options.core + options.field).map(mix).collect(),
+        progress: ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear),
+        dark_bytes: AtomicU64::new(0),
+        oracle,
+        cluster,
+        options,
+    });
+    drill.progress.enable_steady_tick(TICK);
+    let result = drill.run().await;
+    // A cell that has crashed explains more than the broken connection that it left.
+    drill.cluster.check_alive().and(result)
+}
+
+struct Drill {
+    options: Options,
+    cluster: Cluster,
+    names: Vec<String>,
+    oracle: Arc<Oracle>,
+    mixes: Vec<Mutex<Mix>>,
+    dark_bytes: AtomicU64,
+    progress: ProgressBar,
+}
+
+impl Drill {
+    async fn run(self: &Arc<Self>) -> Result<Report> {
+        let seeding = self.prepare().await?;
+
+        self.announce("Measuring latency under calm load");
+        let calm = self.start_foreground(self.cells());
+        sleep(self.options.calm).await;
+        let calm = calm.finish().await?;
+        self.cluster.wait_until_caught_up().await?;
+
+        self.announce("Blackout: field cells write in the dark while their slots are split and moved");
+        self.dark_names().iter().for_each(|cell| self.cluster.relay.isolate(cell, Cut::BlackHole));
+        let dark_ns = self.oracle.note_dark(self.options.dark_cells());
+        let linked = self.start_foreground(self.cells().filter(|cell| !self.options.dark_cells().contains(cell)));
+        let (backlog, (splits, moves)) = tokio::select! {
+            both = async { tokio::try_join!(self.start_backlog().finish(), self.reshape()) } => both?,
+            never = self.show_backlog() => match never {},
+        };
+        let linked = linked.finish().await?;
+        let dark_writes = backlog[1].writes.percentiles().count;
+
+        self.announce("The links are back: merging under load");
+        let merge = self.merge(dark_ns).await?;
+
+        self.announce("Checking every key at every replica");
+        let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
+        let checked = self.check_everything(patience).await?;
+        let links = self.links(&merge).await?;
+
+        let both_ways = |traffic: Traffic| traffic.sent_bytes + traffic.received_bytes;
+        let floor_bytes: u64 = links.iter().map(|link| both_ways(link.floor)).sum();
+        let link_bytes: u64 = links.iter().map(|link| both_ways(link.carried)).sum();
+        let busiest_bytes = links.iter().map(|link| link.floor.sent_bytes.max(link.floor.received_bytes)).max();
+        let (calm_latency, merging_latency) = (Tiers::of(&calm), Tiers::of(&merge.foreground));
+        let mut total = Tally { wrong: checked.wrong, ..Tally::default() };
+        [seeding, calm, backlog, linked, merge.foreground].into_iter().flatten().for_each(|tally| total.absorb(tally));
+        Ok(Report {
+            passed: merge.seconds.is_some() && total.wrong.count == 0,
+            wrong_answers: total.wrong.count,
+            wrong_examples: total.wrong.examples,
+            refusals: total.refusals,
+            dark_writes,
+            dark_bytes: self.dark_bytes.load(Relaxed),
+            splits,
+            moves,
+            merge_seconds: merge.seconds.map(|(ended, _)| ended),
+            merge_confirmed_seconds: merge.seconds.map(|(_, confirmed)| confirmed),
+            floor_seconds: self
+                .options
+                .shape()
+                .bytes_per_second
+                .zip(busiest_bytes)
+                .map(|(cap, bytes)| bytes as f64 / cap),
+            floor_bytes,
+            link_bytes,
+            link_bytes_over_floor: link_bytes as f64 / floor_bytes as f64,
+            links,
+            calm: calm_latency,
+            merging: merging_latency,
+            stale_reads: self.stale_reads().await?,
+            reads_checked: total.reads_checked,
+            replica_reads_checked: checked.replica_reads,
+            items_checked: checked.items,
+            items_checked_exactly: checked.exact_items,
+            merge_progress: merge.progress,
+            total_seconds: self.elapsed().as_secs_f64(),
+        })
+    }
+
+    /// Starts the cells, and loads the first data into every replica.
+    async fn prepare(self: &Arc<Self>) -> Result<[Tally; 2]> {
+        self.announce(&format!("Starting {} core and {} field cells", self.options.core, self.options.field));
+        self.cluster.names_in(Tier::Field).iter().for_each(|cell| self.cluster.relay.shape(cell, self.options.shape()));
+        self.cluster.serve_all().await?;
+        if !self.options.balance {
+            self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;
+        }
+        self.announce("Loading the first data");
+        let seeding = self.start_seeding().finish().await?;
+        let wrong = self.check_everything(self.options.patience).await?.wrong;
+        ensure!(wrong.count == 0, "the first data did not reach every replica; wrong answers: {wrong}");
+        self.oracle.note_settled();
+        Ok(seeding)
+    }
+
+    async fn show_backlog(&self) -> std::convert::Infallible {
+        loop {
+            let written = ByteSize(self.dark_bytes.load(Relaxed)).display().si();
+            self.progress.set_message(format!("{written} of {} written", self.options.data.display().si()));
+            sleep(TICK).await;
+        }
+    }
+
+    async fn stale_reads(&self) -> Result<u64> {
+        let mut total = 0;
+        for cell in &self.names {
+            total += self.cluster.connect(cell).await?.status().await?.stale_reads;
+        }
+        Ok(total)
+    }
+
+    fn announce(&self, phase: &str) {
+        self.progress.set_message("");
+        self.progress.suspend(|| eprintln!("[{:5.1} s] {phase}", self.elapsed().as_secs_f64()));
+    }
+
+    fn elapsed(&self) -> Duration {
+        Duration::from_nanos(self.oracle.now_ns())
+    }
+
+    fn cells(&self) -> Range<u16> {
+        0..self.options.core + self.options.field
+    }
+
+    fn dark_names(&self) -> &[String] {
+        let cells = self.options.dark_cells();
+        &self.names[cells.start.into()..cells.end.into()]
+    }
+}

@@ -1,0 +1,118 @@
+//! The options of the drill.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use cellmesh_harness::{CellPlan, ClusterPlan, Shape};
+use clap::value_parser;
+use humantime::parse_duration;
+
+use crate::mix::{READS_PER_WRITE, Recipe, Tag};
+
+/// The share of the foreground load that field cells take, and the share of a capped link that it may fill.
+const QUARTER: f64 = 0.25;
+
+/// What to run the drill on.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Core cells. With twice as many as copies, a slot can move to wholly other homes
+    #[arg(long, default_value_t = 6, value_parser = value_parser!(u16).range(1..=1000))]
+    pub core: u16,
+    /// Field cells
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..=1000))]
+    pub field: u16,
+    /// How many of the field cells go dark [default: all]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    pub dark: Option<u16>,
+    /// Core cells that keep each slot [default: 3, or all if fewer]
+    #[arg(long)]
+    pub copies: Option<usize>,
+    /// How much the dark cells write, all together
+    #[arg(long, default_value = "32MB")]
+    pub data: ByteSize,
+    /// Counters under each tag; there are a tenth as many keys of each other model
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u64).range(1..))]
+    pub keys: u64,
+    /// Write no new documents, only counters, members, edges and edits
+    #[arg(long)]
+    pub small_items: bool,
+    /// Foreground requests a second, over all cells
+    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// The cap on each field cell's link, each way, in Mbit/s; 0 for none
+    #[arg(long, default_value_t = 14.0)]
+    pub link_mbit: f64,
+    /// The round trip of each field cell's link
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    pub round_trip: Duration,
+    /// Drop the returning cells' links this often during the merge
+    #[arg(long, value_parser = parse_duration)]
+    pub flap: Option<Duration>,
+    /// How long to measure latency before the blackout
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    pub calm: Duration,
+    /// How long replicas may stay wrong with no progress before the drill fails
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    pub patience: Duration,
+    /// Leave the balancer on
+    #[arg(long)]
+    pub balance: bool,
+    /// Threads for each cell
+    #[arg(long, default_value_t = 2)]
+    pub threads: usize,
+    /// Memory for each cell
+    #[arg(long, default_value = "256MiB")]
+    pub memory: String,
+    /// The seed of the requests
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Keep the cells' data and logs in this new folder
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Options {
+    pub(super) fn plan(&self, program: PathBuf) -> ClusterPlan {
+        let mut plan = ClusterPlan::new(program, self.core.into(), 0);
+        plan.cells.extend((0..self.field).map(|field| {
+            CellPlan::field(format!("field-{}", field + 1), Tag::held_by(field).map(|tag| tag.to_string()))
+        }));
+        plan.copies = self.copies;
+        plan.directory = self.dir.clone();
+        plan.serve_arguments = vec![format!("--threads={}", self.threads), format!("--memory={}", self.memory)];
+        plan
+    }
+
+    pub(super) fn recipe(&self) -> Recipe {
+        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, seed: self.seed }
+    }
+
+    pub(super) fn shape(&self) -> Shape {
+        let bytes_per_second = (self.link_mbit > 0.0).then_some(self.link_mbit * 1e6 / 8.0);
+        Shape { bytes_per_second, round_trip: self.round_trip }
+    }
+
+    /// Cells are numbered with the core first. The first field cells go dark.
+    pub(super) fn dark_cells(&self) -> std::ops::Range<u16> {
+        self.core..self.core + self.dark.unwrap_or(self.field).min(self.field)
+    }
+
+    /// The index of a cell among the field cells, if it is one.
+    pub(super) fn field_index(&self, cell: u16) -> Option<u16> {
+        cell.checked_sub(self.core)
+    }
+
+    /// The foreground requests a second at one cell.
+    pub(super) fn rate_at(&self, cell: u16) -> f64 {
+        if self.field_index(cell).is_none() {
+            return f64::from(self.rate) * (1.0 - QUARTER) / f64::from(self.core);
+        }
+        let request_bytes = self.recipe().link_bytes_per_write(self.field) / f64::from(READS_PER_WRITE + 1);
+        let link_allows = self.shape().bytes_per_second.map_or(f64::INFINITY, |cap| cap * QUARTER / request_bytes);
+        (f64::from(self.rate) * QUARTER / f64::from(self.field)).min(link_allows)
+    }
+}

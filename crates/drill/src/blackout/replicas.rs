@@ -1,0 +1,137 @@
+//! Reads what the replicas store, and holds it against the oracle.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::Client;
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::Drill;
+use crate::Findings;
+use crate::mix::{Contents, Key, Tag};
+use crate::oracle::{Moment, Reader};
+
+pub const BATCH_KEYS: usize = 256;
+const WORKERS_MAX: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// The result of checking keys at all their replicas.
+#[derive(Default)]
+pub struct Checked {
+    pub replica_reads: usize,
+    pub items: usize,
+    pub exact_items: usize,
+    pub wrong: Findings,
+    wrong_keys: Vec<Key>,
+}
+
+/// Reads each of `keys` whole. The inner error is a reply that makes no sense.
+pub async fn read_keys(client: &mut Client, keys: &[Key]) -> Result<Vec<Result<Contents>>> {
+    let reads: Vec<_> = keys.iter().map(Key::whole_reads).collect();
+    let mut replies = client.pipeline(&reads.concat()).await?.into_iter();
+    let contents = |(key, reads): (&Key, &Vec<_>)| {
+        key.contents(&replies.by_ref().take(reads.len()).collect_vec()).with_context(|| key.to_string())
+    };
+    Ok(keys.iter().zip(&reads).map(contents).collect())
+}
+
+impl Drill {
+    /// The keys that each cell keeps, by the map. The map must name the field cells that hold them, and enough homes.
+    pub(super) async fn keys_by_cell(&self, client: &mut Client, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
+        let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
+        let copies = self.options.copies.unwrap_or(3).min(self.options.core.into());
+        for batch in keys.chunks(BATCH_KEYS) {
+            for (key, location) in batch.iter().zip(client.locate_all(batch.iter().map(Key::to_string)).await?) {
+                let cells = (0..).zip(&self.names).filter(|(_, name)| location.replicas.contains(name));
+                let cells = cells.map(|(cell, _)| cell).collect_vec();
+                let fields = cells.iter().filter_map(|cell| self.options.field_index(*cell)).collect_vec();
+                let holders = (0..self.options.field).filter(|field| Tag::held_by(*field).contains(&key.tag));
+                let is_complete = cells.len() - fields.len() >= copies && holders.eq(fields);
+                ensure!(is_complete, "the map gives {key} the replicas {:?}", location.replicas);
+                cells.into_iter().for_each(|cell| by_cell.entry(cell).or_default().push(*key));
+            }
+        }
+        Ok(by_cell)
+    }
+
+    /// Checks every key at every replica, once writes have stopped. Keys that are wrong get `patience` to come right.
+    pub(super) async fn check_everything(self: &Arc<Self>, patience: Duration) -> Result<Checked> {
+        let deadline = Instant::now() + patience;
+        let mut checked = self.check_keys(&self.oracle.keys_written(&(0..Moment::NEVER))).await?;
+        while !checked.wrong_keys.is_empty() && Instant::now() < deadline {
+            self.progress.set_message(format!("{} keys are not right yet", checked.wrong_keys.len()));
+            sleep(RETRY_PAUSE).await;
+            let again = self.check_keys(&checked.wrong_keys).await?;
+            (checked.wrong, checked.wrong_keys) = (again.wrong, again.wrong_keys);
+        }
+        Ok(checked)
+    }
+
+    async fn check_keys(self: &Arc<Self>, keys: &[Key]) -> Result<Checked> {
+        let worker_count = std::thread::available_parallelism().map_or(1, NonZero::get).min(WORKERS_MAX);
+        let mut workers: JoinSet<_> = (0..worker_count)
+            .map(|worker| {
+                let share = keys.chunks(BATCH_KEYS).skip(worker).step_by(worker_count).flatten().copied().collect_vec();
+                let drill = Arc::clone(self);
+                async move { drill.check_share(&share).await }
+            })
+            .collect();
+        let mut total = Checked::default();
+        while let Some(share) = workers.join_next().await {
+            let share = share??;
+            total.replica_reads += share.replica_reads;
+            total.items += share.items;
+            total.exact_items += share.exact_items;
+            total.wrong.absorb(share.wrong);
+            total.wrong_keys.extend(share.wrong_keys);
+        }
+        Ok(total)
+    }
+
+    async fn check_share(&self, keys: &[Key]) -> Result<Checked> {
+        let mut clients = try_join_all(self.names.iter().map(|name| self.cluster.connect_local(name))).await?;
+        let mut checked = Checked::default();
+        for batch in keys.chunks(BATCH_KEYS) {
+            let by_cell = self.keys_by_cell(&mut clients[0], batch).await?;
+            let reads = (0..).zip(&mut clients).filter_map(|(cell, client)| {
+                let (keys, name) = (by_cell.get(&cell)?, &self.names[usize::from(cell)]);
+                Some(async move {
+                    let contents = read_keys(client, keys).await?;
+                    anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
+                })
+            });
+            let by_key = try_join_all(reads.collect_vec()).await?.into_iter().flatten().into_group_map();
+            by_key.into_iter().for_each(|(key, replicas)| self.judge(key, replicas, &mut checked));
+        }
+        Ok(checked)
+    }
+
+    fn judge(&self, key: Key, replicas: Vec<(&String, Result<Contents>)>, checked: &mut Checked) {
+        let expected = self.oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });
+        checked.replica_reads += replicas.len();
+        checked.items += expected.item_count();
+        checked.exact_items += expected.exact_count();
+        let wrong_before = checked.wrong.count;
+        let mut first_legal = None;
+        for (name, contents) in replicas {
+            let verdict = contents.and_then(|contents| {
+                expected.check(&contents)?;
+                let (first_name, first) = first_legal.get_or_insert_with(|| (name, contents.clone()));
+                ensure!(*first == contents, "{key} differs from its copy at {first_name}");
+                Ok(())
+            });
+            if let Err(fault) = verdict {
+                checked.wrong.add(format_args!("at {name}: {fault:#}"));
+            }
+        }
+        if checked.wrong.count > wrong_before {
+            checked.wrong_keys.push(key);
+        }
+    }
+}

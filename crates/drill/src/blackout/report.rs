@@ -1,0 +1,117 @@
+//! What the drill found, for people and as JSON.
+
+use std::fmt;
+
+use bytesize::ByteSize;
+use cellmesh_harness::Traffic;
+use serde::Serialize;
+
+use crate::load::Tally;
+use crate::{Findings, Percentiles};
+
+/// The result of one drill.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// The merge ended, and no answer was wrong.
+    pub passed: bool,
+    pub(super) wrong_answers: u64,
+    pub(super) wrong_examples: Vec<String>,
+    /// Errors that the interface allows, such as `TRYAGAIN` at a core cell.
+    pub(super) refusals: Findings,
+    pub(super) dark_writes: u64,
+    pub(super) dark_bytes: u64,
+    pub(super) splits: usize,
+    pub(super) moves: usize,
+    /// `None` if the merge never ended.
+    pub(super) merge_seconds: Option<f64>,
+    /// When every key had been read at every replica: an upper bound on the merge time.
+    pub(super) merge_confirmed_seconds: Option<f64>,
+    /// `None` without a cap.
+    pub(super) floor_seconds: Option<f64>,
+    pub(super) floor_bytes: u64,
+    pub(super) link_bytes: u64,
+    pub(super) link_bytes_over_floor: f64,
+    pub(super) links: Vec<Link>,
+    pub(super) calm: Tiers,
+    pub(super) merging: Tiers,
+    pub(super) stale_reads: u64,
+    pub(super) reads_checked: u64,
+    pub(super) replica_reads_checked: usize,
+    pub(super) items_checked: usize,
+    /// Items for which the known order of writes leaves one legal outcome.
+    pub(super) items_checked_exactly: usize,
+    pub(super) merge_progress: Vec<ProgressPoint>,
+    pub(super) total_seconds: f64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Link {
+    pub cell: String,
+    pub floor: Traffic,
+    pub carried: Traffic,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ProgressPoint {
+    pub seconds: f64,
+    pub merged_share: f64,
+}
+
+/// Open-loop latencies, counted from when each request was due.
+#[derive(Debug, Serialize)]
+pub struct Tiers {
+    core_writes: Percentiles,
+    core_reads: Percentiles,
+    field_writes: Percentiles,
+    field_reads: Percentiles,
+}
+
+impl Tiers {
+    pub(super) fn of([core, field]: &[Tally; 2]) -> Self {
+        Self {
+            core_writes: core.writes.percentiles(),
+            core_reads: core.reads.percentiles(),
+            field_writes: field.writes.percentiles(),
+            field_reads: field.reads.percentiles(),
+        }
+    }
+}
+
+impl fmt::Display for Tiers {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "core: writes {:.1} ms, reads {:.1} ms; field: writes {:.1} ms, reads {:.1} ms",
+            self.core_writes.p99_ms, self.core_reads.p99_ms, self.field_writes.p99_ms, self.field_reads.p99_ms
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let size = |bytes| ByteSize(bytes).display().si();
+        let seconds =
+            |time: Option<f64>, otherwise: &str| time.map_or(otherwise.to_owned(), |time| format!("{time:.2} s"));
+        let wrong = Findings { count: self.wrong_answers, examples: self.wrong_examples.clone() };
+        let rows = [
+            ("in the dark", format!("{} writes, {}", self.dark_writes, size(self.dark_bytes))),
+            ("meanwhile", format!("{} splits, {} moves", self.splits, self.moves)),
+            ("merge time", seconds(self.merge_seconds, "it never ended")),
+            ("floor", seconds(self.floor_seconds, "none, as the links have no cap")),
+            ("link bytes", format!("{}, {:.2} × the floor's", size(self.link_bytes), self.link_bytes_over_floor)),
+            ("p99, calm", self.calm.to_string()),
+            ("p99, merging", self.merging.to_string()),
+            (
+                "checked",
+                format!(
+                    "{} reads under load, then {} copies of keys; {} of {} items have only one legal value",
+                    self.reads_checked, self.replica_reads_checked, self.items_checked_exactly, self.items_checked
+                ),
+            ),
+            ("refusals", self.refusals.to_string()),
+            ("wrong answers", wrong.to_string()),
+        ];
+        rows.iter().try_for_each(|(label, value)| writeln!(formatter, "{label:<14} {value}"))?;
+        write!(formatter, "The drill {} in {:.0} s.", if self.passed { "passed" } else { "FAILED" }, self.total_seconds)
+    }
+}

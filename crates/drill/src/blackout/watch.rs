@@ -1,0 +1,124 @@
+//! Times the merge by what the replicas store.
+//!
+//! Reading every key all the time would slow the merge that it measures. So each replica is polled for a random sample of
+//! the keys changed in the dark, and when all samples are in, for every other key. The merge has ended when the last key
+//! that was ever found missing is found there. Foreground writes go on meanwhile, so a key counts as merged when it is
+//! legal with every earlier write and any of the later ones.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use tokio::task::JoinSet;
+use tokio::time::{interval, sleep};
+
+use super::Drill;
+use super::replicas::{BATCH_KEYS, read_keys};
+use crate::mix::Key;
+use crate::oracle::Reader;
+
+const SAMPLE_KEYS: usize = 500;
+/// Each tag and model is in the sample too, however few keys it has.
+const SAMPLE_KEYS_PER_GROUP: usize = 4;
+const POLL_KEYS: usize = 16;
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The keys to look for at each cell.
+pub type Targets = BTreeMap<u16, Vec<Key>>;
+
+/// Splits `targets` into a sample and the rest.
+pub fn take_sample(mut targets: Targets, seed: u64) -> (Targets, Targets) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut samples = Targets::new();
+    for (cell, keys) in &mut targets {
+        keys.shuffle(&mut random);
+        let (mut group_sizes, mut passed) = (HashMap::new(), 0);
+        let sample = keys.extract_if(.., |key| {
+            let group_size = group_sizes.entry((key.tag, key.model)).or_insert(0);
+            (*group_size, passed) = (*group_size + 1, passed + 1);
+            passed <= SAMPLE_KEYS || *group_size <= SAMPLE_KEYS_PER_GROUP
+        });
+        samples.insert(*cell, sample.collect());
+    }
+    (samples, targets)
+}
+
+/// How looking for some keys went.
+pub struct Watched {
+    /// All were found before patience ran out.
+    pub is_complete: bool,
+    /// When a key that had been missing was last found, or 0 if none was missing.
+    pub last_arrival_ns: u64,
+    /// The share found, at times on the oracle's clock.
+    pub progress: Vec<(u64, f64)>,
+}
+
+#[derive(Default)]
+struct Counters {
+    found: AtomicUsize,
+    last_arrival_ns: AtomicU64,
+}
+
+impl Drill {
+    /// Polls until each cell stores its targets with every write saved before `before_ns`.
+    pub(super) async fn watch(self: &Arc<Self>, targets: Targets, before_ns: u64) -> Result<Watched> {
+        let total: usize = targets.values().map(Vec::len).sum();
+        let counters = Arc::new(Counters::default());
+        let poll = |(cell, keys)| Arc::clone(self).poll(cell, keys, before_ns, Arc::clone(&counters));
+        let mut pollers: JoinSet<_> = targets.into_iter().map(poll).collect();
+        let (mut progress, mut ticks) = (Vec::new(), interval(PROGRESS_INTERVAL));
+        let (mut found_before, mut progressed_ns) = (0, self.oracle.now_ns());
+        loop {
+            tokio::select! {
+                Some(poller) = pollers.join_next() => poller??,
+                _ = ticks.tick() => {}
+            }
+            let (now_ns, found) = (self.oracle.now_ns(), counters.found.load(Relaxed));
+            if found > found_before {
+                (found_before, progressed_ns) = (found, now_ns);
+                progress.push((now_ns, found as f64 / total as f64));
+                self.progress.set_message(format!("{found} of {total} found at their replicas"));
+            }
+            if pollers.is_empty() || Duration::from_nanos(now_ns - progressed_ns) > self.options.patience {
+                let last_arrival_ns = counters.last_arrival_ns.load(Relaxed);
+                return Ok(Watched { is_complete: pollers.is_empty(), last_arrival_ns, progress });
+            }
+        }
+    }
+
+    async fn poll(self: Arc<Self>, cell: u16, keys: Vec<Key>, before_ns: u64, counters: Arc<Counters>) -> Result<()> {
+        let mut client = self.cluster.connect_local(&self.names[usize::from(cell)]).await?;
+        let mut queue: VecDeque<_> = keys.into_iter().map(|key| (key, false)).collect();
+        let mut batch_size = POLL_KEYS;
+        while !queue.is_empty() {
+            let (keys, were_missing): (Vec<_>, Vec<_>) = queue.drain(..batch_size.min(queue.len())).unzip();
+            let contents = read_keys(&mut client, &keys).await?;
+            let (answered_ns, queued_before) = (self.oracle.now_ns(), queue.len());
+            for ((key, was_missing), contents) in keys.into_iter().zip(were_missing).zip(contents) {
+                let expected = self.oracle.expect(key, None, Reader::Merged { before_ns });
+                if contents.and_then(|contents| expected.check(&contents)).is_err() {
+                    queue.push_back((key, true));
+                    continue;
+                }
+                counters.found.fetch_add(1, Relaxed);
+                if was_missing {
+                    counters.last_arrival_ns.fetch_max(answered_ns, Relaxed);
+                }
+            }
+            // It slows down only while most keys are missing, so that it never trails far behind the merge.
+            if (queue.len() - queued_before) * 2 > batch_size.min(queue.len()) {
+                batch_size = POLL_KEYS;
+                sleep(POLL_PAUSE).await;
+            } else {
+                batch_size = (batch_size * 2).min(BATCH_KEYS);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+//! The relief mix, an oracle for its answers, and the drill that runs both through a blackout.
+//!
+//! The oracle works from the merge table and from when each request was sent and answered. It has no dots, vectors or
+//! frames, and shares no code with the server's merging.
+
+pub mod blackout;
+mod findings;
+mod latency;
+mod load;
+mod mix;
+mod oracle;
+
+pub use findings::Findings;
+pub use latency::{Latencies, Percentiles};

@@ -1,0 +1,168 @@
+//! Sends operations to one cell, tells the oracle of each write, and checks and times the replies.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use cellmesh_harness::{Client, Command, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
+use futures_util::future::try_join_all;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::mix::Operation;
+use crate::oracle::{Moment, Oracle, Reader, Write};
+use crate::{Findings, Latencies};
+
+/// Requests in flight when there is no schedule to keep.
+const CLOSED_LOOP_DEPTH: usize = 512;
+/// Requests in flight at which even a schedule waits. Latency still counts from when each was due.
+const OPEN_LOOP_DEPTH: usize = 100_000;
+/// Requests gathered at most before they are sent.
+const BATCH_MAX: usize = 128;
+/// Checking a read costs time for each write that its key has had, so reads of the hottest keys are only parsed. Those
+/// keys are checked in full at the end.
+const CHECKED_WRITES_MAX: usize = 256;
+
+/// What became of some requests.
+#[derive(Default)]
+pub struct Tally {
+    pub writes: Latencies,
+    pub reads: Latencies,
+    pub reads_checked: u64,
+    /// Requests answered with `TRYAGAIN`, `UNCERTAIN` and the like, where that is allowed.
+    pub refusals: Findings,
+    pub wrong: Findings,
+}
+
+impl Tally {
+    pub fn absorb(&mut self, other: Self) {
+        self.writes.absorb(&other.writes);
+        self.reads.absorb(&other.reads);
+        self.reads_checked += other.reads_checked;
+        self.refusals.absorb(other.refusals);
+        self.wrong.absorb(other.wrong);
+    }
+}
+
+/// The clients of one cell.
+#[derive(Clone)]
+pub struct Load {
+    pub oracle: Arc<Oracle>,
+    pub cell: u16,
+    pub name: String,
+    /// The cell holds every key that it is sent, so it has no reason to refuse a request.
+    pub holds_its_keys: bool,
+}
+
+struct Pending {
+    operation: Operation,
+    moment: Moment,
+    due: Instant,
+    _in_flight: OwnedSemaphorePermit,
+}
+
+impl Load {
+    /// Sends `requests` on a schedule of `per_second`, or else as fast as they are answered.
+    pub async fn run(
+        &self,
+        clients: Vec<Client>,
+        requests: impl Iterator<Item = (Operation, Command)>,
+        per_second: Option<f64>,
+    ) -> Result<Tally> {
+        let (senders, receivers): (Vec<_>, Vec<_>) = (clients.into_iter().map(Client::split))
+            .map(|(requests, replies)| {
+                // The semaphore of requests in flight bounds this channel.
+                let (announce, pending) = mpsc::unbounded_channel();
+                ((requests, announce), self.receive(replies, pending))
+            })
+            .unzip();
+        // The senders outlive the receivers, since a server may take a half-closed connection as gone.
+        let (_open, tallies) = tokio::try_join!(self.send(senders, requests, per_second), try_join_all(receivers))
+            .with_context(|| format!("load on {} failed", self.name))?;
+        let mut total = Tally::default();
+        tallies.into_iter().for_each(|tally| total.absorb(tally));
+        Ok(total)
+    }
+
+    async fn send(
+        &self,
+        mut sessions: Vec<(Requests, mpsc::UnboundedSender<Pending>)>,
+        requests: impl Iterator<Item = (Operation, Command)>,
+        per_second: Option<f64>,
+    ) -> Result<Vec<Requests>> {
+        let in_flight = Arc::new(Semaphore::new(per_second.map_or(CLOSED_LOOP_DEPTH, |_| OPEN_LOOP_DEPTH)));
+        let (start, hasher) = (Instant::now(), RandomState::new());
+        let mut sent_ns = 0;
+        for (index, (operation, command)) in requests.enumerate() {
+            let now = Instant::now();
+            let due = per_second.map_or(now, |rate| start + Duration::from_secs_f64(index as f64 / rate));
+            if due > now || in_flight.available_permits() == 0 || index.is_multiple_of(BATCH_MAX) {
+                flush(&mut sessions).await?;
+            }
+            if due > now {
+                sleep_until(due).await;
+            }
+            let permit = Arc::clone(&in_flight).acquire_owned().await?;
+            sent_ns = self.oracle.now_ns().max(sent_ns + 1);
+            let moment = Moment { cell: self.cell, sent_ns, answered_ns: Moment::NEVER };
+            if let Some(effect) = operation.effect {
+                self.oracle.note_sent(operation.key, Write { moment, item: operation.item, effect });
+            }
+            // A key keeps to one session, so that the order of this cell's requests to it is known.
+            let session = hasher.hash_one(operation.key) as usize % sessions.len();
+            let (requests, announce) = &mut sessions[session];
+            requests.push(&command);
+            announce.send(Pending { operation, moment, due, _in_flight: permit })?;
+        }
+        flush(&mut sessions).await?;
+        Ok(sessions.into_iter().map(|(requests, _)| requests).collect())
+    }
+
+    async fn receive(&self, mut replies: Replies, mut pending: mpsc::UnboundedReceiver<Pending>) -> Result<Tally> {
+        let mut tally = Tally::default();
+        while let Some(request) = pending.recv().await {
+            let reply = timeout(PATIENCE, replies.next()).await;
+            let reply = reply.with_context(|| format!("no reply to {:?}", request.operation.command()))??;
+            let latencies = if request.operation.effect.is_some() { &mut tally.writes } else { &mut tally.reads };
+            latencies.record(request.due.elapsed());
+            if let Err(fault) = self.judge(&request, &reply, &mut tally) {
+                tally.wrong.add(format_args!("{:?} at {}: {fault:#}", request.operation.command(), self.name));
+            }
+        }
+        Ok(tally)
+    }
+
+    fn judge(&self, request: &Pending, reply: &Reply, tally: &mut Tally) -> Result<()> {
+        let Pending { operation, moment, .. } = *request;
+        let found_nothing = operation.found_nothing_to_edit(reply);
+        if operation.effect.is_some() && reply.error_code() != Some("UNCERTAIN") {
+            self.oracle.note_answer(operation.key, moment, !reply.is_error() && !found_nothing);
+        }
+        let read = Reader::Session(Moment { answered_ns: self.oracle.now_ns(), ..moment });
+        let is_cheap_to_check = || self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
+        match reply.error_code() {
+            _ if found_nothing && is_cheap_to_check() => {
+                self.oracle.expect(operation.key, operation.item, read).check(&Default::default())?;
+            }
+            _ if found_nothing => {}
+            Some("TRYAGAIN" | "LOADING" | "NOREPLICA" | "UNCERTAIN") if !self.holds_its_keys => {
+                tally.refusals.add(format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
+            }
+            Some(_) => anyhow::bail!(render(reply)),
+            None if operation.effect.is_some() => {}
+            None => {
+                let contents = operation.contents(reply)?;
+                if is_cheap_to_check() {
+                    tally.reads_checked += 1;
+                    self.oracle.expect(operation.key, operation.item, read).check(&contents)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn flush<T>(sessions: &mut [(Requests, T)]) -> Result<()> {
+    try_join_all(sessions.iter_mut().map(|(requests, _)| requests.flush())).await.map(drop)
+}

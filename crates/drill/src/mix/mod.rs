@@ -1,0 +1,234 @@
+//! The relief mix: the requests that one cell's clients send.
+//!
+//! Of the writes, 10% are new documents, 25% edit their fields, 35% go to stock counters, 10% to crew sets, 10% to ranked
+//! lists, 8% to route edges, and 2% remove or reset something. Keys are drawn by zipf 0.99.
+
+mod commands;
+mod document;
+mod key;
+
+use std::collections::BTreeMap;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+
+pub use self::key::{Contents, Effect, Item, Key, MEMBERS_MAX, Model, Operation, REGION_CELLS, Tag};
+
+/// The reads that foreground load sends for each write.
+pub const READS_PER_WRITE: u32 = 4;
+/// The items that a new document has.
+pub const DOCUMENT_ITEMS: Item = document::FIELDS.len() as Item;
+
+const ZIPF_EXPONENT: f64 = 0.99;
+const STOCK_COUNTERS: u64 = 100;
+/// The share of a field cell's requests, other than to stock, that go to its region's tag.
+const REGION_SHARE: f64 = 0.4;
+/// The share of a field cell's counter requests that go to the stock tag.
+const STOCK_SHARE: f64 = 0.5;
+/// One counter in this many is ever reset. A reset among linked writers may or may not have seen their increments, so
+/// sparing the others leaves them with exactly one right total.
+const RESET_ONE_IN: u64 = 8;
+const SEEDED_KEYS_MAX: u64 = 1000;
+const SEEDED_MEMBERS: Item = 8;
+/// Keeps the numbers of the documents that different cells make apart.
+const DOCUMENTS_PER_CELL: u64 = 1_000_000_000;
+
+/// What all cells' mixes have in common.
+#[derive(Clone, Copy, Debug)]
+pub struct Recipe {
+    /// Counters in each tag. There are a tenth as many of each other model to begin with.
+    pub keys_per_tag: u64,
+    /// Leaves out new documents.
+    pub small_items_only: bool,
+    pub seed: u64,
+}
+
+impl Recipe {
+    fn key_count(&self, tag: Tag, model: Model) -> u64 {
+        match (tag, model) {
+            (Tag::Stock, Model::Counter) => STOCK_COUNTERS,
+            (Tag::Stock, _) => 0,
+            (_, Model::Counter) => self.keys_per_tag,
+            (_, Model::Document) => self.keys_per_tag.div_ceil(10).min(SEEDED_KEYS_MAX),
+            _ => self.keys_per_tag.div_ceil(10),
+        }
+    }
+
+    /// The data that a tag starts with. Each item is written once, so a replica that shows it has seen that write.
+    pub fn seed_writes(self, tag: Tag) -> impl Iterator<Item = Operation> {
+        let models = [Model::Document, Model::Counter, Model::Set, Model::Ranking, Model::Graph];
+        let keys = models.into_iter().flat_map(move |model| {
+            (0..self.key_count(tag, model).min(SEEDED_KEYS_MAX)).map(move |number| Key { tag, model, number })
+        });
+        keys.flat_map(|key| {
+            let items: Vec<_> = match key.model {
+                Model::Document => vec![(None, 0)],
+                Model::Counter => vec![(Some(0), 1000)],
+                _ => (0..SEEDED_MEMBERS).map(|item| (Some(item), 1)).collect(),
+            };
+            items.into_iter().map(move |(item, value)| Operation { key, item, effect: Some(Effect::Assign(value)) })
+        })
+    }
+
+    /// The bytes, uncompressed, that cross a field cell's link in the busier direction for each write that every one of
+    /// `field_count` cells takes.
+    pub fn link_bytes_per_write(&self, field_count: u16) -> f64 {
+        const SMALL_WRITE_BYTES: f64 = 50.0;
+        let write_bytes = SMALL_WRITE_BYTES + if self.small_items_only { 0.0 } else { 0.1 * 5000.0 };
+        let from_region = f64::from(field_count.min(REGION_CELLS) - 1) * REGION_SHARE * write_bytes;
+        let from_stock = f64::from(field_count - 1) * 0.35 * STOCK_SHARE * SMALL_WRITE_BYTES;
+        write_bytes.max(from_region + from_stock)
+    }
+}
+
+/// The endless requests of one cell.
+pub struct Mix {
+    recipe: Recipe,
+    cell: u16,
+    field: Option<u16>,
+    random: SmallRng,
+    documents_made: BTreeMap<Tag, u64>,
+}
+
+impl Mix {
+    /// The mix for the `cell`th cell of a cluster, which is its `field`th field cell or else in the core.
+    pub fn new(recipe: Recipe, cell: u16, field: Option<u16>) -> Self {
+        let random = SmallRng::seed_from_u64(recipe.seed ^ (u64::from(cell) << 48));
+        Self { recipe, cell, field, random, documents_made: BTreeMap::new() }
+    }
+
+    pub fn next(&mut self, reads_per_write: u32) -> Operation {
+        if self.random.random_ratio(reads_per_write, reads_per_write + 1) { self.read() } else { self.write() }
+    }
+
+    fn read(&mut self) -> Operation {
+        let model = match self.random.random_range(0..98) {
+            0..35 => return Operation { key: self.popular_key(Model::Document), item: None, effect: None },
+            35..70 => Model::Counter,
+            70..80 => Model::Set,
+            80..90 => Model::Ranking,
+            _ => Model::Graph,
+        };
+        Operation { key: self.popular_key(model), item: Some(self.item(model)), effect: None }
+    }
+
+    fn write(&mut self) -> Operation {
+        let first = if self.recipe.small_items_only { 10 } else { 0 };
+        let model = match self.random.random_range(first..100) {
+            0..10 => return self.new_document(),
+            10..35 => Model::Document,
+            35..70 => Model::Counter,
+            70..80 => Model::Set,
+            80..90 => Model::Ranking,
+            90..98 => Model::Graph,
+            _ => return self.removal_or_reset(),
+        };
+        let item = self.item(model);
+        let amount = self.random.random_range(1..10);
+        let effect = match model {
+            Model::Counter if self.random.random_ratio(1, 3) => Effect::Add(-amount),
+            Model::Counter => Effect::Add(amount),
+            Model::Document if item == document::DELIVERED => Effect::Add(amount),
+            Model::Ranking if item.is_multiple_of(4) => Effect::Add(amount),
+            Model::Set => Effect::Assign(1),
+            _ => self.assignment(),
+        };
+        Operation { key: self.popular_key(model), item: Some(item), effect: Some(effect) }
+    }
+
+    fn new_document(&mut self) -> Operation {
+        let tag = self.tag(Model::Document);
+        let index = self.key_count(tag, Model::Document);
+        *self.documents_made.entry(tag).or_default() += 1;
+        Operation { key: self.key(tag, Model::Document, index), item: None, effect: Some(Effect::Assign(0)) }
+    }
+
+    fn removal_or_reset(&mut self) -> Operation {
+        let model = match self.random.random_range(0..10) {
+            0 => {
+                // Drawn evenly: the popular documents would soon all be gone, and most edits with them.
+                let tag = self.tag(Model::Document);
+                let index = self.random.random_range(0..self.key_count(tag, Model::Document));
+                return Operation {
+                    key: self.key(tag, Model::Document, index),
+                    item: None,
+                    effect: Some(Effect::Remove),
+                };
+            }
+            1..4 => Model::Counter,
+            4..6 => Model::Set,
+            6..8 => Model::Ranking,
+            _ => Model::Graph,
+        };
+        let mut key = self.popular_key(model);
+        if model == Model::Counter {
+            key.number += RESET_ONE_IN - 1 - key.number % RESET_ONE_IN;
+        }
+        let item = Some(self.item(model));
+        let (item, effect) = match self.random.random_range(0..20) {
+            0 => (None, Effect::Remove),
+            1..10 if matches!(model, Model::Counter | Model::Ranking) => (item, self.assignment()),
+            _ => (item, Effect::Remove),
+        };
+        Operation { key, item, effect: Some(effect) }
+    }
+
+    fn assignment(&mut self) -> Effect {
+        Effect::Assign(self.random.random_range(1..100_000))
+    }
+
+    fn item(&mut self, model: Model) -> Item {
+        match model {
+            Model::Document => self.random.random_range(1..DOCUMENT_ITEMS),
+            Model::Counter => 0,
+            _ => self.random.random_range(0..MEMBERS_MAX),
+        }
+    }
+
+    fn tag(&mut self, model: Model) -> Tag {
+        let Some([own, region, stock]) = self.field.map(Tag::held_by) else { return Tag::Core };
+        if model == Model::Counter && self.random.random_bool(STOCK_SHARE) {
+            stock
+        } else if self.random.random_bool(REGION_SHARE) {
+            region
+        } else {
+            own
+        }
+    }
+
+    fn popular_key(&mut self, model: Model) -> Key {
+        let tag = self.tag(model);
+        let ranks = Zipf::new(self.key_count(tag, model) as f64, ZIPF_EXPONENT).expect("every tag in use has a key");
+        let index = self.random.sample(ranks) as u64 - 1;
+        self.key(tag, model, index)
+    }
+
+    /// The keys that this cell knows of: those of the recipe, then the documents that it has made.
+    fn key_count(&self, tag: Tag, model: Model) -> u64 {
+        let made = self.documents_made.get(&tag).filter(|_| model == Model::Document);
+        self.recipe.key_count(tag, model) + made.unwrap_or(&0)
+    }
+
+    fn key(&self, tag: Tag, model: Model, index: u64) -> Key {
+        let is_own = index >= self.recipe.key_count(tag, model);
+        Key { tag, model, number: index + if is_own { u64::from(self.cell + 1) * DOCUMENTS_PER_CELL } else { 0 } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_are_those_of_the_relief_mix() {
+        let mut mix = Mix::new(Recipe { keys_per_tag: 500, small_items_only: false, seed: 1 }, 3, Some(0));
+        let operations: Vec<_> = (0..500_000).map(|_| mix.next(READS_PER_WRITE)).collect();
+        let thousands =
+            |wanted: fn(&Operation) -> bool| (operations.iter().filter(|op| wanted(op)).count() + 500) / 1000;
+        assert_eq!(thousands(|op| op.effect.is_some()), 100);
+        assert_eq!(thousands(|op| op.item.is_none() && op.effect == Some(Effect::Assign(0))), 10);
+        assert_eq!(thousands(|op| op.key.model == Model::Document && op.item.is_some()), 25);
+        assert_eq!(thousands(|op| op.key.model == Model::Counter && matches!(op.effect, Some(Effect::Add(_)))), 35);
+    }
+}

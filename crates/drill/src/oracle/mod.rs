@@ -1,0 +1,184 @@
+//! Records every write that was sent, and says what a read may show.
+
+mod order;
+mod outcomes;
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
+
+use anyhow::{Result, bail};
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+
+pub use self::order::Moment;
+use self::order::{Seen, Timeline};
+use self::outcomes::Outcomes;
+use crate::mix::{Contents, DOCUMENT_ITEMS, Effect, Item, Key};
+
+const SHARDS: usize = 256;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Write {
+    pub moment: Moment,
+    /// `None` is the whole key.
+    pub item: Option<Item>,
+    pub effect: Effect,
+}
+
+/// Who reads, which decides the writes that it must and may have seen.
+#[derive(Clone, Copy, Debug)]
+pub enum Reader {
+    /// A request in one of the sessions that write.
+    Session(Moment),
+    /// A replica that must have every write saved before this time.
+    Merged { before_ns: u64 },
+}
+
+pub struct Oracle {
+    start: Instant,
+    timeline: RwLock<Timeline>,
+    hasher: RandomState,
+    shards: Vec<Mutex<HashMap<Key, Vec<Write>>>>,
+}
+
+impl Default for Oracle {
+    fn default() -> Self {
+        let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
+        Self { start: Instant::now(), timeline: RwLock::default(), hasher: RandomState::new(), shards }
+    }
+}
+
+impl Oracle {
+    pub fn now_ns(&self) -> u64 {
+        self.start.elapsed().as_nanos() as u64
+    }
+
+    /// Notes that every replica has every write so far.
+    pub fn note_settled(&self) {
+        self.timeline.write().settled_ns = self.now_ns();
+    }
+
+    /// Call it after the links of `cells` are cut.
+    pub fn note_dark(&self, cells: Range<u16>) -> u64 {
+        let (mut timeline, now_ns) = (self.timeline.write(), self.now_ns());
+        (timeline.dark_cells, timeline.darkness_ns) = (cells, now_ns..Moment::NEVER);
+        now_ns
+    }
+
+    /// Call it before the links come back.
+    pub fn note_return(&self) -> u64 {
+        let (mut timeline, now_ns) = (self.timeline.write(), self.now_ns());
+        timeline.darkness_ns.end = now_ns;
+        now_ns
+    }
+
+    /// Call it before the write is sent.
+    pub fn note_sent(&self, key: Key, write: Write) {
+        self.with_writes(key, |writes| writes.push(write));
+    }
+
+    /// Notes that the write sent at `sent` was saved just now, or else that it was not applied.
+    pub fn note_answer(&self, key: Key, sent: Moment, was_saved: bool) {
+        self.with_writes(key, |writes| {
+            let index = writes.iter().rposition(|write| write.moment == sent).expect("it was noted as sent");
+            if was_saved {
+                writes[index].moment.answered_ns = self.now_ns();
+            } else {
+                writes.remove(index);
+            }
+        });
+    }
+
+    pub fn write_count(&self, key: Key) -> usize {
+        self.with_writes(key, |writes| writes.len())
+    }
+
+    pub fn writes(&self, key: Key) -> Vec<Write> {
+        self.with_writes(key, |writes| writes.clone())
+    }
+
+    /// The keys with a write sent during `period_ns`, in order.
+    pub fn keys_written(&self, period_ns: &Range<u64>) -> Vec<Key> {
+        let mut keys = Vec::new();
+        for shard in &self.shards {
+            let was_written = |writes: &[Write]| writes.iter().any(|write| period_ns.contains(&write.moment.sent_ns));
+            keys.extend(shard.lock().iter().filter(|(_, writes)| was_written(writes)).map(|(key, _)| *key));
+        }
+        keys.sort_unstable();
+        keys
+    }
+
+    /// What `reader` may see of `key`, or only of one item. Ask after the read is answered.
+    pub fn expect(&self, key: Key, only: Option<Item>, reader: Reader) -> Expected {
+        let timeline = self.timeline.read().clone();
+        let seen = |write: &Write| match reader {
+            Reader::Session(read) => timeline.saw(read, write.moment),
+            Reader::Merged { before_ns } if write.moment.answered_ns < before_ns => Seen::Yes,
+            Reader::Merged { .. } => Seen::Maybe,
+        };
+        let mut by_item: BTreeMap<Item, Vec<(Write, Seen)>> = BTreeMap::new();
+        let writes = self.writes(key);
+        for item in writes.iter().flat_map(Write::items).filter(|item| only.is_none_or(|only| only == *item)) {
+            by_item.entry(item).or_default();
+        }
+        for entry in writes.iter().map(|write| (*write, seen(write))).filter(|(_, seen)| *seen != Seen::No) {
+            let items = entry.0.item.map_or(0..=Item::MAX, |item| item..=item);
+            by_item.range_mut(items).for_each(|(_, writes)| writes.push(entry));
+        }
+        Expected { key, items: by_item.iter().map(|(item, writes)| (*item, Outcomes::of(writes, &timeline))).collect() }
+    }
+
+    fn with_writes<T>(&self, key: Key, action: impl FnOnce(&mut Vec<Write>) -> T) -> T {
+        action(self.shards[self.hasher.hash_one(key) as usize % SHARDS].lock().entry(key).or_default())
+    }
+}
+
+impl Write {
+    /// The items that this write names. A `DEL` names none.
+    pub fn items(&self) -> Range<Item> {
+        match (self.item, self.effect) {
+            (Some(item), _) => item..item + 1,
+            (None, Effect::Remove) => 0..0,
+            (None, _) => 0..DOCUMENT_ITEMS,
+        }
+    }
+}
+
+/// The legal outcomes for each item of a key that was ever written.
+pub struct Expected {
+    key: Key,
+    items: BTreeMap<Item, Outcomes>,
+}
+
+impl Expected {
+    pub fn check(&self, contents: &Contents) -> Result<()> {
+        let name =
+            |item: Item| [self.key.to_string()].into_iter().chain(self.key.path(item)).collect::<Vec<_>>().join(" ");
+        if let Some(item) = contents.keys().find(|item| !self.items.contains_key(item)) {
+            bail!("{} is there, and nobody wrote it", name(*item));
+        }
+        for (item, outcomes) in &self.items {
+            match contents.get(item).copied() {
+                value if outcomes.allows(value) => {}
+                Some(value) => bail!("{} is {value}, and should be {outcomes}", name(*item)),
+                None => bail!("{} is missing, and should be {outcomes}", name(*item)),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn item_count(&self) -> usize {
+        self.items.len()
+    }
+
+    /// The items with only one legal outcome.
+    pub fn exact_count(&self) -> usize {
+        self.items.values().filter(|outcomes| outcomes.is_exact()).count()
+    }
+
+    /// One legal value of `item`, unless it must be absent.
+    pub fn example(&self, item: Item) -> Option<i64> {
+        self.items.get(&item)?.example()
+    }
+}

@@ -1,0 +1,200 @@
+//! The values that one item may show, given its writes.
+//!
+//! The rule is that of the merge table. A write replaces only what its cell had seen. Of the assignments left, the latest
+//! wins, and every increment that no assignment or removal had seen is added to it. Where it is not known who had seen
+//! what, each possibility is allowed.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::fmt;
+
+use itertools::Itertools;
+
+use super::Write;
+use super::order::{Seen, Timeline};
+use crate::mix::Effect;
+
+/// Hybrid time may run ahead of the clock by this much, and by a millisecond for each replacement of the item.
+const CLOCK_SLACK_MS: u64 = 50;
+/// With more increments in doubt than this, their sums leave hardly a gap, and only the two bounds are checked.
+const LISTED_INCREMENTS_MAX: usize = 200;
+
+/// The legal outcomes for one item.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcomes {
+    may_be_absent: bool,
+    /// The assignments that may have won, with 0 for increments that stand on none.
+    bases: BTreeSet<i64>,
+    totals: Totals,
+}
+
+/// What the surviving increments may add up to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Totals {
+    OneOf(BTreeSet<i64>),
+    Between(i64, i64),
+}
+
+impl Outcomes {
+    /// `writes` are in the order that each cell sent them, each with whether the reader has seen it.
+    pub fn of(writes: &[(Write, Seen)], timeline: &Timeline) -> Self {
+        let resets = last_resets(writes);
+        let replaced = |write: &Write| {
+            resets.iter().map(|(reset, seen)| timeline.saw(reset.moment, write.moment).min(*seen)).max()
+        };
+        let may_be_removed = |write: &Write| {
+            let mut removals = resets.iter().filter(|(reset, _)| reset.effect == Effect::Remove);
+            removals.any(|(removal, _)| timeline.saw(removal.moment, write.moment) != Seen::No)
+        };
+        // Such an assignment can only have given way to a later one, so no clearly earlier one can be the winner.
+        let lasting_ns = (writes.iter().rev())
+            .filter(|(write, seen)| matches!(write.effect, Effect::Assign(_)) && *seen == Seen::Yes)
+            .find(|(write, _)| !may_be_removed(write))
+            .map(|(write, _)| write.moment.sent_ns);
+        let assignment_count = writes.iter().filter(|(write, _)| matches!(write.effect, Effect::Assign(_))).count();
+        let slack_ns = (CLOCK_SLACK_MS + assignment_count as u64) * 1_000_000;
+
+        let mut bases = BTreeSet::new();
+        let mut increments = Increments::default();
+        for (write, seen) in writes {
+            match (write.effect, replaced(write).unwrap_or(Seen::No)) {
+                (Effect::Remove, _) | (_, Seen::Yes) => {}
+                (Effect::Assign(_), _) if lasting_ns > Some(write.moment.answered_ns.saturating_add(slack_ns)) => {}
+                (Effect::Assign(value), _) => _ = bases.insert(value),
+                (Effect::Add(amount), Seen::No) if *seen == Seen::Yes => increments.certain.push(amount),
+                (Effect::Add(amount), _) if *seen == Seen::Yes => {
+                    increments.maybe_replaced.entry(write.moment.cell).or_default().push(amount);
+                }
+                (Effect::Add(amount), _) => increments.maybe_unseen.push(amount),
+            }
+        }
+        if lasting_ns.is_none() && increments.certain.len() + increments.doubtful().count() > 0 {
+            bases.insert(0);
+        }
+        Self {
+            may_be_absent: lasting_ns.is_none() && increments.certain.is_empty(),
+            bases,
+            totals: increments.totals(),
+        }
+    }
+
+    pub fn allows(&self, value: Option<i64>) -> bool {
+        let Some(value) = value else { return self.may_be_absent };
+        self.bases.iter().any(|base| match &self.totals {
+            Totals::OneOf(totals) => totals.contains(&value.wrapping_sub(*base)),
+            Totals::Between(least, most) => (*least..=*most).contains(&value.wrapping_sub(*base)),
+        })
+    }
+
+    /// Whether only one outcome is legal.
+    pub fn is_exact(&self) -> bool {
+        matches!(&self.totals, Totals::OneOf(totals) if self.bases.len() * totals.len() + usize::from(self.may_be_absent) == 1)
+    }
+
+    /// One legal value, unless the item must be absent.
+    pub fn example(&self) -> Option<i64> {
+        let total = match &self.totals {
+            Totals::OneOf(totals) => totals.last()?,
+            Totals::Between(_, most) => most,
+        };
+        Some(self.bases.last()? + total)
+    }
+}
+
+impl fmt::Display for Outcomes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN_MAX: usize = 8;
+        let mut choices: Vec<_> = (self.bases.iter())
+            .flat_map(|base| match &self.totals {
+                Totals::OneOf(totals) => totals.iter().map(|total| (base + total).to_string()).collect(),
+                Totals::Between(least, most) => vec![format!("{} to {}", base + least, base + most)],
+            })
+            .collect();
+        if choices.len() > SHOWN_MAX {
+            choices.splice(SHOWN_MAX - 1..choices.len() - 1, ["…".to_owned()]);
+        }
+        choices.extend(self.may_be_absent.then(|| "nothing".to_owned()));
+        write!(formatter, "{}", choices.join(" or "))
+    }
+}
+
+/// The assignments and removals that matter for what was replaced: a cell's later one has seen all that its earlier had.
+fn last_resets(writes: &[(Write, Seen)]) -> Vec<(Write, Seen)> {
+    let mut taken = HashSet::new();
+    let resets = writes.iter().rev().filter(|(write, _)| !matches!(write.effect, Effect::Add(_)));
+    resets
+        .filter(|(write, seen)| {
+            !write.moment.is_saved() || taken.insert((write.moment.cell, write.effect == Effect::Remove, *seen as u8))
+        })
+        .copied()
+        .collect()
+}
+
+#[derive(Default)]
+struct Increments {
+    certain: Vec<i64>,
+    /// For each cell, in order, those that a reset may have seen. It saw some first few of them.
+    maybe_replaced: BTreeMap<u16, Vec<i64>>,
+    /// Those that may not have run, or not have reached the reader.
+    maybe_unseen: Vec<i64>,
+}
+
+impl Increments {
+    fn doubtful(&self) -> impl Iterator<Item = i64> {
+        self.maybe_replaced.values().flatten().chain(&self.maybe_unseen).copied()
+    }
+
+    fn totals(&self) -> Totals {
+        let certain: i64 = self.certain.iter().sum();
+        if self.doubtful().count() > LISTED_INCREMENTS_MAX {
+            let (down, up): (Vec<_>, Vec<_>) = self.doubtful().partition(|amount| *amount < 0);
+            return Totals::Between(certain + down.iter().sum::<i64>(), certain + up.iter().sum::<i64>());
+        }
+        let runs = self.maybe_replaced.values().map(Vec::as_slice).chain(self.maybe_unseen.chunks(1));
+        Totals::OneOf(runs.fold(BTreeSet::from([certain]), |totals, run| {
+            let last_few = (0..=run.len()).map(|first| run[first..].iter().sum::<i64>());
+            last_few.cartesian_product(&totals).map(|(rest, total)| rest + total).collect()
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mix::Effect::{Add, Assign, Remove};
+    use crate::oracle::order::Moment;
+
+    const SECOND_NS: u64 = 1_000_000_000;
+
+    /// The outcomes after a settled `SET 10` and then these writes of (cell, effect), a second apart.
+    fn outcomes(dark: bool, writes: &[(u16, Effect)]) -> String {
+        let dark_cells = if dark { 0..3 } else { 0..0 };
+        let timeline = Timeline { settled_ns: 2, dark_cells, darkness_ns: 3..Moment::NEVER };
+        let writes: Vec<_> = (0..)
+            .zip([(9, Assign(10))].iter().chain(writes))
+            .map(|(second, &(cell, effect))| {
+                let moment = Moment { cell, sent_ns: second * SECOND_NS, answered_ns: second * SECOND_NS + 1 };
+                (Write { moment, item: Some(0), effect }, Seen::Yes)
+            })
+            .collect();
+        Outcomes::of(&writes, &timeline).to_string()
+    }
+
+    #[test]
+    fn writes_in_the_dark_have_the_one_outcome_of_the_merge_table() {
+        assert_eq!(outcomes(true, &[(0, Add(2)), (1, Add(3))]), "15");
+        assert_eq!(outcomes(true, &[(1, Add(3)), (0, Remove), (2, Remove)]), "3");
+        assert_eq!(outcomes(true, &[(1, Add(-3)), (0, Assign(100))]), "97");
+        assert_eq!(outcomes(true, &[(0, Assign(100)), (0, Add(-1)), (1, Assign(90)), (1, Add(-2))]), "87");
+        assert_eq!(outcomes(true, &[(0, Assign(1)), (1, Remove)]), "1");
+        assert_eq!(outcomes(true, &[(0, Assign(1)), (1, Assign(2)), (1, Remove)]), "1");
+        assert_eq!(outcomes(true, &[(0, Remove)]), "nothing");
+    }
+
+    #[test]
+    fn linked_writes_may_or_may_not_have_seen_each_other() {
+        assert_eq!(outcomes(false, &[(0, Add(2)), (1, Add(3))]), "15");
+        assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Assign(2))]), "2");
+        assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Remove)]), "1 or nothing");
+        assert_eq!(outcomes(false, &[(0, Add(1)), (0, Add(4)), (1, Assign(100))]), "100 or 104 or 105");
+    }
+}
