@@ -113,6 +113,11 @@ impl Replica {
         self.tail.lock().last_dot
     }
 
+    /// The end of the log, synced or not.
+    pub fn appended(&self) -> Lsn {
+        self.tail.lock().lsn()
+    }
+
     /// The place up to which the log is on disk.
     pub fn synced(&self) -> Lsn {
         Lsn(self.synced.load(Ordering::Acquire))

@@ -125,7 +125,7 @@ impl Replica {
         self.raise(&mut self.lock_knowledge().0, span.clone(), Dot { actor: Actor::ROUND, sequence: round });
         // A range that began to be served between the two steps took its round from the knowledge before.
         self.hear_of_round(span, round);
-        Ok(self.tail.lock().lsn())
+        Ok(self.appended())
     }
 
     fn raise(&self, knowledge: &mut Knowledge, span: Span, dot: Dot) {

@@ -89,6 +89,11 @@ impl Replica {
         Ok(())
     }
 
+    /// Whether the log has grown enough for [`Replica::trim_log`].
+    pub fn is_trim_due(&self) -> bool {
+        self.segments.closed_bytes() > self.config.log_trim_bytes
+    }
+
     /// Writes back, flushes the store, and frees the segments that a restart no longer needs.
     pub fn trim_log(&self) -> Result<(), Refusal> {
         let _trimming = self.trimming.lock();

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use cellmesh_net::Network;
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
+use crate::Storage;
 use crate::listen::listen;
 
 /// What the command line says about one cell.
@@ -19,6 +20,7 @@ pub struct Options {
 
 /// A running cell. Its tasks live on the tokio runtime that started it, and end with that.
 pub struct Cell {
+    storage: Storage,
     _lock: FolderLock,
 }
 
@@ -36,14 +38,17 @@ impl Cell {
             None => None,
         };
 
+        let storage = Storage::start(&options.folder.data_path(), options.memory_bytes, options.threads)?;
+
         network.start(peer_listener);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
-        Ok(Self { _lock: lock })
+        Ok(Self { storage, _lock: lock })
     }
 
     /// Writes out what is in memory, so that the next start has no log to replay.
     pub async fn stop(self) -> Result<()> {
-        Ok(())
+        let storage = self.storage.clone();
+        tokio::task::spawn_blocking(move || storage.stop()).await?
     }
 }
 

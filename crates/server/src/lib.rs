@@ -6,6 +6,8 @@ mod clock;
 pub mod consensus;
 mod listen;
 mod spec;
+mod storage;
 
 pub use cell::{Cell, Options};
 pub use clock::Clock;
+pub use storage::Storage;

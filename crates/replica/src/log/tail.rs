@@ -228,7 +228,7 @@ impl Replica {
         self.health.announce(Event::Synced(lsn));
         if overflowed {
             self.health.announce(Event::SpareNeeded);
-            if self.segments.closed_bytes() > self.config.log_trim_bytes {
+            if self.is_trim_due() {
                 self.health.announce(Event::TrimDue);
             }
         }

@@ -1,0 +1,110 @@
+//! How RocksDB is tuned for each table.
+
+use cellmesh_replica::Table;
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DataBlockIndexType,
+    LogLevel, Options,
+};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// What the store may use.
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// The budget for memtables and the block cache together.
+    pub memory_bytes: usize,
+    /// The most flushes and compactions at once.
+    pub background_jobs: usize,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self { memory_bytes: 256 * MIB, background_jobs: 2 }
+    }
+}
+
+impl StoreConfig {
+    /// Each of the two large tables may have two memtables, so these take at most two thirds of the budget.
+    fn memtable_bytes(&self) -> usize {
+        (self.memory_bytes / 6).clamp(MIB, 128 * MIB)
+    }
+}
+
+pub(crate) fn table_name(table: Table) -> &'static str {
+    match table {
+        Table::Meta => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+        Table::Items => "items",
+        Table::Payloads => "payloads",
+    }
+}
+
+pub(crate) fn database(config: &StoreConfig) -> Options {
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    // Its own log is off, so only this keeps the tables at one batch after a crash.
+    options.set_atomic_flush(true);
+    options.set_max_background_jobs(config.background_jobs as i32);
+    // One thread writes, so the memtables can keep a hint of where the last sorted row went.
+    options.set_allow_concurrent_memtable_write(false);
+    // A flush that syncs as it goes does not stall the log's syncs with one large one at its end.
+    options.set_bytes_per_sync(MIB as u64);
+    options.set_max_open_files(512);
+    options.set_avoid_unnecessary_blocking_io(true);
+    // An idle cell stays small and quiet.
+    options.set_manifest_preallocation_size(64 * KIB);
+    options.set_max_total_wal_size(64 * KIB as u64);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(MIB);
+    options.set_keep_log_file_num(2);
+    options
+}
+
+pub(crate) fn tables(config: &StoreConfig) -> Vec<ColumnFamilyDescriptor> {
+    let cache = Cache::new_lru_cache(config.memory_bytes.saturating_sub(config.memtable_bytes() * 3).max(MIB));
+    let describe = |table| ColumnFamilyDescriptor::new(table_name(table), table_options(config, &cache, table));
+    Table::ALL.map(describe).into()
+}
+
+fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
+    let mut blocks = BlockBasedOptions::default();
+    blocks.set_block_cache(cache);
+    blocks.set_bloom_filter(10.0, false);
+    blocks.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
+    // Indexes and filters grow with the data, so they are partitioned and live inside the cache's budget.
+    blocks.set_cache_index_and_filter_blocks(true);
+    blocks.set_cache_index_and_filter_blocks_with_high_priority(true);
+    blocks.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    blocks.set_partition_filters(true);
+    blocks.set_pin_top_level_index_and_filter(true);
+    blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
+
+    let mut options = Options::default();
+    options.set_block_based_table_factory(&blocks);
+    options.set_compression_type(DBCompressionType::Lz4);
+    let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };
+    options.set_write_buffer_size(memtable_bytes);
+    options.set_arena_block_size(256 * KIB);
+    options.set_max_bytes_for_level_base(512 * MIB as u64);
+    // Files that are mostly removals are compacted soon, so that their space comes back.
+    options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
+    match table {
+        Table::Meta => {}
+        Table::Items => {
+            // A write to a new key first asks whether it exists.
+            options.set_memtable_whole_key_filtering(true);
+            options.set_memtable_prefix_bloom_ratio(0.02);
+        }
+        Table::Payloads => {
+            options.set_enable_blob_files(true);
+            options.set_blob_file_size(64 * MIB as u64);
+            options.set_blob_compression_type(DBCompressionType::Lz4);
+            options.set_enable_blob_gc(true);
+            options.set_blob_gc_force_threshold(0.5);
+        }
+    }
+    options
+}

@@ -1,0 +1,176 @@
+//! The store on RocksDB, with RocksDB's own log off.
+
+use std::ops::{ControlFlow, Range};
+use std::path::Path;
+use std::sync::Arc;
+
+use cellmesh_crdt::Blob;
+use cellmesh_replica::{Batch, RowVisitor, Rows, StorageError, Store, Table};
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{ColumnFamily, DB, ErrorKind, FlushOptions, ReadOptions, Snapshot, WriteBatch, WriteOptions, properties};
+
+use crate::options::{self, StoreConfig};
+
+/// A range with at most this many rows is emptied row by row, since every range deletion slows all reads.
+const ROW_DELETIONS_MAX: usize = 4096;
+
+/// A replica's store.
+pub struct RocksStore {
+    database: Arc<DB>,
+    read_options: ReadOptions,
+}
+
+fn storage_error(error: rocksdb::Error) -> StorageError {
+    let is_full = ["No space left on device", "Disk quota exceeded"].iter().any(|text| error.as_ref().contains(text));
+    match error.kind() {
+        ErrorKind::Corruption => StorageError::Damaged(error.into_string()),
+        _ if is_full => StorageError::Full,
+        _ => StorageError::Failed(error.into_string()),
+    }
+}
+
+fn family(database: &DB, table: Table) -> &ColumnFamily {
+    database.cf_handle(options::table_name(table)).expect("every table is made when the store is opened")
+}
+
+fn get(database: &DB, options: &ReadOptions, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+    let value = database.get_pinned_cf_opt(family(database, table), key, options).map_err(storage_error)?;
+    Ok(value.map(|value| Blob::new(&value)))
+}
+
+fn scan(
+    database: &DB,
+    mut options: ReadOptions,
+    table: Table,
+    keys: Range<&[u8]>,
+    visit: &mut RowVisitor,
+) -> Result<(), StorageError> {
+    options.set_iterate_upper_bound(keys.end);
+    let mut rows = database.raw_iterator_cf_opt(family(database, table), options);
+    rows.seek(keys.start);
+    while let Some((key, value)) = rows.item() {
+        if visit(key, value)?.is_break() {
+            break;
+        }
+        rows.next();
+    }
+    rows.status().map_err(storage_error)
+}
+
+impl RocksStore {
+    /// Opens the store in this folder, or makes an empty one.
+    pub fn open(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
+        let database = DB::open_cf_descriptors(&options::database(config), folder, options::tables(config));
+        Ok(Self { database: Arc::new(database.map_err(storage_error)?), read_options: ReadOptions::default() })
+    }
+
+    /// Flushes, and makes a store with the same content in a folder that does not exist yet.
+    pub fn checkpoint(&self, folder: &Path) -> Result<(), StorageError> {
+        self.flush()?;
+        Checkpoint::new(&*self.database)
+            .and_then(|checkpoint| checkpoint.create_checkpoint(folder))
+            .map_err(storage_error)
+    }
+
+    fn clear(&self, batch: &mut WriteBatch, table: Table, keys: Range<&[u8]>) -> Result<(), StorageError> {
+        let family = family(&self.database, table);
+        let mut rows = Vec::new();
+        self.scan(table, keys.clone(), &mut |key, _| {
+            rows.push(key.to_vec());
+            Ok(if rows.len() > ROW_DELETIONS_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })?;
+        if rows.len() > ROW_DELETIONS_MAX {
+            batch.delete_range_cf(family, keys.start, keys.end);
+        } else {
+            rows.iter().for_each(|row| batch.delete_cf(family, row));
+        }
+        Ok(())
+    }
+
+    fn property(&self, table: Table, name: impl rocksdb::CStrLike) -> u64 {
+        self.database.property_int_value_cf(family(&self.database, table), name).ok().flatten().unwrap_or(0)
+    }
+}
+
+impl Rows for RocksStore {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        get(&self.database, &self.read_options, table, key)
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
+        scan(&self.database, ReadOptions::default(), table, keys, visit)
+    }
+}
+
+impl Store for RocksStore {
+    fn write(&self, batch: &Batch) -> Result<(), StorageError> {
+        // Rows in order go into a memtable at a fraction of the cost. Their first bytes nearly always decide.
+        let first_bytes = |key: &[u8]| key.first_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
+        let mut changes: Vec<_> =
+            batch.changes.iter().map(|change| (change.table, first_bytes(&change.key), change)).collect();
+        changes.sort_unstable_by(|left, right| {
+            (left.0, left.1).cmp(&(right.0, right.1)).then_with(|| left.2.key.cmp(&right.2.key))
+        });
+
+        let bytes =
+            batch.changes.iter().map(|change| change.key.len() + change.value.as_ref().map_or(0, Blob::len) + 12);
+        let mut rows = WriteBatch::with_capacity_bytes(bytes.sum());
+        for (table, keys) in &batch.cleared {
+            self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..])?;
+        }
+        let families = Table::ALL.map(|table| family(&self.database, table));
+        for (table, _, change) in changes {
+            match &change.value {
+                Some(value) => rows.put_cf(families[table as usize], &change.key, value),
+                None => rows.delete_cf(families[table as usize], &change.key),
+            }
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.database.write_opt(rows, &options).map_err(storage_error)
+    }
+
+    fn flush(&self) -> Result<(), StorageError> {
+        let families = Table::ALL.map(|table| family(&self.database, table));
+        self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(storage_error)
+    }
+
+    fn snapshot(&self) -> Box<dyn Rows> {
+        Box::new(RocksSnapshot::new(self.database.clone(), |database| database.snapshot()))
+    }
+
+    fn approximate_bytes(&self, table: Table, keys: Range<&[u8]>) -> u64 {
+        let range = [rocksdb::Range::new(keys.start, keys.end)];
+        let bytes: u64 = self.database.get_approximate_sizes_cf(family(&self.database, table), &range).iter().sum();
+        // The estimate leaves out blob files, so they are shared out in proportion to their keys.
+        let key_bytes = self.property(table, properties::LIVE_SST_FILES_SIZE).max(1);
+        let blob_bytes = self.property(table, "rocksdb.live-blob-file-size");
+        bytes + (u128::from(bytes) * u128::from(blob_bytes) / u128::from(key_bytes)) as u64
+    }
+}
+
+self_cell::self_cell!(
+    struct RocksSnapshot {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+impl RocksSnapshot {
+    fn read_options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        options
+    }
+}
+
+impl Rows for RocksSnapshot {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        get(self.borrow_owner(), &self.read_options(), table, key)
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
+        scan(self.borrow_owner(), self.read_options(), table, keys, visit)
+    }
+}

@@ -1,0 +1,114 @@
+//! The log's segments as files that are filled with zeros ahead of use, so that a sync changes no metadata.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellmesh_replica::{LogDevice, StorageError};
+use parking_lot::Mutex;
+
+const EXTENSION: &str = "segment";
+/// A write of whole pages never has to read one first, and never rewrites a block that is already synced.
+const PAGE_BYTES: usize = 4096;
+/// Zeros are written and synced in pieces of this size, so that no commit waits behind much of them.
+const FILL_BYTES: usize = 1 << 20;
+/// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
+/// the writes that are under way, and for the store to flush them.
+const RESERVE_BYTES: u64 = 256 << 20;
+
+/// A replica's log device.
+pub struct SegmentFiles {
+    folder: PathBuf,
+    /// The segment that was last written.
+    open: Mutex<Option<(u64, Arc<File>)>>,
+}
+
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+impl SegmentFiles {
+    /// Uses this folder, which is made if it is missing.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
+    }
+
+    fn path(&self, segment: u64) -> PathBuf {
+        self.folder.join(format!("{segment:012}.{EXTENSION}"))
+    }
+
+    fn file(&self, segment: u64) -> io::Result<Arc<File>> {
+        let mut open = self.open.lock();
+        if let Some((_, file)) = open.as_ref().filter(|(number, _)| *number == segment) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(OpenOptions::new().write(true).open(self.path(segment))?);
+        *open = Some((segment, file.clone()));
+        Ok(file)
+    }
+
+    fn fill(&self, segment: u64, bytes: usize) -> io::Result<()> {
+        let mut file = File::create(self.path(segment))?;
+        let zeros = vec![0; FILL_BYTES];
+        for offset in (0..bytes).step_by(FILL_BYTES) {
+            file.write_all(&zeros[..FILL_BYTES.min(bytes - offset)])?;
+            file.sync_data()?;
+        }
+        sync_folder(&self.folder)
+    }
+}
+
+impl LogDevice for SegmentFiles {
+    fn list(&self) -> Result<Vec<(u64, usize)>, StorageError> {
+        let mut segments = Vec::new();
+        for file in fs::read_dir(&self.folder)? {
+            let file = file?;
+            let name = file.file_name();
+            let stem = name.to_str().and_then(|name| name.strip_suffix(EXTENSION)?.strip_suffix('.'));
+            if let Some(number) = stem.and_then(|stem| stem.parse().ok()) {
+                segments.push((number, file.metadata()?.len() as usize));
+            }
+        }
+        Ok(segments)
+    }
+
+    fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
+        Ok(fs::read(self.path(segment))?)
+    }
+
+    fn create(&self, segment: u64, bytes: usize) -> Result<(), StorageError> {
+        // Half a segment would only take up room that is short already.
+        Ok(self.fill(segment, bytes).inspect_err(|_| drop(fs::remove_file(self.path(segment))))?)
+    }
+
+    fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
+        fs::rename(self.path(segment), self.path(new_number))?;
+        Ok(sync_folder(&self.folder)?)
+    }
+
+    fn remove(&self, segment: u64) -> Result<(), StorageError> {
+        fs::remove_file(self.path(segment))?;
+        Ok(sync_folder(&self.folder)?)
+    }
+
+    fn alignment_bytes(&self) -> usize {
+        PAGE_BYTES
+    }
+
+    fn write(&self, segment: u64, offset: usize, bytes: &[u8]) -> Result<(), StorageError> {
+        Ok(self.file(segment)?.write_all_at(bytes, offset as u64)?)
+    }
+
+    fn sync(&self, segment: u64) -> Result<(), StorageError> {
+        Ok(self.file(segment)?.sync_data()?)
+    }
+
+    fn has_room(&self) -> bool {
+        // Where the free space cannot be told, the writes themselves will tell.
+        rustix::fs::statvfs(&self.folder)
+            .map_or(true, |disk| disk.f_bavail * disk.f_frsize >= RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20))
+    }
+}
