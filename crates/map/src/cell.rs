@@ -20,7 +20,7 @@ pub struct CellSpec {
     pub zone: Option<String>,
     /// Where other cells can dial it.
     pub peer: Option<String>,
-    /// What a field cell holds when it is first added. Later holds show only in the replica lists.
+    /// What a field cell holds when it is added or admitted again. Its present holds are in the replica lists.
     pub holds: Vec<Stretch>,
     /// The field cells that it dials, and syncs with while either reaches no home.
     pub neighbors: Vec<CellId>,
@@ -79,6 +79,11 @@ impl Cell {
     /// Whether slots may be placed on it.
     pub fn takes_slots(&self) -> bool {
         self.is_core() && self.standing == Standing::Admitted
+    }
+
+    /// Whether the map has what these settings say of the cell. Holds do not count, since operators change them.
+    pub fn is_described_by(&self, spec: &CellSpec) -> bool {
+        (&self.spec.zone, &self.spec.peer, &self.spec.neighbors) == (&spec.zone, &spec.peer, &spec.neighbors)
     }
 
     /// Whether both cells name the same zone.

@@ -42,6 +42,11 @@ pub enum DiffError {
 }
 
 impl Diff {
+    /// The cluster that it describes.
+    pub fn cluster(&self) -> ClusterId {
+        self.cluster
+    }
+
     /// The version that it leads to.
     pub fn version(&self) -> Version {
         self.version

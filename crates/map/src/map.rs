@@ -149,6 +149,12 @@ impl Map {
         self.ranges.range(first..=stretch.end).map(|(_, range)| range.as_ref())
     }
 
+    /// The map ranges that overlap any of the spans. One that overlaps several comes once.
+    pub fn ranges_over<'a>(&'a self, spans: &'a Spans) -> impl Iterator<Item = &'a Range> {
+        let ranges = spans.iter().filter_map(Stretch::around).flat_map(|stretch| self.ranges_in(stretch));
+        ranges.dedup_by(|left, right| left.stretch == right.stretch)
+    }
+
     /// The map ranges that list the cell, each with its entry.
     pub fn ranges_of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a Range, &'a Member)> {
         self.ranges().filter_map(|range| Some((range, range.member(cell)?)))

@@ -43,8 +43,9 @@ impl Map {
             return Ok(());
         }
         let is_other_disk = cell.disk != Some(disk);
-        if cell.spec != *spec {
-            self.cell_mut(&spec.name).spec = spec.clone();
+        if !cell.is_described_by(spec) {
+            let known = &mut self.cell_mut(&spec.name).spec;
+            *known = CellSpec { holds: known.holds.clone(), ..spec.clone() };
         }
         if is_other_disk {
             if spec.tier == Tier::Core {
@@ -99,7 +100,10 @@ impl Map {
             return Err(Refusal::LastHome { cell: name.clone(), slot: self.slot_at(range.stretch.start).id });
         }
         let version = self.version;
+        let held = self.ranges_of(name).filter(|(_, member)| !member.home && member.status != Status::Leaving);
+        let holds = held.map(|(range, _)| range.stretch).collect();
         let cell = self.cell_mut(name);
+        cell.spec.holds = holds;
         // If it is admitted again, it must announce its disk, and so catch up, like any other that is back.
         (cell.standing, cell.disk) = (Standing::Retired, None);
         if !self.cells().any(Cell::takes_slots) {

@@ -46,7 +46,22 @@ impl Stretch {
 
     /// The same positions, as a span between borders.
     pub fn span(self) -> Span {
-        Border::around(self.start..=self.end)
+        Border::around(self.positions())
+    }
+
+    /// The positions that a span touches, unless it is empty.
+    pub fn around(span: &Span) -> Option<Self> {
+        let end = match span.end.position() {
+            None => u64::MAX,
+            Some(position) if span.end == Border::before(position) => position.0.checked_sub(1)?,
+            Some(position) => position.0,
+        };
+        Self::try_from((span.start.position()?, Position(end))).ok()
+    }
+
+    /// Its positions.
+    pub fn positions(self) -> RangeInclusive<Position> {
+        self.start..=self.end
     }
 
     /// Whether the position lies here.

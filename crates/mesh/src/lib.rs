@@ -1,5 +1,23 @@
 //! A cell's duties under the map: passing it on, attaching, joining, leaving, and the check at start.
+//!
+//! [`Mesh`] decides which links a cell needs, what each of them syncs, and what the replica serves and accepts. It
+//! moves no data, does no IO and reads no clock.
 
+mod attach;
+mod catch_up;
+mod config;
+mod gossip;
+mod handover;
+mod marks;
+mod mesh;
+mod message;
+mod notebook;
+mod peers;
+mod proposals;
 mod view;
 
+pub use config::Config;
+pub use mesh::{Effect, Identity, Mesh};
+pub use notebook::NotebookError;
+pub use proposals::Ticket;
 pub use view::{ProposalError, View};

@@ -24,15 +24,13 @@ pub struct View {
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
     pub attached: bool,
-    /// Whether its disk is known not to be an old one, or has caught up.
-    pub may_vote: bool,
 }
 
 impl View {
     /// The view of a cell that knows nothing yet.
     pub fn empty(cell: CellId) -> Self {
         let (served, loading, linked) = (Spans::new(), Spans::new(), BTreeSet::new());
-        Self { cell, map: None, served, loading, linked, attached: false, may_vote: false }
+        Self { cell, map: None, served, loading, linked, attached: false }
     }
 
     /// Whether this cell answers for the position from its own disk.

@@ -1,0 +1,266 @@
+//! Decides when a replica may serve a range: after joining it, and after each start.
+//!
+//! Both ask other replicas what they know, and wait until the disk covers that. A joiner and an old disk wait as long
+//! as it takes. Any other disk waits a short time at most, and not at all for replicas that are out of reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Spans, probe};
+use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
+use itertools::Itertools;
+
+use crate::Mesh;
+use crate::message::{Message, Question};
+
+#[derive(Default)]
+pub(crate) struct CatchUp {
+    /// What has been vouched for or checked in this run.
+    checked: Spans,
+    /// By the first position of their range.
+    inquiries: BTreeMap<Position, Inquiry>,
+    /// What the replica was last told to serve, in order, and to accept.
+    served: Vec<Stretch>,
+    accepted: Spans,
+}
+
+/// The questions about one range.
+struct Inquiry {
+    question: Question,
+    advisers: BTreeMap<CellId, Advice>,
+}
+
+struct Advice {
+    asked_at: Duration,
+    goal: Option<Knowledge>,
+}
+
+impl CatchUp {
+    pub fn forget(&mut self, cell: &CellId) {
+        for inquiry in self.inquiries.values_mut() {
+            inquiry.advisers.remove(cell);
+        }
+    }
+
+    /// Stops serving, until every range has passed the check again.
+    pub fn check_again(&mut self) {
+        self.checked.clear();
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.inquiries.is_empty()
+    }
+
+    pub fn serves(&self, stretch: Stretch) -> bool {
+        self.served.binary_search(&stretch).is_ok()
+    }
+
+    pub fn served_spans(&self) -> Spans {
+        self.served.iter().map(|stretch| stretch.span()).collect()
+    }
+
+    pub fn loading_spans(&self) -> Spans {
+        let checks = self.inquiries.values().map(|inquiry| inquiry.question).filter(|question| !question.needs_vouch);
+        checks.map(|question| question.claim.stretch.span()).collect()
+    }
+}
+
+fn encloses(spans: &Spans, range: &Range) -> bool {
+    spans.gaps(&range.span()).next().is_none()
+}
+
+impl Mesh {
+    /// The ranges that list this cell as joining or active, each with its entry.
+    pub(crate) fn staying<'a>(&self, map: &'a Map) -> Vec<(&'a Range, &'a Member)> {
+        let ranges = self.listed.iter().map(|stretch| map.range_at(stretch.start));
+        let entries = ranges.filter_map(|range| Some((range, range.member(self.name())?)));
+        entries.filter(|(_, member)| member.status != Status::Leaving).collect()
+    }
+
+    fn is_filled(&self, range: &Range) -> bool {
+        self.notebook.state.filled.contains_key(&range.span().start)
+    }
+
+    fn may_serve(&self, range: &Range) -> bool {
+        self.is_filled(range) && encloses(&self.catch_up.checked, range)
+    }
+
+    pub(crate) fn catch_up(&mut self) {
+        let mut earlier = std::mem::take(&mut self.catch_up.inquiries);
+        let Some(map) = self.own_map() else { return };
+        let known = self.replica.published().knowledge;
+        let mut asks: BTreeMap<CellId, Vec<Question>> = BTreeMap::new();
+        for (range, own) in self.staying(&map) {
+            if self.may_serve(range) {
+                continue;
+            }
+            let claim = Claim { stretch: range.stretch, version: own.since };
+            let question = Question { claim, needs_vouch: !self.is_filled(range) };
+            let inquiry = earlier.remove(&range.stretch.start).filter(|inquiry| inquiry.question == question);
+            let mut inquiry = inquiry.unwrap_or(Inquiry { question, advisers: BTreeMap::new() });
+            let advisers = self.advisers(&map, range, own, question);
+            inquiry.advisers.retain(|cell, _| advisers.contains(cell));
+            for cell in advisers {
+                inquiry.advisers.entry(cell.clone()).or_insert_with(|| {
+                    asks.entry(cell).or_default().push(question);
+                    Advice { asked_at: self.now.uptime, goal: None }
+                });
+            }
+            if self.has_caught_up(range, own, &inquiry, &known) {
+                self.start_serving(range, own);
+            } else {
+                self.catch_up.inquiries.insert(range.stretch.start, inquiry);
+            }
+        }
+        self.notebook.state.is_behind &= !self.catch_up.loading_spans().is_empty();
+        for (cell, questions) in asks {
+            self.send_after_map(&cell, &Message::Ask(questions));
+        }
+    }
+
+    /// A home asks every active home in reach, and a holder the one that fills it. With none, a cell that is filled
+    /// already asks whoever else syncs the range with it.
+    fn advisers(&self, map: &Map, range: &Range, own: &Member, question: Question) -> Vec<CellId> {
+        let parent = self.tree.parents.get(&range.stretch.start);
+        let homes = range.active_homes().filter(|home| own.home || parent == Some(home));
+        let homes = homes.filter(|home| self.is_trusted(map, home)).cloned().collect_vec();
+        if !homes.is_empty() || question.needs_vouch {
+            return homes;
+        }
+        let start = range.span().start;
+        let syncs = |cell: &&CellId| {
+            self.peers
+                .get(*cell)
+                .is_some_and(|peer| peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start))
+        };
+        let others = range.members().iter().filter(|member| member.status != Status::Joining);
+        others.map(|member| &member.cell).filter(syncs).filter(|cell| self.is_trusted(map, cell)).cloned().collect()
+    }
+
+    fn has_caught_up(&mut self, range: &Range, own: &Member, inquiry: &Inquiry, known: &Knowledge) -> bool {
+        let patience = if self.is_core() { self.config.core_catch_up } else { self.config.field_catch_up };
+        let (covered, open): (Vec<_>, Vec<_>) = inquiry
+            .advisers
+            .values()
+            .partition(|advice| advice.goal.as_ref().is_some_and(|goal| known.covers_all(goal)));
+        let has_source = !inquiry.advisers.is_empty() || range.active_homes().any(|home| home != self.name());
+        let must_cover = inquiry.question.needs_vouch || (self.notebook.state.is_behind && has_source);
+        (!must_cover || !covered.is_empty())
+            && open.iter().all(|advice| self.has_passed(advice.asked_at + patience))
+            && !self.may_yet_reach_adviser(range, own, inquiry)
+    }
+
+    /// Whether a replica that should be asked may still answer its first dial.
+    fn may_yet_reach_adviser(&mut self, range: &Range, own: &Member, inquiry: &Inquiry) -> bool {
+        let patience = self.config.reach_patience;
+        let has_home = range.active_homes().any(|home| inquiry.advisers.contains_key(home));
+        if has_home && !own.home {
+            return false;
+        }
+        let neighbors = if has_home { Vec::new() } else { self.identity.spec.neighbors.clone() };
+        let neighbors = neighbors.iter().filter(|cell| range.member(cell).is_some());
+        let unasked = range.active_homes().chain(neighbors);
+        for cell in unasked.filter(|cell| **cell != own.cell && !inquiry.advisers.contains_key(*cell)) {
+            let is_awaited = match self.peers.get(cell) {
+                Some(peer) => !self.has_passed(peer.linked_at + patience),
+                None => self.is_worth_waiting_for(cell, patience) && !self.has_passed(self.started_at + patience * 2),
+            };
+            if is_awaited {
+                return true;
+            }
+        }
+        // Field cells cannot be dialed, so a home that reaches no other gives them time to dial in.
+        let has_holders = range.members().iter().any(|member| !member.home && member.status == Status::Active);
+        own.home && has_holders && inquiry.advisers.is_empty() && !self.has_passed(self.started_at + patience)
+    }
+
+    fn start_serving(&mut self, range: &Range, own: &Member) {
+        // The present actor wrote here before the drop, and must not go on to cover writes that it no longer has.
+        if self.handovers.dropped.overlaps(&range.span()) {
+            probe!("mesh: took a new actor after a drop");
+            let actor = Actor::from_random(self.random());
+            self.replica.renew_actor(actor);
+            self.notebook.state.actors.push(actor);
+            self.handovers.dropped.clear();
+        }
+        self.notebook.state.filled.insert(range.span(), own.since);
+        self.catch_up.checked.insert(range.span());
+    }
+
+    /// Tells the replica what to serve and accept. While the notes cannot be logged it takes no frames for new ranges.
+    pub(crate) fn open_replica(&mut self, is_logged: bool) {
+        let map = self.own_map();
+        let staying = map.as_ref().map_or(Vec::new(), |map| self.staying(map));
+        let served = staying.iter().filter(|(range, _)| self.may_serve(range));
+        let served = served.map(|(range, _)| range.stretch).collect_vec();
+        if served != self.catch_up.served {
+            self.replica.set_served(served.iter().map(|stretch| stretch.positions()).collect());
+            self.catch_up.served = served;
+        }
+        let accepted = staying.iter().filter(|(range, _)| is_logged || self.is_filled(range));
+        let accepted: Spans = accepted.map(|(range, _)| range.span()).collect();
+        if accepted != self.catch_up.accepted {
+            self.replica.set_accepted(accepted.clone());
+            self.catch_up.accepted = accepted;
+        }
+    }
+
+    /// The listings that the map still has as joining, though this cell serves them.
+    pub(crate) fn joined(&self, map: &Map) -> Vec<Claim> {
+        let joined = self.staying(map).into_iter().filter(|(_, own)| own.status == Status::Joining);
+        let joined = joined.filter(|(range, _)| self.catch_up.serves(range.stretch));
+        joined.map(|(range, own)| Claim { stretch: range.stretch, version: own.since }).collect()
+    }
+
+    pub(crate) fn on_ask(&mut self, from: &CellId, questions: Vec<Question>) {
+        for question in questions {
+            if let Some(start) = self.range_start(question.claim.stretch) {
+                self.peer_mut(from).questions.insert(start, question);
+            }
+        }
+    }
+
+    /// Keys a peer's request by the map range that it starts in, which bounds how many can wait.
+    pub(crate) fn range_start(&self, stretch: Stretch) -> Option<Position> {
+        Some(self.map()?.range_at(stretch.start).stretch.start)
+    }
+
+    pub(crate) fn on_tell(&mut self, from: &CellId, answers: Vec<(Question, Knowledge)>) {
+        for (question, goal) in answers {
+            let goal = goal.within(&question.claim.stretch.span());
+            if !question.needs_vouch {
+                self.check_own_dots(&goal);
+            }
+            let inquiry = self.catch_up.inquiries.get_mut(&question.claim.stretch.start);
+            let inquiry = inquiry.filter(|inquiry| inquiry.question == question);
+            if let Some(advice) = inquiry.and_then(|inquiry| inquiry.advisers.get_mut(from)) {
+                advice.goal = Some(goal);
+            }
+        }
+    }
+
+    /// The map must be on disk by now, so that a home that vouches never forgets the joining.
+    pub(crate) fn answer_questions(&mut self) {
+        let Some(map) = self.own_map() else { return };
+        let known = self.replica.published().knowledge;
+        let askers = self.peers.iter().filter(|(_, peer)| !peer.questions.is_empty());
+        for cell in askers.map(|(cell, _)| cell.clone()).collect_vec() {
+            let can_answer = |question: &Question| {
+                let may_tell = |range: &Range| {
+                    let is_active_home = range.member(self.name()).is_some_and(Member::is_active_home);
+                    let can_vouch = is_active_home && self.catch_up.serves(range.stretch);
+                    range.member(&cell).is_some() && (can_vouch || !question.needs_vouch)
+                };
+                map.version() >= question.claim.version && map.ranges_in(question.claim.stretch).all(may_tell)
+            };
+            let ready = self.peers[&cell].questions.iter().filter(|(_, question)| can_answer(question));
+            let (starts, questions): (Vec<_>, Vec<Question>) =
+                ready.map(|(start, question)| (*start, *question)).unzip();
+            if !questions.is_empty() {
+                self.peer_mut(&cell).questions.retain(|start, _| starts.binary_search(start).is_err());
+                let answer = |question: Question| (question, known.within(&question.claim.stretch.span()));
+                self.send(&cell, &Message::Tell(questions.into_iter().map(answer).collect()));
+            }
+        }
+    }
+}

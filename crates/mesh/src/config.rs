@@ -1,0 +1,58 @@
+//! The mesh's waits and limits.
+
+use std::time::Duration;
+
+/// The mesh's waits and limits. A cell that is told nothing uses the defaults.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a cell dials only the peer that it prefers, before it dials the others too.
+    pub dial_stagger: Duration,
+    /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
+    /// exchange takes three round trips, so this is enough for a satellite link.
+    pub reach_patience: Duration,
+    /// How long a cell that reaches none of its usual peers tries each batch of other core cells.
+    pub scout_period: Duration,
+    /// How long a field cell's preferred home must be linked before the cell goes back to it.
+    pub return_delay: Duration,
+    /// How long a starting core cell catches up with each home, if its disk is not known to be old.
+    pub core_catch_up: Duration,
+    /// The same for a field cell, whose backlog may take hours and whose clients have no other cell.
+    pub field_catch_up: Duration,
+    /// The least time between two marks of a disk's progress.
+    pub mark_period: Duration,
+    /// The least time between two map diffs to the field cells, for each cell of the cluster.
+    pub push_gap_per_cell: Duration,
+    /// The most that `push_gap_per_cell` adds up to.
+    pub push_gap_max: Duration,
+    /// How long a proposal is tried.
+    pub proposal_timeout: Duration,
+    /// How long one try has before the next is made.
+    pub attempt_timeout: Duration,
+    /// The first pause before a failed step is tried again.
+    pub retry_pause: Duration,
+    /// The longest such pause.
+    pub retry_pause_max: Duration,
+    /// The most proposals that may wait at one cell.
+    pub proposals_max: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            dial_stagger: Duration::from_millis(300),
+            reach_patience: Duration::from_secs(3),
+            scout_period: Duration::from_secs(5),
+            return_delay: Duration::from_secs(5),
+            core_catch_up: Duration::from_secs(10),
+            field_catch_up: Duration::from_secs(2),
+            mark_period: Duration::from_secs(1),
+            push_gap_per_cell: Duration::from_millis(2),
+            push_gap_max: Duration::from_secs(1),
+            proposal_timeout: Duration::from_secs(10),
+            attempt_timeout: Duration::from_secs(4),
+            retry_pause: Duration::from_millis(100),
+            retry_pause_max: Duration::from_secs(10),
+            proposals_max: 4096,
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Leaves a range without losing a write.
+//!
+//! A leaver neither serves nor takes frames, so what it knows stands still. Once every staying home has that on disk,
+//! the leaver notes so and asks the map to remove it. It drops the range only where it finds that note.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{CellId, Knowledge, Position, Spans, probe};
+use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
+use itertools::Itertools;
+
+use crate::Mesh;
+use crate::message::Message;
+
+#[derive(Default)]
+pub(crate) struct Handovers {
+    /// By the first position of their range.
+    open: BTreeMap<Position, Handover>,
+    /// What was dropped under the present actor.
+    pub dropped: Spans,
+}
+
+/// The handover of one range under one replica list.
+struct Handover {
+    claim: Claim,
+    asked: BTreeSet<CellId>,
+    confirmed: BTreeSet<CellId>,
+}
+
+impl Handovers {
+    /// A home that comes back may have another disk, so it is asked again.
+    pub fn forget(&mut self, cell: &CellId) {
+        for handover in self.open.values_mut() {
+            handover.asked.remove(cell);
+            handover.confirmed.remove(cell);
+        }
+    }
+
+    pub fn confirm(&mut self, home: &CellId, claims: &[Claim]) {
+        for claim in claims {
+            if let Some(handover) = self.open.get_mut(&claim.stretch.start)
+                && handover.claim == *claim
+                && handover.asked.contains(home)
+            {
+                handover.confirmed.insert(home.clone());
+            }
+        }
+    }
+}
+
+fn claim_on(range: &Range) -> Claim {
+    Claim { stretch: range.stretch, version: range.list_version }
+}
+
+fn staying_homes(range: &Range) -> impl Iterator<Item = &CellId> {
+    range.members().iter().filter(|member| member.is_staying_home()).map(|member| &member.cell)
+}
+
+impl Mesh {
+    fn leaving<'a>(&self, map: &'a Map) -> Vec<&'a Range> {
+        let is_leaving = |range: &&Range| range.member(self.name()).is_some_and(|own| own.status == Status::Leaving);
+        self.listed.iter().map(|stretch| map.range_at(stretch.start)).filter(is_leaving).collect()
+    }
+
+    fn is_handed(&self, range: &Range) -> bool {
+        self.notebook.state.handed.gaps(&range.span()).next().is_none()
+    }
+
+    /// The replica must have stopped serving and accepting these ranges by now.
+    pub(crate) fn ask_for_confirmations(&mut self) {
+        let mut earlier = std::mem::take(&mut self.handovers.open);
+        let Some(map) = self.own_map() else { return };
+        let mut requests: BTreeMap<CellId, Vec<(Claim, Knowledge)>> = BTreeMap::new();
+        for range in self.leaving(&map) {
+            if self.is_handed(range) {
+                continue;
+            }
+            let claim = claim_on(range);
+            let handover = earlier.remove(&range.stretch.start).filter(|handover| handover.claim == claim);
+            let mut handover =
+                handover.unwrap_or(Handover { claim, asked: BTreeSet::new(), confirmed: BTreeSet::new() });
+            for home in staying_homes(range) {
+                if self.is_trusted(&map, home) && handover.asked.insert(home.clone()) {
+                    let (goal, _) = self.replica.latest(&range.span());
+                    requests.entry(home.clone()).or_default().push((claim, goal.within(&range.span())));
+                }
+            }
+            self.handovers.open.insert(range.stretch.start, handover);
+        }
+        for (home, goals) in requests {
+            self.send_after_map(&home, &Message::Cover(goals));
+        }
+    }
+
+    pub(crate) fn note_handovers(&mut self) {
+        let Some(map) = self.own_map() else { return };
+        for range in self.leaving(&map) {
+            let is_confirmed = self.handovers.open.get(&range.stretch.start).is_some_and(|handover| {
+                handover.claim == claim_on(range) && staying_homes(range).all(|home| handover.confirmed.contains(home))
+            });
+            if is_confirmed || planted::on(Bug::DropBeforeHandover) {
+                self.notebook.state.handed.insert(range.span(), range.list_version);
+            }
+        }
+    }
+
+    /// The leavings that every home has confirmed, and that the map has yet to remove.
+    pub(crate) fn handed_over(&self, map: &Map) -> Vec<Claim> {
+        self.leaving(map).into_iter().filter(|range| self.is_handed(range)).map(claim_on).collect()
+    }
+
+    /// The ranges that may have data here but do not list this cell: its disk is old, or it was retired.
+    pub(crate) fn strays(&self, map: &Map) -> Vec<Claim> {
+        let unlisted = map.ranges_over(&self.notebook.state.kept).filter(|range| range.member(self.name()).is_none());
+        unlisted.filter(|range| !self.is_handed(range)).map(claim_on).collect()
+    }
+
+    pub(crate) fn drop_handed_over(&mut self) {
+        let Some(map) = self.map() else { return };
+        let handed: Spans = self.notebook.state.handed.iter().map(|(span, _)| span.clone()).collect();
+        let removed = map.ranges_over(&handed).filter(|range| range.member(self.name()).is_none());
+        let removed: Spans = removed.filter(|range| self.is_handed(range)).map(Range::span).collect();
+        for stretch in removed.iter().filter_map(Stretch::around) {
+            if self.notebook.drop_stretch(&self.replica, stretch).is_err() {
+                return self.wake_by(self.now.uptime + self.config.retry_pause_max);
+            }
+            probe!("mesh: dropped a range");
+            self.handovers.dropped.insert(stretch.span());
+        }
+    }
+
+    pub(crate) fn on_cover(&mut self, from: &CellId, goals: Vec<(Claim, Knowledge)>) {
+        for (claim, goal) in goals {
+            if let Some(start) = self.range_start(claim.stretch) {
+                self.peer_mut(from).covers.insert(start, (claim, goal));
+            }
+        }
+    }
+
+    /// Tells each leaver what is on this disk now. A request under an older list is dropped: the leaver asks again.
+    pub(crate) fn confirm_covers(&mut self) {
+        let Some(map) = self.own_map() else { return };
+        let (name, known) = (self.name().clone(), self.replica.published().knowledge);
+        let leavers = self.peers.iter().filter(|(_, peer)| !peer.covers.is_empty());
+        for cell in leavers.map(|(cell, _)| cell.clone()).collect_vec() {
+            let mut covered = Vec::new();
+            self.peer_mut(&cell).covers.retain(|_, (claim, goal)| {
+                let is_home_under_list = |range: &Range| {
+                    range.list_version == claim.version && range.member(&name).is_some_and(Member::is_staying_home)
+                };
+                if map.version() < claim.version {
+                    return true;
+                }
+                let is_current = map.ranges_in(claim.stretch).all(is_home_under_list);
+                let is_covered = is_current && known.covers_all(goal);
+                covered.extend(is_covered.then_some(*claim));
+                is_current && !is_covered
+            });
+            if !covered.is_empty() {
+                self.send(&cell, &Message::Covered(covered));
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Finds out that a disk is an old copy.
+//!
+//! A disk counts its progress, and the cells that it syncs with remember the count. A peer that remembers a higher
+//! one from another run has had more from this cell, or more confirmed by it, than the disk shows.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Actor, CellId, Knowledge, Tier, probe};
+use cellmesh_map::{DiskId, Version};
+use cellmesh_replica::Replica;
+use serde::{Deserialize, Serialize};
+
+use crate::Mesh;
+use crate::message::Message;
+use crate::notebook::State;
+
+/// An old disk's count leaps by this much, past all that any peer may remember of its lost future.
+const LEAP: u64 = 1 << 32;
+
+/// How far one disk had come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    disk: DiskId,
+    /// The first actor of the run that counted it.
+    run: Actor,
+    progress: u64,
+}
+
+pub(crate) struct Marks {
+    run: Actor,
+    /// What the disk showed at this start: its count, and the actors that last wrote to it.
+    first_progress: u64,
+    earlier_actors: Vec<Actor>,
+    was_found_old: bool,
+    /// The knowledge and the map at the last count.
+    knowledge: Arc<Knowledge>,
+    version: Version,
+    /// The peers' marks that are not in the notes yet.
+    heard: BTreeMap<CellId, Mark>,
+    next_at: Duration,
+    is_pending: bool,
+}
+
+impl Marks {
+    /// Counts this start as progress.
+    pub fn start(state: &mut State, replica: &Replica) -> Self {
+        let run = replica.actor();
+        state.progress += 1;
+        Self {
+            run,
+            first_progress: state.progress - 1,
+            earlier_actors: std::mem::replace(&mut state.actors, vec![run]),
+            was_found_old: false,
+            knowledge: replica.published().knowledge,
+            version: 0,
+            heard: BTreeMap::new(),
+            next_at: Duration::ZERO,
+            is_pending: false,
+        }
+    }
+
+    /// Whether the next count is scheduled already, so that more data changes nothing.
+    pub fn is_pending(&self) -> bool {
+        self.is_pending
+    }
+
+    pub fn hear(&mut self, from: &CellId, mark: Mark) {
+        self.heard.insert(from.clone(), mark);
+    }
+}
+
+/// The later of two marks. A lower count of the same disk is an old copy, which must not erase the evidence.
+fn later(known: Option<Mark>, heard: Mark) -> Mark {
+    known.filter(|known| known.disk == heard.disk && known.progress >= heard.progress).unwrap_or(heard)
+}
+
+impl Mesh {
+    pub(crate) fn mark_of(&self, cell: &CellId) -> Option<Mark> {
+        let known = self.notebook.state.marks.get(cell).copied();
+        self.marks.heard.get(cell).map(|heard| later(known, *heard)).or(known)
+    }
+
+    /// Compares what a peer remembers of this disk with what the disk showed at this start.
+    pub(crate) fn check_mark(&mut self, remembered: Option<Mark>) {
+        let of_this_disk = remembered.filter(|mark| mark.disk == self.notebook.state.disk);
+        if let Some(mark) = of_this_disk
+            && mark.run != self.marks.run
+            && mark.progress > self.marks.first_progress
+        {
+            probe!("mesh: a mark showed an old disk");
+            self.found_old(mark.progress);
+        }
+    }
+
+    /// Marks lag the data by up to a period. A peer that has more of the last run's own writes is exact evidence.
+    pub(crate) fn check_own_dots(&mut self, theirs: &Knowledge) {
+        let own_dots = theirs.iter().map(|(span, vector)| {
+            let dots = vector.dots().iter().filter(|dot| self.marks.earlier_actors.contains(&dot.actor));
+            (span.clone(), dots.copied().collect())
+        });
+        if !self.replica.published().knowledge.covers_all(&own_dots.collect::<Vec<_>>().into()) {
+            probe!("mesh: a dot showed an old disk");
+            self.found_old(0);
+        }
+    }
+
+    /// Stops serving until the disk has caught up. Once in a run is enough: that covers what the later peers saw too.
+    fn found_old(&mut self, remembered: u64) {
+        if !std::mem::replace(&mut self.marks.was_found_old, true) {
+            let state = &mut self.notebook.state;
+            state.progress = state.progress.max(remembered).saturating_add(LEAP);
+            state.is_behind = true;
+            self.catch_up.check_again();
+            self.peers.values_mut().for_each(|peer| peer.is_mark_due = true);
+        }
+    }
+
+    /// Counts one step if the data or the map has changed, and moves the peers' marks into the notes.
+    pub(crate) fn advance_mark(&mut self) {
+        let knowledge = self.replica.published().knowledge;
+        let has_new_map = self.marks.version != self.notebook.version();
+        let has_advanced = has_new_map || knowledge != self.marks.knowledge;
+        let is_due = has_advanced || !self.marks.heard.is_empty();
+        self.marks.is_pending = is_due && !self.has_passed(self.marks.next_at);
+        if !is_due || self.marks.is_pending {
+            return;
+        }
+        self.marks.next_at = self.now.uptime + self.config.mark_period;
+        let state = &mut self.notebook.state;
+        for (cell, heard) in std::mem::take(&mut self.marks.heard) {
+            let mark = later(state.marks.get(&cell).copied(), heard);
+            state.marks.insert(cell, mark);
+        }
+        if has_advanced {
+            state.progress = state.progress.saturating_add(1);
+            // Only links that carried something hear of it, so an idle link to a busy cell stays idle.
+            let changed = self.marks.knowledge.lacks(&knowledge);
+            let tells_of_map = has_new_map && self.is_core();
+            for peer in self.peers.values_mut() {
+                peer.is_mark_due |=
+                    (tells_of_map && peer.tier == Tier::Core) || peer.synced.intersection(&changed).next().is_some();
+            }
+            (self.marks.knowledge, self.marks.version) = (knowledge, self.notebook.version());
+        }
+    }
+
+    /// The count must be on disk by now, or a mere crash would look like an old disk.
+    pub(crate) fn send_marks(&mut self) {
+        let state = &self.notebook.state;
+        let mark = Message::Mark(Mark { disk: state.disk, run: self.marks.run, progress: state.progress });
+        let due =
+            self.peers.iter_mut().filter_map(|(cell, peer)| std::mem::take(&mut peer.is_mark_due).then_some(cell));
+        for cell in due.cloned().collect::<Vec<_>>() {
+            self.send(&cell, &mark);
+        }
+    }
+}

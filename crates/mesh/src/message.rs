@@ -1,0 +1,98 @@
+//! What cells say on the control lane, and its encoding.
+
+use std::io::Read;
+
+use cellmesh_crdt::{Knowledge, Spans};
+use cellmesh_map::{Change, Claim, ClusterId, Diff, DiskId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::ProposalError;
+use crate::marks::Mark;
+
+/// The first byte of a message gives its format's version, and whether the rest is compressed.
+const PLAIN_V1: u8 = 1;
+const COMPRESSED_V1: u8 = 0x81;
+
+/// Shorter messages seldom shrink.
+const COMPRESS_BYTES_MIN: usize = 512;
+
+/// Far above the whole map of 1,000 cells, or their knowledge of every range.
+const MESSAGE_BYTES_MAX: u64 = 256 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The first message on a link.
+    Hello {
+        disk: DiskId,
+        map: Option<(ClusterId, Version)>,
+        /// The furthest that the sender has seen the receiver's disk get.
+        your_mark: Option<Mark>,
+    },
+    /// The sender now has this map.
+    Have(ClusterId, Version),
+    /// The sender now has the map that this leads to.
+    Diff(Diff),
+    /// All that the sender attaches to the receiver for. It replaces the last such message.
+    Attach {
+        spans: Spans,
+        /// Over how many links the sender reaches a home for all that it holds, if it does.
+        hops: Option<u8>,
+    },
+    /// The sender's disk has come this far.
+    Mark(Mark),
+    /// What do you know of these ranges?
+    Ask(Vec<Question>),
+    /// What the sender knew when it could first answer each question.
+    Tell(Vec<(Question, Knowledge)>),
+    /// Say when your disk covers what I, a leaver, know under these replica lists.
+    Cover(Vec<(Claim, Knowledge)>),
+    /// The sender's disk covers that.
+    Covered(Vec<Claim>),
+    /// Have the voters decide this.
+    Propose(u64, Change),
+    /// What became of that proposal.
+    Outcome(u64, Result<Version, ProposalError>),
+}
+
+/// A request for a replica's knowledge of one map range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Question {
+    /// The range, and the version that listed the asker.
+    pub claim: Claim,
+    /// Whether the asker is joining, so that only an active home that has heard of that may answer.
+    pub needs_vouch: bool,
+}
+
+/// Why some bytes are no message.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum MessageError {
+    #[error("its control messages have a format that this release does not know")]
+    UnknownFormat,
+    #[error("it sent a control message that does not decompress: {0}")]
+    Compression(#[from] std::io::Error),
+    #[error("it sent a malformed control message: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        let plain = postcard::to_extend(self, vec![PLAIN_V1]).expect("a message can always be encoded");
+        if plain.len() < COMPRESS_BYTES_MIN {
+            return plain;
+        }
+        let packed = zstd::bulk::compress(&plain[1..], 1).expect("compressing into memory cannot fail");
+        [&[COMPRESSED_V1], &packed[..]].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        match bytes {
+            [PLAIN_V1, plain @ ..] => Ok(postcard::from_bytes(plain)?),
+            [COMPRESSED_V1, packed @ ..] => {
+                let mut plain = Vec::new();
+                zstd::Decoder::with_buffer(packed)?.take(MESSAGE_BYTES_MAX).read_to_end(&mut plain)?;
+                Ok(postcard::from_bytes(&plain)?)
+            }
+            _ => Err(MessageError::UnknownFormat),
+        }
+    }
+}

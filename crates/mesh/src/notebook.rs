@@ -1,0 +1,155 @@
+//! What the mesh keeps on disk, as notes in the replica's log.
+//!
+//! A note is ordered with the data around it: whatever was logged after it is never on disk without it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Actor, Border, CellId, Spans};
+use cellmesh_map::{Diff, DiffError, DiskId, Map, Stretch, Version};
+use cellmesh_replica::{Lsn, Note, Refusal, Replica};
+use rangemap::RangeMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::marks::Mark;
+
+const STATE: &str = "mesh/state";
+const BASE_MAP: &str = "mesh/map";
+/// The map is saved at each version, so most saves write only the diff from the base.
+const MAP_DIFF: &str = "mesh/map-diff";
+const FORMAT: u8 = 1;
+
+/// All that must survive a restart, besides the map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub disk: DiskId,
+    /// Where the replica may have data.
+    pub kept: Spans,
+    /// Where it has been filled, with the version of the listing that it was filled for.
+    pub filled: RangeMap<Border, Version>,
+    /// Where every home has confirmed all that it knows, with the version of that replica list.
+    pub handed: RangeMap<Border, Version>,
+    /// The map version at its latest drop.
+    pub dropped_at: Version,
+    /// Whether this disk proved to be an old one, and has not caught up yet.
+    pub is_behind: bool,
+    /// The actors of the latest run.
+    pub actors: Vec<Actor>,
+    /// How far this disk has come.
+    pub progress: u64,
+    /// How far the disks of other cells were seen to come.
+    pub marks: BTreeMap<CellId, Mark>,
+}
+
+/// Why the mesh's notes cannot be read.
+#[derive(Debug, thiserror::Error)]
+pub enum NotebookError {
+    /// The replica cannot read them.
+    #[error("cannot read the cell's notes: {0}")]
+    Replica(#[from] Refusal),
+    /// Another release wrote them.
+    #[error("the note {0} has a format that this release does not know")]
+    Format(&'static str),
+    /// The saved map does not fit together.
+    #[error("the saved map is damaged: {0}")]
+    Map(#[from] DiffError),
+}
+
+/// The state and the map, and how much of them is on disk.
+pub(crate) struct Notebook {
+    pub state: State,
+    pub map: Option<Arc<Map>>,
+    logged_state: Option<State>,
+    logged_version: Version,
+    base_version: Version,
+    base_bytes: usize,
+    lsn: Lsn,
+}
+
+impl Notebook {
+    /// Reads the notes. A disk that has none takes the given name.
+    pub fn open(replica: &Replica, new_disk: DiskId) -> Result<Self, NotebookError> {
+        let logged_state: Option<State> = read(replica, STATE)?;
+        let base = read::<Diff>(replica, BASE_MAP)?.map(|whole| whole.apply_to(None)).transpose()?;
+        let map = match read::<Diff>(replica, MAP_DIFF)? {
+            Some(diff) => Some(diff.apply_to(base.as_ref())?),
+            None => base,
+        };
+        let state = logged_state.clone().unwrap_or_else(|| State {
+            disk: new_disk,
+            kept: Spans::new(),
+            filled: RangeMap::new(),
+            handed: RangeMap::new(),
+            dropped_at: 0,
+            is_behind: false,
+            actors: Vec::new(),
+            progress: 0,
+            marks: BTreeMap::new(),
+        });
+        let logged_version = map.as_ref().map_or(0, Map::version);
+        let map = map.map(Arc::new);
+        Ok(Self { state, map, logged_state, logged_version, base_version: 0, base_bytes: 0, lsn: Lsn::default() })
+    }
+
+    /// The map's version, or 0 while there is none.
+    pub fn version(&self) -> Version {
+        self.map.as_ref().map_or(0, |map| map.version())
+    }
+
+    /// Whether the log has the state and the map as they are now, synced or not.
+    pub fn is_logged(&self) -> bool {
+        self.logged_version == self.version() && self.logged_state.as_ref() == Some(&self.state)
+    }
+
+    /// Whether a crash now would lose nothing of the state or the map.
+    pub fn is_saved(&self, replica: &Replica) -> bool {
+        self.is_logged() && replica.synced() >= self.lsn
+    }
+
+    /// Logs what has changed.
+    pub fn log(&mut self, replica: &Replica) -> Result<(), Refusal> {
+        if self.is_logged() { Ok(()) } else { self.log_with(|notes| replica.put_notes(notes)) }
+    }
+
+    /// Drops the stretch, and forgets that it was kept, in one record.
+    pub fn drop_stretch(&mut self, replica: &Replica, stretch: Stretch) -> Result<(), Refusal> {
+        let before = self.state.clone();
+        self.state.kept.remove(stretch.span());
+        self.state.handed.remove(stretch.span());
+        self.state.dropped_at = self.version();
+        self.log_with(|notes| replica.drop_range(stretch.positions(), notes)).inspect_err(|_| self.state = before)
+    }
+
+    fn log_with(&mut self, append: impl FnOnce(Vec<Note>) -> Result<Lsn, Refusal>) -> Result<(), Refusal> {
+        let mut notes = vec![note(STATE, Some(encode(&self.state)))];
+        let mut base = (self.base_version, self.base_bytes);
+        if let Some(map) = self.map.as_ref().filter(|map| map.version() != self.logged_version) {
+            let diff = encode(&map.diff_since(self.base_version));
+            if diff.len() < self.base_bytes / 8 {
+                notes.push(note(MAP_DIFF, Some(diff)));
+            } else {
+                let whole = encode(&map.diff_since(0));
+                base = (map.version(), whole.len());
+                notes.extend([note(BASE_MAP, Some(whole)), note(MAP_DIFF, None)]);
+            }
+        }
+        self.lsn = append(notes)?;
+        (self.base_version, self.base_bytes) = base;
+        (self.logged_state, self.logged_version) = (Some(self.state.clone()), self.version());
+        Ok(())
+    }
+}
+
+fn note(name: &str, value: Option<Vec<u8>>) -> Note {
+    Note { name: name.into(), value: value.map(Into::into) }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("a note can always be encoded")
+}
+
+fn read<T: DeserializeOwned>(replica: &Replica, name: &'static str) -> Result<Option<T>, NotebookError> {
+    let decode = |bytes: &[u8]| postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok();
+    replica.note(name.as_bytes())?.map(|bytes| decode(&bytes).ok_or(NotebookError::Format(name))).transpose()
+}

@@ -1,0 +1,96 @@
+//! What a cell knows of each link, and of the links that it is waiting for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Knowledge, Position, Spans, Tier};
+use cellmesh_map::{Claim, ClusterId, DiskId, Version};
+
+use crate::message::Question;
+
+/// One link. All of it is forgotten when the link ends.
+pub(crate) struct Peer {
+    /// As its certificate says.
+    pub tier: Tier,
+    pub linked_at: Duration,
+    /// Known once its hello has come.
+    pub disk: Option<DiskId>,
+    /// The map that it has said it has.
+    pub map: Option<(ClusterId, Version)>,
+    /// The version that it had at its hello. Nothing is synced on a map older than that.
+    pub first_version: Version,
+    /// The latest version that it was sent, or told of.
+    pub told_version: Version,
+    /// What it attaches to this cell for, and its distance from the homes.
+    pub attached_in: (Spans, Option<u8>),
+    /// The same, as this cell last told it.
+    pub attached_out: (Spans, Option<u8>),
+    /// What the link syncs.
+    pub synced: Spans,
+    /// Whether it should hear how far this disk has come.
+    pub is_mark_due: bool,
+    /// Its questions that wait for an answer, by the first position of their range.
+    pub questions: BTreeMap<Position, Question>,
+    /// What it waits for this cell to cover, by the first position of each range.
+    pub covers: BTreeMap<Position, (Claim, Knowledge)>,
+}
+
+impl Peer {
+    pub fn new(tier: Tier, linked_at: Duration, told_version: Version) -> Self {
+        Self {
+            tier,
+            linked_at,
+            disk: None,
+            map: None,
+            first_version: 0,
+            told_version,
+            attached_in: Default::default(),
+            attached_out: Default::default(),
+            synced: Spans::new(),
+            is_mark_due: true,
+            questions: BTreeMap::new(),
+            covers: BTreeMap::new(),
+        }
+    }
+
+    /// The version that it has said it has, or 0.
+    pub fn version(&self) -> Version {
+        self.map.map_or(0, |(_, version)| version)
+    }
+}
+
+/// The cells that this one wants links to.
+#[derive(Default)]
+pub(crate) struct Dials {
+    wanted: BTreeMap<CellId, Dial>,
+}
+
+struct Dial {
+    since: Duration,
+    has_failed: bool,
+}
+
+impl Dials {
+    /// Replaces the wanted cells, and says whether that changed them.
+    pub fn set(&mut self, cells: &BTreeSet<CellId>, uptime: Duration) -> bool {
+        let is_same = self.wanted.keys().eq(cells);
+        self.wanted.retain(|cell, _| cells.contains(cell));
+        for cell in cells {
+            self.wanted.entry(cell.clone()).or_insert(Dial { since: uptime, has_failed: false });
+        }
+        !is_same
+    }
+
+    /// Notes that a dial failed or a link ended, and says whether that is news.
+    pub fn fail(&mut self, cell: &CellId) -> bool {
+        self.wanted.get_mut(cell).is_some_and(|dial| !std::mem::replace(&mut dial.has_failed, true))
+    }
+
+    /// Until when the first try to reach this cell is worth waiting for. There is no such time once it has failed.
+    pub fn deadline(&self, cell: &CellId, patience: Duration, uptime: Duration) -> Option<Duration> {
+        match self.wanted.get(cell) {
+            Some(dial) => (!dial.has_failed).then_some(dial.since + patience),
+            None => Some(uptime + patience),
+        }
+    }
+}
