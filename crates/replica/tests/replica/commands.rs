@@ -1,0 +1,166 @@
+//! Commands, notes, and what is served.
+
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Position, RING};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Config, KeyInfo, Lsn, Note, Refusal};
+
+use crate::support::{Cell, NOW, tiny};
+
+fn note(name: &str, value: Option<&str>) -> Note {
+    Note { name: name.into(), value: value.map(Blob::from) }
+}
+
+#[test]
+fn a_read_waits_for_the_write_that_it_saw() {
+    let cell = Cell::new(1);
+    let written = cell.put("k", "", "v").lsn;
+    let read = |key: &str| cell.execute(&[key.as_bytes()], Access::Read, NOW, |_, _| ()).unwrap().lsn;
+    assert_eq!((read("k"), read("other"), cell.synced()), (written, Lsn(0), Lsn(0)));
+    assert!(cell.published().knowledge.iter().next().is_none());
+    cell.write_log().unwrap();
+    assert_eq!(cell.synced(), written);
+}
+
+#[test]
+fn a_write_raises_the_own_entry_over_its_range_until_all_are_raised() {
+    let cell = Cell::new(7);
+    let dot = cell.put("k", "", "v").dot.unwrap();
+    assert_eq!(dot, Dot { actor: Actor(7), sequence: 1 });
+    assert_eq!(cell.latest(&RING).0.pieces(&RING).len(), 2);
+    cell.raise_own_entry().unwrap();
+    assert_eq!(cell.latest(&RING).0.pieces(&RING), [(RING.clone(), [dot].into_iter().collect())]);
+    let raised = cell.appended();
+    cell.raise_own_entry().unwrap();
+    assert_eq!(cell.appended(), raised);
+}
+
+#[test]
+fn keys_outside_the_served_ranges_are_refused_together() {
+    let cell = Cell::new(1);
+    cell.set_served(vec![Position::of_tag(b"here")]);
+    let refused = cell.execute(&[b"{here}k", b"{there}k"], Access::Write, NOW, |keys, _| keys[0].clear());
+    assert_eq!((refused.unwrap_err(), cell.appended()), (Refusal::NotServed, Lsn(0)));
+}
+
+#[test]
+fn writes_to_a_hot_key_share_one_record() {
+    let cell = Cell::new(1);
+    for count in 1..=100 {
+        cell.put("hot", "", &count.to_string());
+    }
+    let [frame] = &cell.frames()[..] else { panic!("there is not one record") };
+    let version = &frame.keys[0].units[0].parts[0].versions[0];
+    assert_eq!((frame.keys.len(), version.dot.sequence, &*version.payload), (1, 100, &b"100"[..]));
+}
+
+#[test]
+fn a_commands_keys_and_notes_are_saved_together_or_not_at_all() {
+    for (synced, expected) in [(false, (0, 0, None)), (true, (1, 1, Some(Blob::from("reply"))))] {
+        let mut cell = Cell::new(1);
+        let executed = cell.execute(&[b"a", b"b"], Access::Write, NOW, |keys, notes| {
+            keys.iter_mut().for_each(|key| key.put(b"", b"", 0, "v".into()));
+            notes.put(b"token", Some("reply".into()));
+        });
+        executed.unwrap();
+        if synced {
+            cell.write_log().unwrap();
+        }
+        cell.crash(0, 2);
+        assert_eq!((cell.show("a").len(), cell.show("b").len(), cell.note(b"token").unwrap()), expected);
+    }
+}
+
+#[test]
+fn notes_are_listed_across_the_store_and_memory() {
+    let cell = Cell::new(1);
+    let stored = ["a/1", "a/2", "a/4", "a/5", "b/1"].map(|name| note(name, Some("old")));
+    cell.put_notes(stored.into()).unwrap();
+    cell.write_back().unwrap();
+    cell.put_notes(vec![note("a/2", None), note("a/3", Some("new")), note("a/4", Some("new"))]).unwrap();
+    let listed = |from: &str, count| {
+        let notes = cell.notes(b"a/", from.as_bytes(), count).unwrap().into_iter();
+        notes.map(|(name, value)| format!("{}={}", name.escape_ascii(), value.escape_ascii())).collect::<Vec<_>>()
+    };
+    assert_eq!(listed("", 10), ["a/1=old", "a/3=new", "a/4=new", "a/5=old"]);
+    assert_eq!(listed("a/2", 2), ["a/3=new", "a/4=new"]);
+}
+
+#[test]
+fn a_dropped_range_stays_dropped_whatever_reached_the_store() {
+    for (seed, write_back) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut cell = Cell::new(1);
+        cell.put("{gone}stored", "", "a payload that is stored apart");
+        cell.put("{kept}k", "", "v");
+        cell.trim_log().unwrap();
+        cell.put("{gone}logged", "", "v");
+        cell.set_served(vec![Position::of_tag(b"kept")]);
+        cell.drop_range(Position::of_tag(b"gone"), vec![note("dropped", Some("yes"))]).unwrap();
+        cell.write_log().unwrap();
+        if write_back {
+            cell.write_back().unwrap();
+        }
+        cell.crash(seed, 2);
+        assert!(cell.show("{gone}stored").is_empty() && cell.show("{gone}logged").is_empty());
+        assert_eq!((cell.show("{kept}k"), cell.note(b"dropped").unwrap()), (vec!["=v".into()], Some("yes".into())));
+        assert_eq!(cell.latest(&Border::around(Position::of_tag(b"gone"))).0.iter().count(), 0);
+        cell.write_back().unwrap();
+        assert_eq!(cell.bytes_in(Position::of_tag(b"gone")), 0);
+    }
+}
+
+#[test]
+fn removed_keys_leave_nothing_in_the_store() {
+    let cell = Cell::new(1);
+    for unit in ["a", "b", "c", "d"] {
+        cell.put("cleared", unit, "a payload that is stored apart");
+        cell.put("emptied", unit, "a payload that is stored apart");
+        cell.write_back().unwrap();
+    }
+    cell.write("cleared", |key| key.clear());
+    cell.write("emptied", |key| [b"a", b"b", b"c", b"d"].into_iter().for_each(|unit| key.remove(unit, b"")));
+    cell.write_back().unwrap();
+    assert_eq!(cell.bytes_in(Position(0)..=Position(u64::MAX)), 0);
+}
+
+#[test]
+fn the_cache_stays_near_its_budget() {
+    let cell = Cell::open(MemoryDisk::default(), Config { cache_bytes: 20_000, ..tiny() }, 1);
+    for index in 0..2000 {
+        cell.put(&format!("key {index}"), "", "value");
+        cell.put("large", &format!("member {index}"), "");
+        if index % 10 == 0 {
+            cell.write_back().unwrap();
+        }
+        assert!(cell.cache_bytes() < 40_000, "{} bytes after {index} keys", cell.cache_bytes());
+    }
+    assert_eq!((cell.show("key 3"), cell.show("large").len()), (vec!["=value".into()], 2000));
+}
+
+#[test]
+fn writes_wait_while_the_store_is_behind() {
+    let cell = Cell::open(MemoryDisk::default(), Config { unwritten_bytes_max: 2000, ..tiny() }, 1);
+    let write = |index: usize| cell.try_write(&index.to_string(), |key| key.put(b"", b"", 0, "v".into()));
+    assert_eq!((0..100).find_map(|index| write(index).err()), Some(Refusal::Busy));
+    assert_eq!(cell.show("0"), ["=v"]);
+    cell.write_back().unwrap();
+    assert!(write(0).is_ok());
+}
+
+#[test]
+fn a_member_of_a_large_set_has_under_sixteen_bytes_of_metadata() {
+    let cell = Cell::open(MemoryDisk::default(), Config::default(), u64::MAX);
+    (0..1000).for_each(|member| _ = cell.put("set", &format!("{member:04}"), ""));
+    // Sequence numbers from 128 on take two bytes.
+    assert_eq!(cell.key_info(b"set").unwrap(), KeyInfo { value_bytes: 4000, metadata_bytes: 8 * 1000 - 127 });
+}
+
+#[test]
+fn the_median_halves_a_ranges_bytes() {
+    let cell = Cell::new(1);
+    let keys: Vec<String> = (100..200).map(|index| format!("{{tag}}{index}")).collect();
+    keys.iter().for_each(|key| _ = cell.put(key, "", "value"));
+    cell.settle().unwrap();
+    let median = cell.median(Position(0)..=Position(u64::MAX)).unwrap().unwrap();
+    assert_eq!(keys.iter().filter(|key| Position::of(key.as_bytes()) < median).count(), 50);
+    assert_eq!(cell.median(Position::of_tag(b"empty")).unwrap(), None);
+}

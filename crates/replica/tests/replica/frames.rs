@@ -1,0 +1,84 @@
+//! What a replica does with a frame, apart from the merge that the model checks.
+
+use cellmesh_crdt::{Actor, Border, Knowledge, Position, RING, Spans};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Config, Lsn, Origin, Refusal, Source, Verdict};
+
+use crate::support::{Cell, NOW, tiny};
+
+#[test]
+fn a_frame_is_rejected_until_its_base_is_known_and_logged_once() {
+    let (sender, receiver) = (Cell::new(1), Cell::new(2));
+    sender.put("k", "", "first");
+    sender.settle().unwrap();
+    sender.put("k", "", "second");
+    let frames = sender.frames();
+    assert_eq!(receiver.merge(&frames[1]), Verdict::Rejected { known: Knowledge::default(), lsn: Lsn(0) });
+    receiver.merge_all(&frames);
+    receiver.merge_all(&frames);
+    assert_eq!((receiver.show("k"), receiver.appended()), (vec!["=second".into()], Lsn(2)));
+}
+
+#[test]
+fn a_frame_outside_the_accepted_spans_is_refused() {
+    let (sender, receiver) = (Cell::new(1), Cell::new(2));
+    sender.put("{tag}k", "", "v");
+    receiver.set_accepted(Spans::from_iter([Border::around(Position::of_tag(b"tag"))]));
+    assert_eq!(receiver.accept(&sender.frames()[0], Source(1), NOW), Err(Refusal::NotAccepted));
+}
+
+#[test]
+fn the_pieces_of_a_frame_are_one_record_again() {
+    let (sender, receiver) = (Cell::new(1), Cell::new(2));
+    (0..50).for_each(|index| _ = sender.put(&format!("{{tag}}{index}"), "", "v"));
+    let frames = sender.frames();
+    receiver.merge_all(&frames);
+    assert_eq!((receiver.appended(), receiver.frames()), (Lsn(6), frames.clone()));
+    let origin = Origin::Frame { source: Source(1), upto: frames[0].upto.clone(), swept: false };
+    assert_eq!(receiver.history(1, 1).unwrap()[0].origin, origin);
+}
+
+#[test]
+fn hybrid_time_follows_a_near_clock_and_not_a_wild_one() {
+    let (sender, receiver) = (Cell::new(1), Cell::new(2));
+    sender.write("near", |key| key.put(b"", b"", NOW.unix_ms + 5000, "v".into()));
+    sender.write("wild", |key| key.put(b"", b"", NOW.unix_ms + 60_001, "v".into()));
+    receiver.merge_all(&sender.frames());
+    assert_eq!(receiver.write("k", |key| key.hybrid_time_ms()).value, NOW.unix_ms + 5001);
+}
+
+#[test]
+fn a_round_reaches_commands_by_frames_and_survives_a_restart() {
+    let (sender, mut receiver) = (Cell::new(1), Cell::new(2));
+    sender.open_round(&RING, 3).unwrap();
+    receiver.merge_all(&sender.frames());
+    assert_eq!([&sender, &receiver].map(|cell| cell.write("k", |key| key.round()).value), [3, 3]);
+    receiver.write_log().unwrap();
+    receiver.crash(0, 3);
+    assert_eq!(receiver.write("k", |key| (key.round(), key.seen().get(Actor::ROUND))).value, (3, 3));
+}
+
+#[test]
+fn history_says_when_it_no_longer_reaches() {
+    let cell = Cell::open(MemoryDisk::default(), Config { history_bytes: 2000, ..tiny() }, 1);
+    let start = cell.published().history.start;
+    for _ in 0..20 {
+        cell.put("k", "", "v");
+        cell.settle().unwrap();
+    }
+    let history = cell.published().history;
+    assert_eq!((history.end, cell.history(start, 1)), (start + 20, None));
+    assert_eq!(cell.history(history.start, 100).unwrap().len() as u64, history.end - history.start);
+}
+
+#[test]
+fn history_goes_on_from_a_snapshot() {
+    let cell = Cell::new(1);
+    cell.put("k", "", "before");
+    cell.settle().unwrap();
+    let snapshot = cell.snapshot(&RING).unwrap();
+    cell.put("k", "", "after");
+    cell.write_back().unwrap();
+    let [record] = &cell.history(snapshot.history_position(), 10).unwrap()[..] else { panic!("not one record") };
+    assert_eq!(snapshot.knowledge().least(&record.span), record.before);
+}

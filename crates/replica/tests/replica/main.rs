@@ -1,0 +1,8 @@
+//! The replica through its public interface, on a disk in memory.
+
+mod commands;
+mod faults;
+mod frames;
+mod model;
+mod support;
+mod threads;

@@ -1,0 +1,85 @@
+//! Commands, merges and every step at once, on real threads.
+
+use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cellmesh_crdt::{Actor, Key, RING, Unit};
+
+use crate::support::{Cell, frame_of};
+
+const WRITERS: u64 = 3;
+const WRITES: u64 = 3000;
+
+fn count(unit: &Unit) -> u64 {
+    let versions = unit.parts.iter().flat_map(|part| &part.versions);
+    versions.map(|version| u64::from_le_bytes((*version.payload).try_into().expect("a count is 8 bytes"))).sum()
+}
+
+/// Adds one to the actor's own part of a unit.
+fn increment(key: &mut dyn Key, unit: &[u8]) {
+    let part = key.actor().0.to_le_bytes();
+    let own = key.unit(unit).and_then(|unit| unit.versions(&part).first().cloned());
+    let own = own.map_or(0, |version| u64::from_le_bytes((*version.payload).try_into().expect("a count is 8 bytes")));
+    key.put(unit, &part, 0, (own + 1).to_le_bytes().into());
+}
+
+fn total(cell: &Cell) -> u64 {
+    (0..7).flat_map(|key| cell.units(&key.to_string())).map(|unit| count(&unit)).sum()
+}
+
+/// Each write adds one, so a consistent snapshot holds as many as its knowledge says.
+fn check_snapshot(cell: &Cell, actor: Actor) {
+    let snapshot = cell.snapshot(&RING).expect("a snapshot is made");
+    let mut stored = 0;
+    let scanned = snapshot.scan(&RING, |unit| {
+        stored += count(&snapshot.load(&unit, |part| *part.name == actor.0.to_le_bytes()).expect("payloads load"));
+        ControlFlow::Continue(())
+    });
+    let known = snapshot.knowledge().iter().map(|(_, vector)| vector.get(actor)).max();
+    assert_eq!((scanned, stored), (Ok(()), known.unwrap_or(0)));
+}
+
+/// Merges the history from this position on, and returns where it ends.
+fn relay(from: &Cell, to: &Cell, position: u64) -> u64 {
+    from.settle().expect("the log syncs");
+    let records = from.history(position, usize::MAX).expect("history is whole");
+    to.merge_all(&records.iter().map(|record| frame_of(record)).collect::<Vec<_>>());
+    position + records.len() as u64
+}
+
+#[test]
+fn no_increment_is_lost_or_doubled() {
+    let mut cells = [Cell::new(1), Cell::new(2)];
+    let done = AtomicBool::new(false);
+    let until_done = |step: &mut dyn FnMut()| {
+        while !done.load(Ordering::Relaxed) {
+            step();
+            std::thread::yield_now();
+        }
+    };
+    std::thread::scope(|scope| {
+        let mut writers = Vec::new();
+        for (cell, other) in [(&cells[0], &cells[1]), (&cells[1], &cells[0])] {
+            let write =
+                |index: u64| _ = cell.write(&(index % 7).to_string(), |key| increment(key, &[(index % 5) as u8]));
+            writers.extend((0..WRITERS).map(|_| scope.spawn(move || (0..WRITES).for_each(write))));
+            scope.spawn(|| until_done(&mut || check_snapshot(cell, cell.actor())));
+            scope.spawn(|| until_done(&mut || cell.prepare_log().and_then(|()| cell.trim_log()).unwrap()));
+            // Two relays send the same frames, so their merges overlap.
+            for mut position in [1, 1] {
+                scope.spawn(move || until_done(&mut || position = relay(cell, other, position)));
+            }
+        }
+        let ended: Vec<_> = writers.into_iter().map(|writer| writer.join()).collect();
+        done.store(true, Ordering::Relaxed);
+        assert!(ended.iter().all(Result::is_ok));
+    });
+    relay(&cells[0], &cells[1], 1);
+    relay(&cells[1], &cells[0], 1);
+    for cell in &mut cells {
+        cell.write_log().unwrap();
+        assert_eq!(total(cell), 2 * WRITERS * WRITES);
+        cell.crash(1, 9);
+        assert_eq!(total(cell), 2 * WRITERS * WRITES);
+    }
+}
