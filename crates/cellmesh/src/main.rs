@@ -1,12 +1,19 @@
 //! The `cellmesh` program. Each subcommand has a module with its `Arguments` and a `run` function.
 
+mod admin;
 mod checks;
+mod client;
 mod provision;
 mod serve;
+mod table;
+mod up;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
+
+/// Redis' port plus 1,000.
+const CLIENT_PORT_DEFAULT: u16 = 7379;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -15,12 +22,29 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "cellmesh", version)]
 enum Command {
+    /// Run a whole cluster on this machine
+    Up(up::Arguments),
     /// Write a folder with settings and keys for each cell in a cluster file
     Provision(provision::Arguments),
     /// Run one cell
     Serve(serve::Arguments),
     /// Ride out a blackout on a fresh local cluster, and check every answer
     Drill(cellmesh_drill::blackout::Options),
+    /// Show a cell's links and backlog
+    Status(admin::Arguments),
+    /// List the slots and their homes
+    Slots(admin::Arguments),
+    /// Split a slot in two
+    Split(admin::SplitArguments),
+    /// Move a slot from one core cell to another
+    Move(admin::MoveArguments),
+    /// Give cells a new key and certificate
+    Renew(provision::RenewArguments),
+    /// Print a completion script for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
 }
 
 fn main() -> ExitCode {
@@ -28,6 +52,16 @@ fn main() -> ExitCode {
         Command::Provision(arguments) => provision::run(&arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Drill(options) => checks::drill(options),
+        Command::Up(arguments) => up::run(&arguments),
+        Command::Status(arguments) => admin::status(&arguments),
+        Command::Slots(arguments) => admin::slots(&arguments),
+        Command::Split(arguments) => admin::split(&arguments),
+        Command::Move(arguments) => admin::move_slot(&arguments),
+        Command::Renew(arguments) => provision::renew(&arguments),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Command::command(), "cellmesh", &mut std::io::stdout());
+            Ok(())
+        }
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,9 +1,10 @@
-//! `cellmesh provision`: from a cluster file to one folder for each cell.
+//! `cellmesh provision` and `renew`: from a cluster file to one folder for each cell.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cellmesh_settings::{ClusterFile, provision};
+use cellmesh_crdt::CellId;
+use cellmesh_settings::{ClusterFile, provision, update};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -12,13 +13,40 @@ pub struct Arguments {
     /// Where the cells' folders go. Give the same folder again to add cells
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Also rewrite the settings of cells that have a folder, as after a change of password. Keys and data stay
+    #[arg(long)]
+    update: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RenewArguments {
+    /// The cells that get a new key and certificate
+    #[arg(required = true)]
+    cells: Vec<String>,
+    /// The folder that `provision` wrote
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
 }
 
 pub fn run(arguments: &Arguments) -> Result<()> {
-    let provisioned = provision(&ClusterFile::load(&arguments.file)?, &arguments.out)?;
+    let cluster = ClusterFile::load(&arguments.file)?;
+    let provisioned = provision(&cluster, &arguments.out)?;
     for name in &provisioned.added {
         println!("wrote {}", arguments.out.join(name.as_str()).display());
     }
-    println!("{} cells added, {} left as they were", provisioned.added.len(), provisioned.kept.len());
+    if arguments.update {
+        update(&cluster, &arguments.out)?;
+    }
+    let others = if arguments.update { "updated" } else { "left alone" };
+    println!("cells added: {}; {others}: {}", provisioned.added.len(), provisioned.kept.len());
+    Ok(())
+}
+
+pub fn renew(arguments: &RenewArguments) -> Result<()> {
+    for cell in &arguments.cells {
+        let path = cellmesh_settings::renew(&CellId::from(cell.as_str()), &arguments.out)?;
+        println!("wrote {}", path.display());
+    }
+    println!("Copy each file into its cell's folder, and send the cell SIGHUP. Its links stay up.");
     Ok(())
 }

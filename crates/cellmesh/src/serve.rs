@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::{panic, process, thread};
 
 use anyhow::{Context, Result};
@@ -37,7 +38,7 @@ pub struct Arguments {
     stop_with_stdin: bool,
 }
 
-fn parse_memory(text: &str) -> Result<ByteSize, String> {
+pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
     let size: ByteSize = text.parse().map_err(|_| "give a size such as 512MiB or 8GiB")?;
     if size < MEMORY_MIN { Err(format!("a cell needs at least {MEMORY_MIN}")) } else { Ok(size) }
 }
@@ -45,10 +46,7 @@ fn parse_memory(text: &str) -> Result<ByteSize, String> {
 pub fn run(arguments: Arguments) -> Result<()> {
     start_logging(&arguments)?;
     stop_on_panic();
-    // The usual soft limit of 1,024 is too low for a cell's clients and table files.
-    let limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit })
-        .context("cannot raise the open-file limit")?;
+    raise_open_file_limit()?;
 
     let threads = arguments.threads.map_or_else(thread::available_parallelism, Ok)?.get();
     let options = Options { folder: CellFolder::new(arguments.dir), threads, memory_bytes: arguments.memory.as_u64() };
@@ -62,12 +60,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
 async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
     let cell = Cell::start(options).await?;
-    let stdin_ended = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
-    let cause = tokio::select! {
-        _ = terminate.recv() => "SIGTERM",
-        _ = interrupt.recv() => "SIGINT",
-        _ = stdin_ended, if stop_with_stdin => "end of standard input",
+    let mut stdin_ended = pin!(async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await });
+    let cause = loop {
+        tokio::select! {
+            _ = terminate.recv() => break "SIGTERM",
+            _ = interrupt.recv() => break "SIGINT",
+            _ = &mut stdin_ended, if stop_with_stdin => break "end of standard input",
+            _ = hangup.recv() => match cell.reload_credentials() {
+                Ok(()) => tracing::info!("loaded the key and certificate again"),
+                Err(error) => tracing::error!(%error, "keeping the old key and certificate"),
+            },
+        }
     };
     tracing::info!(cause, "stopping");
     cell.stop().await?;
@@ -94,4 +99,10 @@ fn stop_on_panic() {
         report(panic);
         process::abort();
     }));
+}
+
+/// The usual soft limit of 1,024 is too low for a cell's clients and table files.
+pub fn raise_open_file_limit() -> Result<()> {
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).context("cannot raise the open-file limit")
 }

@@ -161,11 +161,13 @@ impl Connection {
 
     fn batch_messages(&mut self, now: Instant) {
         let mut state = self.link.state();
-        (state.round_trip, state.rate_bytes_per_second) = (self.flow.round_trip(), self.flow.rate_bytes_per_second());
+        (state.round_trip, state.rate_bytes_per_second) =
+            (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
         let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
         let mut urgent = false;
         while self.output.len() < BATCH_BYTES
-            && let Some(lane) = state.outbox.pop_piece(self.flow.bulk_piece_bytes(self.output.len()), &mut self.output)
+            && let Some(lane) =
+                state.outbox.pop_piece(self.flow.pacer.bulk_piece_bytes(self.output.len()), &mut self.output)
         {
             urgent |= lane == Lane::Forward;
         }

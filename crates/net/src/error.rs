@@ -6,7 +6,7 @@ use std::io;
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
     /// The cell's own key or certificates cannot be used.
-    #[error("the cell's key or certificates are damaged: {0}")]
+    #[error("the cell's key or certificates cannot be used: {0}")]
     Credentials(String),
     /// The socket or TLS failed.
     #[error(transparent)]
@@ -17,6 +17,9 @@ pub enum NetError {
     /// One side does not let the other in.
     #[error("refused: {0}")]
     Refused(String),
+    /// The peer's own connection is to be the link.
+    #[error("both cells dialed at once")]
+    Crossed,
     /// The peer stopped answering.
     #[error("the peer does not answer")]
     Silent,

@@ -5,7 +5,8 @@
 //! the link ends. The crate also finds dead links and paces bulk data, so its users need no heartbeats of their own.
 //!
 //! Each peer has one task (`peer`), which owns the dialing (`dial`, `handshake`) and the current connection
-//! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`) do no IO.
+//! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
+//! do no IO.
 
 mod connection;
 mod dial;
@@ -15,6 +16,7 @@ mod handshake;
 mod link;
 mod network;
 mod outbox;
+mod pacer;
 mod peer;
 mod socket;
 mod tls;

@@ -52,6 +52,9 @@ pub trait Handler: Send + Sync {
     /// [`Link::is_stalled`] changed.
     fn stall_changed(&self, _link: &Link) {}
 
+    /// An attempt to dial a wanted cell failed. One that goes unanswered fails only after many seconds.
+    fn dial_failed(&self, _cell: &CellId) {}
+
     /// The link ended. Of the messages sent on each lane, some prefix arrived.
     fn link_down(&self, _link: &Link) {}
 }

@@ -138,6 +138,16 @@ impl Network {
         self.0.tls().identity
     }
 
+    /// Uses a renewed key and certificate for new connections.
+    pub fn set_credentials(&self, credentials: &Credentials) -> Result<(), NetError> {
+        let tls = Tls::new(credentials)?;
+        if tls.identity != self.identity() {
+            return Err(NetError::Credentials(format!("the certificate is for {}", tls.identity.name)));
+        }
+        *self.0.tls.write() = tls;
+        Ok(())
+    }
+
     /// Says where a cell is dialed from now on, as `host:port`.
     pub fn set_address(&self, cell: &CellId, address: impl ToString) {
         self.0.addresses.write().insert(cell.clone(), address.to_string());
@@ -272,8 +282,10 @@ impl Shared {
         handlers.all().for_each(|handler| handler.link_down(link));
     }
 
-    /// Logs a failed dial, unless the last one failed in the same way: a cell may be dark for days.
+    /// Reports a failed dial, and logs it unless the last one failed in the same way: a cell may be dark for days.
     pub(crate) fn note_failure(self: &Arc<Self>, cell: &CellId, error: &NetError) {
+        let handlers = self.handlers.read().clone();
+        handlers.all().for_each(|handler| handler.dial_failed(cell));
         let failure = Some(error.to_string());
         if self.with_peer(cell, |entry| std::mem::replace(&mut entry.failure, failure.clone())) != failure {
             tracing::info!(peer = %cell, %error, "cannot link yet, and will keep trying");

@@ -77,6 +77,8 @@ impl Peer {
             };
             match agreed {
                 Ok(agreed) => replacement = self.serve(agreed).await,
+                // The other connection is about to arrive.
+                Err(NetError::Crossed) => self.backoff.failed(),
                 Err(error @ NetError::Refused(_)) => {
                     self.network.note_failure(&self.name, &error);
                     self.backoff.wait(PAUSE_AFTER_REFUSAL);
@@ -130,7 +132,7 @@ impl Peer {
                 self.inbox.latest = Some(stamp);
                 Ok(Agreed { secured, dialed: true })
             }
-            Answer::Crossed => Err(NetError::Closed("both cells dialed at once".into())),
+            Answer::Crossed => Err(NetError::Crossed),
             Answer::Refused(reason) => Err(NetError::Refused(reason)),
         }
     }

@@ -32,8 +32,9 @@ impl Tls {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(credentials.authority_pem.as_bytes())?)?;
         let roots = Arc::new(roots);
-        let certificate = CertificateDer::from_pem_slice(credentials.certificate_pem.as_bytes())?;
-        let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.expose().as_bytes())?;
+        let cell_pem = credentials.cell_pem.expose().as_bytes();
+        let certificate = CertificateDer::from_pem_slice(cell_pem)?;
+        let key = PrivateKeyDer::from_pem_slice(cell_pem)?;
         let identity = identity_in(&certificate).ok_or("the certificate names no cell")?;
 
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, whose shares would add 2 KB to each dial")]

@@ -21,6 +21,8 @@ pub struct Options {
 /// A running cell. Its tasks live on the tokio runtime that started it, and end with that.
 pub struct Cell {
     storage: Storage,
+    folder: CellFolder,
+    network: Network,
     _lock: FolderLock,
 }
 
@@ -42,7 +44,12 @@ impl Cell {
 
         network.start(peer_listener);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
-        Ok(Self { storage, _lock: lock })
+        Ok(Self { folder: options.folder.clone(), network, storage, _lock: lock })
+    }
+
+    /// Uses the folder's present key and certificate for new links. Links that are up stay up.
+    pub fn reload_credentials(&self) -> Result<()> {
+        Ok(self.network.set_credentials(&self.folder.credentials()?)?)
     }
 
     /// Writes out what is in memory, so that the next start has no log to replay.

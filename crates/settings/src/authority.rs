@@ -51,11 +51,8 @@ impl Authority {
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(self.key.expose())?);
         let key = KeyPair::generate()?;
-        Ok(Credentials {
-            authority_pem: self.certificate.clone(),
-            certificate_pem: params.signed_by(&key, &issuer)?.pem(),
-            key_pem: key.serialize_pem().into(),
-        })
+        let cell_pem = params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
+        Ok(Credentials { authority_pem: self.certificate.clone(), cell_pem: cell_pem.into() })
     }
 }
 

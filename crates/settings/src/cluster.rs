@@ -48,6 +48,11 @@ impl ClusterFile {
         Ok(cluster)
     }
 
+    /// Writes the file, readable by its owner alone.
+    pub fn save(&self, path: &Path) -> Result<(), SettingsError> {
+        files::write_toml(path, "A cellmesh cluster file.", self)
+    }
+
     /// Separates the passwords, which no cell may store, from the rest.
     pub(crate) fn split_off_users(mut self) -> (Self, Vec<User>) {
         let default = self.password.take().map(UserEntry::with_all_rights);

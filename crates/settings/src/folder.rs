@@ -10,8 +10,8 @@ use crate::{CellEntry, ClusterFile, Secret, SettingsError, User, files, validate
 
 const SETTINGS_FILE: &str = "cell.toml";
 const AUTHORITY_CERTIFICATE_FILE: &str = "authority.crt";
-const CERTIFICATE_FILE: &str = "cell.crt";
-const KEY_FILE: &str = "cell.key";
+/// The key and its certificate share a file, so that a renewal replaces both or neither.
+const KEY_FILE: &str = "cell.pem";
 const DATA_FOLDER: &str = "data";
 const FORMAT: u32 = 1;
 
@@ -48,16 +48,24 @@ impl CellSettings {
 pub struct Credentials {
     /// The certificate of the cluster's authority.
     pub authority_pem: String,
-    /// The cell's certificate.
-    pub certificate_pem: String,
-    /// The cell's private key.
-    pub key_pem: Secret,
+    /// The cell's certificate and private key.
+    pub cell_pem: Secret,
 }
 
-/// Keeps other processes out of a cell's folder until it is dropped, or its process ends.
+/// Keeps other processes out of a folder until it is dropped, or its process ends.
 #[derive(Debug)]
-pub struct FolderLock {
-    _folder: File,
+pub struct FolderLock(File);
+
+impl FolderLock {
+    /// Claims a folder, or says that another process has it.
+    pub fn take(path: &Path) -> Result<Self, SettingsError> {
+        let folder = File::open(path).map_err(SettingsError::io("open", path))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Self(folder)),
+            Err(TryLockError::WouldBlock) => Err(SettingsError::FolderInUse(path.to_owned())),
+            Err(TryLockError::Error(cause)) => Err(SettingsError::io("lock", path)(cause)),
+        }
+    }
 }
 
 /// The path of a folder that `provision` wrote.
@@ -97,21 +105,20 @@ impl CellFolder {
     pub fn credentials(&self) -> Result<Credentials, SettingsError> {
         Ok(Credentials {
             authority_pem: files::read_text(&self.0.join(AUTHORITY_CERTIFICATE_FILE))?,
-            certificate_pem: files::read_text(&self.0.join(CERTIFICATE_FILE))?,
-            key_pem: files::read_text(&self.0.join(KEY_FILE))?.into(),
+            cell_pem: files::read_text(&self.key_path())?.into(),
         })
     }
 
     /// Claims the folder for this process, and makes `data/` if the disk is empty.
     pub fn lock(&self) -> Result<FolderLock, SettingsError> {
-        let folder = File::open(&self.0).map_err(SettingsError::io("open", &self.0))?;
-        folder.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => SettingsError::FolderInUse(self.0.clone()),
-            TryLockError::Error(cause) => SettingsError::io("lock", &self.0)(cause),
-        })?;
+        let lock = FolderLock::take(&self.0)?;
         let data = self.data_path();
-        fs::create_dir_all(&data).and_then(|()| folder.sync_all()).map_err(SettingsError::io("create", &data))?;
-        Ok(FolderLock { _folder: folder })
+        fs::create_dir_all(&data).and_then(|()| lock.0.sync_all()).map_err(SettingsError::io("create", &data))?;
+        Ok(lock)
+    }
+
+    pub(crate) fn key_path(&self) -> PathBuf {
+        self.0.join(KEY_FILE)
     }
 
     pub(crate) fn write_settings(&self, settings: &CellSettings) -> Result<(), SettingsError> {
@@ -120,7 +127,6 @@ impl CellFolder {
 
     pub(crate) fn write_credentials(&self, credentials: &Credentials) -> Result<(), SettingsError> {
         files::write_private(&self.0.join(AUTHORITY_CERTIFICATE_FILE), &credentials.authority_pem)?;
-        files::write_private(&self.0.join(CERTIFICATE_FILE), &credentials.certificate_pem)?;
-        files::write_private(&self.0.join(KEY_FILE), credentials.key_pem.expose())
+        files::write_private(&self.key_path(), credentials.cell_pem.expose())
     }
 }

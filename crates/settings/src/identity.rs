@@ -2,6 +2,8 @@
 
 use cellmesh_crdt::{CellId, Tier};
 
+use crate::CellEntry;
+
 /// The host name in every cell's certificate. TLS checks this name; the cell is then told by its [`Identity`], so
 /// a cell can change its address without a new certificate.
 pub const SERVER_NAME: &str = "cell.cellmesh.invalid";
@@ -13,6 +15,12 @@ pub struct Identity {
     pub name: CellId,
     /// The cell's tier.
     pub tier: Tier,
+}
+
+impl From<&CellEntry> for Identity {
+    fn from(entry: &CellEntry) -> Self {
+        Self { name: entry.name.clone(), tier: entry.tier }
+    }
 }
 
 impl Identity {

@@ -19,5 +19,5 @@ pub use cluster::{CellEntry, ClusterFile, Secret};
 pub use error::SettingsError;
 pub use folder::{CellFolder, CellSettings, Credentials, FolderLock};
 pub use identity::{Identity, SERVER_NAME};
-pub use provision::{Provisioned, provision};
+pub use provision::{Provisioned, provision, renew, update};
 pub use user::{PasswordHash, User, UserEntry};

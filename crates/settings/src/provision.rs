@@ -2,7 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cellmesh_crdt::CellId;
 
@@ -48,6 +48,25 @@ pub fn provision(cluster: &ClusterFile, out: &Path) -> Result<Provisioned, Setti
     Ok(Provisioned { added: names(&added), kept: names(&kept) })
 }
 
+/// Rewrites the settings in every cell's folder from the cluster file. Keys and data stay.
+pub fn update(cluster: &ClusterFile, out: &Path) -> Result<(), SettingsError> {
+    validate::cluster_file(cluster).map_err(|problem| SettingsError::invalid(out, problem))?;
+    let founders = Authority::load(&out.join(AUTHORITY_FILE))?.founders;
+    let (public, users) = cluster.clone().split_off_users();
+    cluster.cells.iter().try_for_each(|cell| {
+        let settings = CellSettings::new(cell.name.clone(), founders.clone(), users.clone(), public.clone());
+        CellFolder::new(out.join(cell.name.as_str())).write_settings(&settings)
+    })
+}
+
+/// Gives a cell a new key and certificate, and returns the file that holds them.
+pub fn renew(cell: &CellId, out: &Path) -> Result<PathBuf, SettingsError> {
+    let folder = CellFolder::new(out.join(cell.as_str()));
+    let identity = Identity::from(folder.settings()?.cell());
+    folder.write_credentials(&Authority::load(&out.join(AUTHORITY_FILE))?.issue(&identity)?)?;
+    Ok(folder.key_path())
+}
+
 /// The folder appears whole or not at all, so a run that was cut off can simply be repeated.
 fn write_folder(settings: &CellSettings, authority: &Authority, out: &Path) -> Result<(), SettingsError> {
     let cell = settings.cell();
@@ -55,7 +74,7 @@ fn write_folder(settings: &CellSettings, authority: &Authority, out: &Path) -> R
     let staging = staging.map_err(SettingsError::io("write in", out))?;
     let folder = CellFolder::new(staging.path());
     folder.write_settings(settings)?;
-    folder.write_credentials(&authority.issue(&Identity { name: cell.name.clone(), tier: cell.tier })?)?;
+    folder.write_credentials(&authority.issue(&cell.into())?)?;
     let path = out.join(cell.name.as_str());
     fs::rename(staging.keep(), &path).map_err(SettingsError::io("create", &path))
 }

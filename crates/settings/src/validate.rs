@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::Tier;
+use cellmesh_map::Stretch;
 
 use crate::{Address, CellEntry, CellSettings, ClusterFile, UserEntry};
 
@@ -87,6 +88,9 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         && !has_password
     {
         return Err(format!("{address} is not a loopback address, so the file needs a `password` above its cells"));
+    }
+    for hold in &cell.holds {
+        Stretch::parse(hold.as_bytes()).map_err(|error| format!("in `holds`, {error}"))?;
     }
     references(cluster, cell)
 }

@@ -1,0 +1,105 @@
+//! `cellmesh status`, `slots`, `split` and `move`: the `MESH` commands, with tables for people.
+
+use std::io::{self, Write};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+use crate::client::{Client, Target};
+use crate::table;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: Target,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct SplitArguments {
+    /// The slot's id, as `cellmesh slots` shows it
+    slot: u32,
+    /// The first position of the second half, as 16 hex digits [default: where it halves the slot's data]
+    position: Option<String>,
+    #[command(flatten)]
+    common: Arguments,
+}
+
+#[derive(clap::Args)]
+pub struct MoveArguments {
+    /// The slot's id, as `cellmesh slots` shows it
+    slot: u32,
+    /// The home that gives the slot up
+    from: String,
+    /// The core cell that takes it
+    to: String,
+    /// Return only when the new home is current
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    common: Arguments,
+}
+
+impl Arguments {
+    fn print(&self, value: &Value) -> Result<()> {
+        let text = if self.json { format!("{value:#}") } else { table::report(value) };
+        match writeln!(io::stdout(), "{text}") {
+            // As when the output is piped to `head`.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            result => Ok(result?),
+        }
+    }
+}
+
+pub fn status(arguments: &Arguments) -> Result<()> {
+    arguments.print(&arguments.target.connect()?.json(&["MESH", "STATUS"])?)
+}
+
+pub fn slots(arguments: &Arguments) -> Result<()> {
+    arguments.print(&list_slots(&mut arguments.target.connect()?)?.into())
+}
+
+/// Prints the slots that now cover what the split one did.
+pub fn split(arguments: &SplitArguments) -> Result<()> {
+    let mut client = arguments.common.target.connect()?;
+    let before = find_slot(&mut client, arguments.slot)?;
+    let id = arguments.slot.to_string();
+    client.call(&["MESH", "SPLIT", &id].into_iter().chain(arguments.position.as_deref()).collect::<Vec<_>>())?;
+    arguments.common.print(&slots_within(&mut client, &before)?.into())
+}
+
+pub fn move_slot(arguments: &MoveArguments) -> Result<()> {
+    let mut client = arguments.common.target.connect()?;
+    let before = find_slot(&mut client, arguments.slot)?;
+    client.call(&["MESH", "MOVE", &arguments.slot.to_string(), &arguments.from, &arguments.to])?;
+    loop {
+        // The balancer may split the slot while it moves.
+        let slots = slots_within(&mut client, &before)?;
+        if !arguments.wait || slots.iter().all(|slot| slot["moving"] == false) {
+            return arguments.common.print(&slots.into());
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn list_slots(client: &mut Client) -> Result<Vec<Value>> {
+    Ok(serde_json::from_value(client.json(&["MESH", "SLOTS"])?)?)
+}
+
+fn find_slot(client: &mut Client, id: u32) -> Result<Value> {
+    let slot = list_slots(client)?.into_iter().find(|slot| slot["id"] == id);
+    slot.with_context(|| format!("there is no slot {id}; `cellmesh slots` lists them"))
+}
+
+/// Positions have a fixed width, so they compare as text.
+fn slots_within(client: &mut Client, outer: &Value) -> Result<Vec<Value>> {
+    let mut slots = list_slots(client)?;
+    slots.retain(|slot| (outer["start"].as_str()..=outer["end"].as_str()).contains(&slot["start"].as_str()));
+    Ok(slots)
+}

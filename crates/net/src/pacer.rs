@@ -1,0 +1,172 @@
+//! Measures a link's round trip and rate from acknowledgements, and keeps bulk data in flight to what fills it.
+//!
+//! TCP alone would do so only as far as the next relay or satellite proxy, whose buffer can hold minutes of a thin
+//! link. An urgent message cannot overtake what waits there, so little may.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::wire::Ack;
+
+/// A receiver acknowledges this many bytes at once, as the sender's window may be waiting.
+pub(crate) const ACK_BYTES: u64 = 8 * 1024;
+
+const WINDOW_BYTES_MIN: u64 = 32 * 1024;
+const WINDOW_BYTES_MAX: u64 = 64 * 1024 * 1024;
+/// One round trip of data fills the link; the rest keeps it full while TCP repairs a loss, and lets the rate grow.
+const WINDOW_ROUND_TRIPS: f64 = 2.5;
+/// Covers the time that a busy receiver takes to be scheduled.
+const WINDOW_SLACK: Duration = Duration::from_millis(30);
+/// A bulk piece holds the link for about this long, so that an urgent one never waits much longer.
+const PIECE_TIME: Duration = Duration::from_millis(50);
+const PIECE_BYTES_MIN: usize = 2048;
+const RATE_MEMORY: Duration = Duration::from_secs(10);
+/// Under load every sample of the round trip includes the queue that the window causes, so an estimate that followed
+/// the samples would grow without end. It may rise only after the link was drained, which idles it for a round trip.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(60);
+/// The same while the samples are longer than the window can explain, as after a change of route.
+const DRAIN_INTERVAL_SUSPECT: Duration = Duration::from_secs(3);
+const FLIGHTS_MAX: usize = 8192;
+
+/// A batch of bytes that was sent and is not acknowledged yet.
+struct Flight {
+    end_bytes: u64,
+    sent_at: Instant,
+    acked_bytes_then: u64,
+}
+
+pub(crate) struct Pacer {
+    pub(crate) sent_bytes: u64,
+    pub(crate) acked_bytes: u64,
+    /// The shortest sample since the link was last drained.
+    pub(crate) round_trip: Duration,
+    flights: VecDeque<Flight>,
+    /// While the link drains: the bytes that must be acknowledged before more bulk is sent.
+    drain_bytes: Option<u64>,
+    drained_at: Instant,
+    /// The highest rates of the last period and of this one.
+    rates: [u64; 2],
+    rate_period_start: Instant,
+}
+
+impl Pacer {
+    pub(crate) fn new(now: Instant, round_trip: Duration) -> Self {
+        Self {
+            sent_bytes: 0,
+            acked_bytes: 0,
+            round_trip,
+            flights: VecDeque::new(),
+            drain_bytes: None,
+            drained_at: now,
+            rates: [0; 2],
+            rate_period_start: now,
+        }
+    }
+
+    pub(crate) fn rate_bytes_per_second(&self) -> u64 {
+        self.rates[0].max(self.rates[1])
+    }
+
+    pub(crate) fn handle_sent(&mut self, now: Instant, wire_bytes: usize) {
+        self.sent_bytes += wire_bytes as u64;
+        if self.flights.len() < FLIGHTS_MAX {
+            self.flights.push_back(Flight {
+                end_bytes: self.sent_bytes,
+                sent_at: now,
+                acked_bytes_then: self.acked_bytes,
+            });
+        }
+    }
+
+    pub(crate) fn handle_ack(&mut self, now: Instant, ack: Ack) {
+        self.acked_bytes = ack.received_bytes.clamp(self.acked_bytes, self.sent_bytes);
+        let landed = self.flights.partition_point(|flight| flight.end_bytes <= self.acked_bytes);
+        let Some(flight) = self.flights.drain(..landed).next_back() else { return };
+        let took = now.duration_since(flight.sent_at).saturating_sub(ack.delay).max(Duration::from_micros(1));
+        self.sample_rate(now, &flight, took);
+        self.sample_round_trip(now, &flight, took);
+    }
+
+    fn sample_rate(&mut self, now: Instant, flight: &Flight, took: Duration) {
+        let delivered_bytes = self.acked_bytes - flight.acked_bytes_then;
+        // Only a link that has enough to do can show that it has become slower.
+        let busy = delivered_bytes >= self.window_bytes() / 2;
+        if busy && now.duration_since(self.rate_period_start) >= RATE_MEMORY {
+            (self.rates, self.rate_period_start) = ([self.rates[1], 0], now);
+        }
+        self.rates[1] = self.rates[1].max((delivered_bytes as f64 / took.as_secs_f64()) as u64);
+    }
+
+    fn sample_round_trip(&mut self, now: Instant, flight: &Flight, took: Duration) {
+        self.round_trip = self.round_trip.min(took);
+        let interval = if took > 2 * self.window_time() { DRAIN_INTERVAL_SUSPECT } else { DRAIN_INTERVAL };
+        match self.drain_bytes {
+            Some(bytes) if flight.acked_bytes_then >= bytes => {
+                (self.round_trip, self.drain_bytes, self.drained_at) = (took, None, now);
+            }
+            None if now.duration_since(self.drained_at) >= interval => {
+                self.drain_bytes = Some(self.sent_bytes.saturating_sub(ACK_BYTES).max(self.acked_bytes));
+            }
+            _ => {}
+        }
+    }
+
+    /// The size of the next bulk piece, after `batched_bytes` more were sent. Zero while none may go.
+    pub(crate) fn bulk_piece_bytes(&self, batched_bytes: usize) -> usize {
+        let draining = self.drain_bytes.is_some_and(|bytes| self.acked_bytes < bytes);
+        if draining || self.sent_bytes + batched_bytes as u64 - self.acked_bytes >= self.window_bytes() {
+            return 0;
+        }
+        ((self.rate_bytes_per_second() as f64 * PIECE_TIME.as_secs_f64()) as usize).max(PIECE_BYTES_MIN)
+    }
+
+    fn window_time(&self) -> Duration {
+        self.round_trip.mul_f64(WINDOW_ROUND_TRIPS) + WINDOW_SLACK
+    }
+
+    fn window_bytes(&self) -> u64 {
+        let bytes = self.rate_bytes_per_second() as f64 * self.window_time().as_secs_f64();
+        (bytes as u64).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BYTES_PER_SECOND: f64 = 250_000.0;
+    const ROUND_TRIP: Duration = Duration::from_millis(800);
+
+    /// Sends bulk for ten minutes over a link with an endless buffer. Returns the share of the link that was used, and
+    /// the longest wait in the buffer.
+    fn fill_link(first_estimate: Duration) -> (f64, Duration) {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(start, first_estimate);
+        let (mut free_at, mut queueing_max, mut acks) = (start, Duration::ZERO, VecDeque::new());
+        for now in (0..600_000).map(|milliseconds| start + Duration::from_millis(milliseconds)) {
+            while let Some((_, received_bytes)) = acks.pop_front_if(|(at, _)| *at <= now) {
+                pacer.handle_ack(now, Ack { received_bytes, delay: Duration::ZERO });
+            }
+            while let bytes @ 1.. = pacer.bulk_piece_bytes(0) {
+                pacer.handle_sent(now, bytes);
+                free_at = free_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
+                queueing_max = queueing_max.max(free_at - now);
+                acks.push_back((free_at + ROUND_TRIP, pacer.sent_bytes));
+            }
+        }
+        (pacer.acked_bytes as f64 / (600.0 * BYTES_PER_SECOND), queueing_max)
+    }
+
+    #[test]
+    fn bulk_fills_the_link_and_keeps_its_queue_short() {
+        let (used, queueing_max) = fill_link(ROUND_TRIP);
+        assert!(used > 0.97, "{used}");
+        assert!(queueing_max < 2 * ROUND_TRIP, "{queueing_max:?}");
+    }
+
+    #[test]
+    fn a_route_that_became_longer_is_soon_filled_again() {
+        let (used, _) = fill_link(Duration::from_millis(1));
+        assert!(used > 0.97, "{used}");
+    }
+}

@@ -1,0 +1,129 @@
+//! Links between real sockets on loopback.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use bytes::Bytes;
+use cellmesh_crdt::Tier;
+use cellmesh_net::Lane;
+use rig::{Cluster, Event, Relay};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+#[tokio::test]
+async fn messages_of_any_size_arrive_in_order_and_urgent_ones_overtake() {
+    let cluster = Cluster::new();
+    let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+    let link = ship.connect(&a).await;
+    let large: Bytes = (0..5_000_000u32).map(|number| (number % 251) as u8).collect();
+    let bulk = [large, Bytes::new(), "last".into()];
+    bulk.iter().for_each(|message| assert!(link.send(Lane::SyncBulk, message.clone())));
+    link.send(Lane::Control, "urgent");
+
+    assert_eq!(a.next_message().await, (Lane::Control, "urgent".into()));
+    for message in bulk {
+        assert_eq!(a.next_message().await, (Lane::SyncBulk, message));
+    }
+    assert_eq!([ship.next().await, ship.next().await], [Event::Up(link.id()), Event::Ready(Lane::SyncBulk)]);
+    assert_eq!((link.peer_tier(), a.network.link(&ship.name).unwrap().peer_tier()), (Tier::Core, Tier::Field));
+    assert!((5_000_000..5_100_000).contains(&a.network.bytes_received()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cells_that_dial_each_other_at_once_agree_on_one_link() {
+    let cluster = Cluster::new();
+    for _ in 0..50 {
+        let (mut a, mut b) = (cluster.start("a").await, cluster.start("b").await);
+        let (from_a, from_b) = tokio::join!(a.connect(&b), b.connect(&a));
+        assert!(from_a.send(Lane::Raft, "from a") && from_b.send(Lane::Raft, "from b"));
+        assert_eq!(
+            [a.next().await, a.next().await],
+            [Event::Up(from_a.id()), Event::Message(Lane::Raft, "from b".into())]
+        );
+        assert_eq!(
+            [b.next().await, b.next().await],
+            [Event::Up(from_b.id()), Event::Message(Lane::Raft, "from a".into())]
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_restarted_cell_replaces_its_old_link() {
+    let cluster = Cluster::new();
+    let (old, new, mut a) = (cluster.start("ship").await, cluster.start("ship").await, cluster.start("a").await);
+    let old_link = old.connect(&a).await;
+    let Event::Up(first) = a.next().await else { panic!("no link") };
+    let new_link = new.connect(&a).await;
+    old_link.send(Lane::Control, "from the old process");
+    new_link.send(Lane::Control, "from the new one");
+    assert_eq!(a.next().await, Event::Down(first));
+    assert!(matches!(a.next().await, Event::Up(second) if second > first));
+    assert_eq!(a.next().await, Event::Message(Lane::Control, "from the new one".into()));
+}
+
+#[tokio::test]
+async fn a_silent_link_stalls_then_ends_and_is_dialed_again() {
+    let cluster = Cluster::new();
+    let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+    let relay = Relay::start(a.address).await;
+    ship.network.set_address(&a.name, relay.address);
+    let _want = ship.network.want(&a.name);
+    let link = ship.network.connect(&a.name).await;
+    assert_eq!(ship.next().await, Event::Up(link.id()));
+
+    relay.open.send_replace(false);
+    link.send(Lane::Forward, "request");
+    assert_eq!([ship.next().await, ship.next().await], [Event::Stalled(true), Event::Down(link.id())]);
+    assert!(!link.send(Lane::Forward, "too late"));
+
+    relay.open.send_replace(true);
+    ship.network.connect(&a.name).await.send(Lane::Control, "back");
+    while a.next_message().await != (Lane::Control, "back".into()) {}
+}
+
+#[tokio::test]
+async fn a_cell_that_is_shut_out_loses_its_link_and_is_told_why() {
+    let cluster = Cluster::new();
+    let (ship, a) = (cluster.start("ship").await, cluster.start("a").await);
+    let _want = ship.network.want(&a.name);
+    ship.connect(&a).await;
+    a.network.set_admission(|peer| Err(format!("{} is retired", peer.name)));
+    ship.fails_with("refused: ship is retired").await;
+    assert!(a.network.links().is_empty());
+}
+
+#[tokio::test]
+async fn only_the_right_cell_of_the_same_cluster_gets_a_link() {
+    let cluster = Cluster::new();
+    let (ship, b, stranger) = (cluster.start("ship").await, cluster.start("b").await, Cluster::new().start("a").await);
+    ship.network.set_address(&stranger.name, stranger.address);
+    let _want = ship.network.want(&stranger.name);
+    ship.fails_with("invalid peer certificate").await;
+    ship.network.set_address(&stranger.name, b.address);
+    ship.fails_with("is b").await;
+    assert!(stranger.network.links().is_empty() && b.network.links().is_empty());
+}
+
+#[tokio::test]
+async fn a_stray_client_on_the_peer_port_is_dropped_and_harms_nothing() {
+    let cluster = Cluster::new();
+    let (ship, a) = (cluster.start("ship").await, cluster.start("a").await);
+    let mut stray = tokio::net::TcpStream::connect(a.address).await.unwrap();
+    stray.write_all(b"*1\r\n$4\r\nPING\r\n").await.unwrap();
+    _ = stray.read_to_end(&mut Vec::new()).await;
+    assert!(ship.connect(&a).await.is_open());
+}
+
+#[tokio::test]
+async fn a_renewed_certificate_keeps_links_up_and_admits_cells_that_were_dark() {
+    let cluster = Cluster::new();
+    let (mut a, b, ship) = (cluster.start("a").await, cluster.start("b").await, cluster.start("ship").await);
+    let link = b.connect(&a).await;
+    cellmesh_settings::renew(&a.name, cluster.0.path()).unwrap();
+    a.network.set_credentials(&cluster.credentials("a")).unwrap();
+    assert!(a.network.set_credentials(&cluster.credentials("b")).is_err());
+
+    link.send(Lane::Control, "old link");
+    assert_eq!(a.next_message().await.1, "old link");
+    ship.connect(&a).await.send(Lane::Control, "new link");
+    assert_eq!(a.next_message().await.1, "new link");
+}

@@ -1,0 +1,150 @@
+//! Cells that have only a network, and a relay that can fall silent between them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
+use cellmesh_settings::{CellEntry, CellFolder, ClusterFile, Credentials, provision};
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, PartialEq)]
+pub enum Event {
+    Up(LinkId),
+    Message(Lane, Bytes),
+    Ready(Lane),
+    Stalled(bool),
+    Down(LinkId),
+}
+
+struct Recorder(mpsc::UnboundedSender<Event>);
+
+impl Handler for Recorder {
+    fn link_up(&self, link: &Link) {
+        _ = self.0.send(Event::Up(link.id()));
+    }
+
+    fn message(&self, _: &Link, lane: Lane, message: Bytes) {
+        _ = self.0.send(Event::Message(lane, message));
+    }
+
+    fn lane_ready(&self, _: &Link, lane: Lane) {
+        _ = self.0.send(Event::Ready(lane));
+    }
+
+    fn stall_changed(&self, link: &Link) {
+        _ = self.0.send(Event::Stalled(link.is_stalled()));
+    }
+
+    fn link_down(&self, link: &Link) {
+        _ = self.0.send(Event::Down(link.id()));
+    }
+}
+
+/// The folders of the core cells `a` and `b` and the field cell `ship`.
+pub struct Cluster(pub TempDir);
+
+impl Cluster {
+    pub fn new() -> Self {
+        let cell = |(number, (name, tier)): (usize, (&str, Tier))| CellEntry {
+            peer: format!("127.0.1.{number}:1").parse().ok(),
+            ..CellEntry::new(name.into(), tier, format!("127.0.1.{number}:2").parse().unwrap())
+        };
+        let cells = [("a", Tier::Core), ("b", Tier::Core), ("ship", Tier::Field)].into_iter().enumerate().map(cell);
+        let out = tempfile::tempdir().unwrap();
+        provision(&ClusterFile { cells: cells.collect(), ..ClusterFile::default() }, out.path()).unwrap();
+        Self(out)
+    }
+
+    pub fn credentials(&self, name: &str) -> Credentials {
+        CellFolder::new(self.0.path().join(name)).credentials().unwrap()
+    }
+
+    pub async fn start(&self, name: &str) -> Node {
+        let network = Network::new(&self.credentials(name), Default::default()).unwrap();
+        let (sender, events) = mpsc::unbounded_channel();
+        network.add_handler(&Lane::ALL, Arc::new(Recorder(sender)));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        network.start(Some(listener));
+        Node { name: name.into(), network, address, events }
+    }
+}
+
+pub struct Node {
+    pub name: CellId,
+    pub network: Network,
+    pub address: SocketAddr,
+    events: mpsc::UnboundedReceiver<Event>,
+}
+
+impl Node {
+    pub async fn next(&mut self) -> Event {
+        tokio::time::timeout(PATIENCE, self.events.recv()).await.expect("no event came").unwrap()
+    }
+
+    pub async fn next_message(&mut self) -> (Lane, Bytes) {
+        loop {
+            if let Event::Message(lane, message) = self.next().await {
+                return (lane, message);
+            }
+        }
+    }
+
+    pub async fn connect(&self, other: &Node) -> Link {
+        self.network.set_address(&other.name, other.address);
+        tokio::time::timeout(PATIENCE, self.network.connect(&other.name)).await.expect("no link came")
+    }
+
+    /// Waits until dialing the only peer has failed with these words.
+    pub async fn fails_with(&self, words: &str) {
+        let failed = async {
+            while !self.network.peers()[0].failure.as_ref().is_some_and(|failure| failure.contains(words)) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let result = tokio::time::timeout(PATIENCE, failed).await;
+        assert!(result.is_ok(), "expected `{words}`, but found {:?}", self.network.peers());
+    }
+}
+
+/// Passes bytes on to one address while it is open. While it is shut, connections hang rather than fail.
+pub struct Relay {
+    pub address: SocketAddr,
+    pub open: watch::Sender<bool>,
+}
+
+impl Relay {
+    pub async fn start(target: SocketAddr) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = Self { address: listener.local_addr().unwrap(), open: watch::Sender::new(true) };
+        let open = relay.open.subscribe();
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                let (near, far) = (near.into_split(), TcpStream::connect(target).await.unwrap().into_split());
+                for (mut from, mut to) in [(near.0, far.1), (far.0, near.1)] {
+                    let mut open = open.clone();
+                    tokio::spawn(async move {
+                        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+                        let mut buffer = [0; 4096];
+                        loop {
+                            let length = from.read(&mut buffer).await.unwrap_or(0);
+                            let is_open = open.wait_for(|&open| open).await.is_ok();
+                            if !is_open || length == 0 || to.write_all(&buffer[..length]).await.is_err() {
+                                break;
+                            }
+                        }
+                    });
+                }
+            }
+        });
+        relay
+    }
+}
