@@ -4,8 +4,8 @@ use anyhow::{Result, ensure};
 use cellmesh_net::Network;
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
-use crate::Storage;
 use crate::listen::listen;
+use crate::{Clock, MeshHandle, Storage};
 
 /// What the command line says about one cell.
 #[derive(Clone, Debug)]
@@ -41,6 +41,8 @@ impl Cell {
         };
 
         let storage = Storage::start(&options.folder.data_path(), options.memory_bytes, options.threads)?;
+        let clock = Clock::start();
+        let _mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, clock)?;
 
         network.start(peer_listener);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");

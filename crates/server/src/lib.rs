@@ -3,11 +3,13 @@
 
 mod cell;
 mod clock;
-pub mod consensus;
+mod consensus;
 mod listen;
+mod mesh;
 mod spec;
 mod storage;
 
 pub use cell::{Cell, Options};
 pub use clock::Clock;
+pub use mesh::MeshHandle;
 pub use storage::Storage;

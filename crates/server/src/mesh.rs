@@ -1,0 +1,283 @@
+//! Drives the mesh: carries its messages on the control lane, keeps the links that it wants, and hands its
+//! proposals to Raft.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cellmesh_consensus::{Consensus, ProposeError};
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::{Change, Map, Version};
+use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, Ticket, View};
+use cellmesh_net::{Handler, Lane, Link, Network, Want};
+use cellmesh_settings::CellSettings;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{sleep, sleep_until};
+
+use crate::spec::spec_of;
+use crate::{Clock, Storage, consensus};
+
+/// The control messages that may wait for the mesh. A link that would add more is closed, and starts afresh.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+/// What a waiting message costs besides its bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// A busy replica publishes hundreds of times a second, and the mesh need not look each time.
+const REPLICA_LOOK_GAP: Duration = Duration::from_millis(4);
+
+type Outcome = Result<Version, ProposalError>;
+
+enum Input {
+    LinkUp(Link),
+    LinkDown(Link),
+    DialFailed(CellId),
+    Message(Link, Bytes, OwnedSemaphorePermit),
+    Committed(Arc<Map>),
+    Propose(Change, oneshot::Sender<Outcome>),
+    Verdict(Ticket, Outcome),
+}
+
+/// A cheap handle to the cell's map and routing view.
+#[derive(Clone)]
+pub struct MeshHandle {
+    inputs: mpsc::UnboundedSender<Input>,
+    view: watch::Receiver<Arc<View>>,
+    consensus: Option<Arc<Consensus>>,
+}
+
+impl MeshHandle {
+    /// Starts the mesh, and Raft on a core cell. The network must not have started yet.
+    pub fn start(
+        settings: &CellSettings,
+        data: &Path,
+        network: &Network,
+        storage: &Storage,
+        clock: Clock,
+    ) -> Result<Self> {
+        let cores = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core);
+        let seeds = cores.map(|cell| cell.name.clone()).collect();
+        let identity = Identity { spec: spec_of(settings.cell())?, seeds, entropy: rand::random() };
+        let mesh = Mesh::open(Config::default(), identity, storage.replica().clone(), clock.now())
+            .context("reading the map from the data folder")?;
+        let known = watch::Sender::new(mesh.map().cloned());
+        let consensus = match settings.cell().tier {
+            Tier::Core => Some(consensus::start(settings, data, network, known.subscribe())?),
+            Tier::Field => None,
+        };
+        let (inputs, queue) = mpsc::unbounded_channel();
+        let room = Arc::new(Semaphore::new(QUEUED_BYTES_MAX));
+        network.add_handler(&[Lane::Control], Arc::new(Listener { inputs: inputs.clone(), room }));
+        if let Some(consensus) = &consensus {
+            tokio::spawn(follow_commits(consensus.committed(), inputs.clone()));
+        }
+        let mut driver = Driver {
+            view: watch::Sender::new(mesh.view().clone()),
+            mesh,
+            known,
+            inputs: inputs.clone(),
+            consensus: consensus.clone(),
+            network: network.clone(),
+            storage: storage.clone(),
+            clock,
+            links: BTreeMap::new(),
+            wants: BTreeMap::new(),
+            callers: BTreeMap::new(),
+        };
+        // The first client then finds the disk's map, and learns which ranges are still loading.
+        driver.step(Vec::new());
+        let view = driver.view.subscribe();
+        tokio::spawn(driver.run(queue));
+        Ok(Self { inputs, view, consensus })
+    }
+
+    /// The routing view, which changes with the map, the links and what the cell serves.
+    pub fn view(&self) -> watch::Receiver<Arc<View>> {
+        self.view.clone()
+    }
+
+    /// Has the voters make an operator's change, at most once. This cell's view has the change when it returns.
+    pub async fn propose(&self, change: Change) -> Outcome {
+        let (caller, outcome) = oneshot::channel();
+        self.inputs.send(Input::Propose(change, caller)).ok();
+        outcome.await.unwrap_or(Err(ProposalError::NoMajority))
+    }
+
+    /// This cell's part in Raft, if it is a core cell.
+    pub fn consensus(&self) -> Option<&Arc<Consensus>> {
+        self.consensus.as_ref()
+    }
+}
+
+async fn follow_commits(mut committed: watch::Receiver<Option<Arc<Map>>>, inputs: mpsc::UnboundedSender<Input>) {
+    committed.mark_changed();
+    while committed.changed().await.is_ok() {
+        if let Some(map) = committed.borrow_and_update().clone() {
+            inputs.send(Input::Committed(map)).ok();
+        }
+    }
+}
+
+struct Listener {
+    inputs: mpsc::UnboundedSender<Input>,
+    room: Arc<Semaphore>,
+}
+
+impl Handler for Listener {
+    fn link_up(&self, link: &Link) {
+        self.inputs.send(Input::LinkUp(link.clone())).ok();
+    }
+
+    fn message(&self, link: &Link, _: Lane, message: Bytes) {
+        let cost = (message.len() + MESSAGE_OVERHEAD_BYTES).min(QUEUED_BYTES_MAX) as u32;
+        match self.room.clone().try_acquire_many_owned(cost) {
+            Ok(permit) => drop(self.inputs.send(Input::Message(link.clone(), message, permit))),
+            Err(_) => link.close("too many control messages are waiting"),
+        }
+    }
+
+    fn link_down(&self, link: &Link) {
+        self.inputs.send(Input::LinkDown(link.clone())).ok();
+    }
+
+    fn dial_failed(&self, cell: &CellId) {
+        self.inputs.send(Input::DialFailed(cell.clone())).ok();
+    }
+}
+
+struct Driver {
+    mesh: Mesh,
+    view: watch::Sender<Arc<View>>,
+    /// The newest map from any source, for Raft.
+    known: watch::Sender<Option<Arc<Map>>>,
+    inputs: mpsc::UnboundedSender<Input>,
+    consensus: Option<Arc<Consensus>>,
+    network: Network,
+    storage: Storage,
+    clock: Clock,
+    /// The links as the mesh knows them, so that what it meant for one never goes to that one's successor.
+    links: BTreeMap<CellId, Link>,
+    wants: BTreeMap<CellId, Want>,
+    callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
+}
+
+impl Driver {
+    async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Input>) {
+        let (mut synced, mut published) = (self.storage.watch_synced(), self.storage.watch_published());
+        synced.mark_changed();
+        loop {
+            let wake_at = self.mesh.wake_at().map(|uptime| self.clock.instant_at(uptime));
+            let replica_moved = async {
+                tokio::select! { _ = synced.changed() => {}, _ = published.changed() => {} }
+                sleep(REPLICA_LOOK_GAP).await;
+            };
+            let mut inputs = Vec::new();
+            tokio::select! {
+                _ = queue.recv_many(&mut inputs, usize::MAX) => {}
+                () = sleep_until(wake_at.unwrap_or_else(Instant::now).into()), if wake_at.is_some() => {}
+                () = replica_moved, if self.mesh.watches_replica() => {}
+            }
+            // A step waits for merges under way when it changes what the replica accepts.
+            let step = tokio::task::spawn_blocking(move || {
+                self.step(inputs);
+                self
+            });
+            let Ok(driver) = step.await else { return };
+            self = driver;
+        }
+    }
+
+    fn step(&mut self, inputs: Vec<Input>) {
+        let now = self.clock.now();
+        for input in inputs {
+            match input {
+                Input::LinkUp(link) => {
+                    self.mesh.handle_link_up(link.peer(), link.peer_tier(), now);
+                    self.links.insert(link.peer().clone(), link);
+                }
+                Input::LinkDown(link) if self.is_current(&link) => {
+                    self.mesh.handle_link_down(link.peer());
+                    self.links.remove(link.peer());
+                }
+                Input::Message(link, message, _room) if self.is_current(&link) => {
+                    self.mesh.handle_message(link.peer(), &message, now);
+                }
+                Input::LinkDown(_) | Input::Message(..) => {}
+                Input::DialFailed(cell) => self.mesh.handle_dial_failed(&cell),
+                Input::Committed(map) => self.mesh.handle_committed(map),
+                Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
+                Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
+            }
+        }
+        for effect in self.mesh.poll(now) {
+            self.perform(effect);
+        }
+    }
+
+    fn is_current(&self, link: &Link) -> bool {
+        self.links.get(link.peer()).is_some_and(|current| current.id() == link.id())
+    }
+
+    fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::Send(cell, message) => drop(self.links.get(&cell).map(|link| link.send(Lane::Control, message))),
+            Effect::Dial(cells) => self.dial(cells),
+            Effect::Sync(cell, spans) => {
+                if let Some(link) = self.links.get(&cell) {
+                    tracing::debug!(peer = %link.peer(), ?spans, "syncing");
+                }
+            }
+            Effect::Close(cell, reason) => drop(self.links.remove(&cell).map(|link| link.close(reason))),
+            Effect::Propose(ticket, change) => self.propose(ticket, change),
+            Effect::Outcome(ticket, outcome) => drop(self.callers.remove(&ticket).map(|caller| caller.send(outcome))),
+            Effect::Publish(view) => self.publish(view),
+        }
+    }
+
+    fn dial(&mut self, cells: BTreeSet<CellId>) {
+        self.wants.retain(|cell, _| cells.contains(cell));
+        for cell in cells {
+            self.wants.entry(cell).or_insert_with_key(|cell| self.network.want(cell));
+        }
+    }
+
+    fn propose(&self, ticket: Ticket, change: Change) {
+        let consensus = self.consensus.clone().expect("only a core cell hands changes to consensus");
+        let inputs = self.inputs.clone();
+        tokio::spawn(async move {
+            let verdict = consensus.propose(change).await.map_err(|error| match error {
+                ProposeError::Refused(refusal) => ProposalError::Refused(refusal),
+                ProposeError::NoMajority => ProposalError::NoMajority,
+            });
+            inputs.send(Input::Verdict(ticket, verdict)).ok();
+        });
+    }
+
+    fn publish(&mut self, view: Arc<View>) {
+        let earlier = self.view.send_replace(view.clone());
+        if view.served != earlier.served || view.attached != earlier.attached {
+            let (served, loading) = (view.served.len(), view.loading.len());
+            tracing::info!(served, loading, attached = view.attached, "the spans that this cell serves changed");
+        }
+        if let Some(map) = view.map.as_ref().filter(|map| earlier.map.as_ref().is_none_or(|old| !Arc::ptr_eq(old, map)))
+        {
+            self.adopt(map);
+        }
+    }
+
+    fn adopt(&self, map: &Arc<Map>) {
+        tracing::debug!(version = map.version(), "heard a map");
+        self.known.send_replace(Some(map.clone()));
+        self.storage.replica().keep_history(map.cells().len() > 1);
+        for cell in map.cells() {
+            cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
+        }
+        let map = map.clone();
+        self.network.set_admission(move |peer| match map.cell(&peer.name) {
+            Some(cell) if cell.is_retired() => Err(format!("{} is retired", peer.name)),
+            Some(cell) if cell.spec.tier != peer.tier => Err(format!("{} is a {} cell", peer.name, cell.spec.tier)),
+            _ => Ok(()),
+        });
+    }
+}
