@@ -5,6 +5,7 @@ use cellmesh_resp::format_double;
 
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
+use crate::json;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
 use crate::value::{self, ASSIGNMENT, Text};
@@ -41,6 +42,7 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
         let (shown, closings, mut conflicts) = (entry.kind(), entry.closings(), Vec::new());
         for_each_unit(entry, b"", |unit| match Kind::of(unit) {
             None => {}
+            Some(Kind::Document) => conflicts.extend(json::conflicts(unit, shown == Some(Kind::Document), &closings)),
             Some(kind) => {
                 let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
                 conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));

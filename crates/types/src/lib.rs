@@ -13,6 +13,7 @@ mod failure;
 mod glob;
 mod index;
 mod inspect;
+mod json;
 mod kind;
 mod memory_key;
 mod number;

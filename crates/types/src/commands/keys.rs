@@ -64,7 +64,8 @@ impl Contents {
     fn read(entry: &mut Entry) -> Option<Self> {
         let kind = entry.kind()?;
         let payload = |unit: &Unit, closings: &[Closing]| match kind {
-            Kind::String | Kind::Hash | Kind::Document => value::text(unit, closings),
+            Kind::String | Kind::Hash => value::text(unit, closings),
+            Kind::Document => crate::json::text_of(unit, closings),
             Kind::Ranked => value::score(unit, closings).map(value::encode_score),
             Kind::Set | Kind::Graph => value::assigned(unit).cloned(),
         };
@@ -79,7 +80,10 @@ impl Contents {
         entry.delete();
         let time_ms = if self.kind == Kind::Set { 0 } else { entry.hybrid_time_ms() };
         for (member, payload) in self.members {
-            entry.put(&self.kind.unit_name(&member), ASSIGNMENT, time_ms, payload);
+            match self.kind {
+                Kind::Document => crate::json::replace(entry, &payload),
+                _ => entry.put(&self.kind.unit_name(&member), ASSIGNMENT, time_ms, payload),
+            }
         }
         if self.deadline_ms.is_some() {
             entry.set_deadline(self.deadline_ms);

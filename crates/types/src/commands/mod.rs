@@ -19,6 +19,7 @@ pub(crate) const FAMILIES: &[&[Command]] = &[
     counters::COMMANDS,
     graphs::COMMANDS,
     hashes::COMMANDS,
+    crate::json::COMMANDS,
     keys::COMMANDS,
     lifetimes::COMMANDS,
     paths::COMMANDS,

@@ -1,0 +1,152 @@
+//! Checks a client's JSON and spells it in the one way that is stored.
+//!
+//! Stored text has no spaces, no repeated keys, and one spelling for each number and string. So a read can return it
+//! as it is, and a key can be found by comparing bytes.
+
+use std::fmt;
+
+use serde::Serialize;
+use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The most arrays and objects that may lie inside one another. `serde_json` reads no more.
+pub const DEPTH_MAX: usize = 127;
+
+/// One JSON value in its stored spelling.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Canonical {
+    pub text: Vec<u8>,
+    /// How deep its arrays and objects nest: 0 for a scalar.
+    pub depth: usize,
+}
+
+impl Canonical {
+    /// Reads any JSON in one pass, without building a tree.
+    pub fn parse(input: &[u8]) -> Result<Self, serde_json::Error> {
+        let input = str::from_utf8(input).map_err(|_| serde_json::Error::custom("the JSON is not valid UTF-8"))?;
+        let mut writer = Writer { text: Vec::with_capacity(input.len()), ..Writer::default() };
+        let mut reader = serde_json::Deserializer::from_str(input);
+        writer.deserialize(&mut reader)?;
+        reader.end()?;
+        if writer.may_repeat_keys {
+            // The last value of a repeated key takes the place of the first, which a single pass has already written.
+            writer.text = serde_json::to_vec(&serde_json::from_str::<serde_json::Value>(input)?)?;
+        }
+        Ok(Self { text: writer.text, depth: writer.depth_max })
+    }
+}
+
+/// The stored spelling of a string or a number.
+pub fn spell(scalar: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    serde_json::to_vec(scalar).expect("a scalar can be written to memory")
+}
+
+/// The stored spelling of an object's key, without its quotes.
+pub fn spell_key(key: &str) -> Vec<u8> {
+    let quoted = spell(key);
+    quoted[1..quoted.len() - 1].to_vec()
+}
+
+#[derive(Default)]
+struct Writer {
+    text: Vec<u8>,
+    depth: usize,
+    depth_max: usize,
+    /// The hashes of the keys of every object that is still open.
+    key_hashes: Vec<u64>,
+    may_repeat_keys: bool,
+}
+
+impl Writer {
+    fn scalar<E: Error>(&mut self, scalar: impl Serialize) -> Result<(), E> {
+        serde_json::to_writer(&mut self.text, &scalar).map_err(E::custom)
+    }
+
+    fn open(&mut self, bracket: u8) {
+        self.text.push(bracket);
+        self.depth += 1;
+        self.depth_max = self.depth_max.max(self.depth);
+    }
+
+    fn close(&mut self, bracket: u8) {
+        self.text.pop_if(|last| *last == b',');
+        self.text.push(bracket);
+        self.depth -= 1;
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for &mut Writer {
+    type Value = ();
+
+    fn deserialize<D: serde::Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
+        reader.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Writer {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<(), E> {
+        self.scalar(())
+    }
+
+    fn visit_bool<E: Error>(self, value: bool) -> Result<(), E> {
+        self.scalar(value)
+    }
+
+    fn visit_i64<E: Error>(self, value: i64) -> Result<(), E> {
+        self.scalar(value)
+    }
+
+    fn visit_u64<E: Error>(self, value: u64) -> Result<(), E> {
+        self.scalar(value)
+    }
+
+    fn visit_f64<E: Error>(self, value: f64) -> Result<(), E> {
+        self.scalar(value)
+    }
+
+    fn visit_str<E: Error>(self, value: &str) -> Result<(), E> {
+        self.scalar(value)
+    }
+
+    /// A string is borrowed only if the input had no escapes in it, and then it needs none.
+    fn visit_borrowed_str<E: Error>(self, value: &'de str) -> Result<(), E> {
+        self.text.push(b'"');
+        self.text.extend_from_slice(value.as_bytes());
+        self.text.push(b'"');
+        Ok(())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
+        self.open(b'[');
+        while elements.next_element_seed(&mut *self)?.is_some() {
+            self.text.push(b',');
+        }
+        self.close(b']');
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
+        self.open(b'{');
+        let first_hash = self.key_hashes.len();
+        let mut key_start = self.text.len();
+        while members.next_key_seed(&mut *self)?.is_some() {
+            self.key_hashes.push(xxh3_64(&self.text[key_start..]));
+            self.text.push(b':');
+            members.next_value_seed(&mut *self)?;
+            self.text.push(b',');
+            key_start = self.text.len();
+        }
+        let hashes = &mut self.key_hashes[first_hash..];
+        hashes.sort_unstable();
+        self.may_repeat_keys |= hashes.windows(2).any(|pair| pair[0] == pair[1]);
+        self.key_hashes.truncate(first_hash);
+        self.close(b'}');
+        Ok(())
+    }
+}

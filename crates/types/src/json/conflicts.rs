@@ -1,0 +1,74 @@
+//! The writes to a document that are kept but do not show: they lost to a later one, or their place is gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{Closing, Unit, Version};
+
+use super::node::Node;
+use super::place::{Place, Step};
+use super::stored::{Value, spots};
+use crate::number::{self, Number};
+use crate::{Conflict, Kind};
+
+/// What shows at a place that has edits.
+struct Shown {
+    path: String,
+    takes_increments: bool,
+}
+
+/// The values that lost. If the key shows another type, all have.
+pub fn conflicts(unit: &Unit, is_shown: bool, closings: &[Closing]) -> Vec<Conflict> {
+    let spots = spots(unit, closings);
+    let mut shown = BTreeMap::new();
+    if let Some(root) = Node::root(&spots).filter(|_| is_shown) {
+        note_shown(&root, "$".to_owned(), &mut shown);
+    }
+    let mut lost: Vec<(&[u8], &Version, String)> = Vec::new();
+    for spot in &spots {
+        let winner = Value::winner(spot.values()).filter(|_| shown.contains_key(spot.place));
+        for version in spot.values() {
+            let loser = Value::decode(version).filter(|value| winner.is_none_or(|winner| winner.text != value.text));
+            lost.extend(loser.map(|value| (spot.place, version, String::from_utf8_lossy(value.text).into_owned())));
+        }
+    }
+    for place in number::places(unit) {
+        let number = Number::read(unit, place, closings);
+        let is_hidden = !shown.get(place).is_some_and(|shown| shown.takes_increments);
+        let increments = number.doubted().chain(number.counted().filter(|_| is_hidden));
+        let mut listed = BTreeSet::new();
+        let distinct = increments.filter(|(version, _)| listed.insert(version.dot));
+        lost.extend(distinct.map(|(version, worth)| (place, version, worth.to_string())));
+    }
+    let listed = lost.into_iter();
+    listed
+        .map(|(place, version, value)| Conflict::new(Kind::Document, path_to(place, &shown), value, version))
+        .collect()
+}
+
+fn note_shown(node: &Node<'_>, path: String, shown: &mut BTreeMap<Place, Shown>) {
+    for (index, child) in node.children().iter().enumerate().filter(|(_, child)| child.is_edited()) {
+        let step = child.key().map_or_else(|| format!("[{index}]"), spell_member);
+        note_shown(child, format!("{path}{step}"), shown);
+    }
+    shown.insert(node.place.clone(), Shown { path, takes_increments: node.sum.is_some() });
+}
+
+/// An element that is gone goes by the index that it had in its text, or by `[-]` if it was added later.
+fn path_to(place: &[u8], shown: &BTreeMap<Place, Shown>) -> String {
+    let (mut path, mut rest) = ("$".to_owned(), place);
+    while let Some(step) = Step::take(&mut rest) {
+        path = match (shown.get(&place[..place.len() - rest.len()]), step) {
+            (Some(shown), _) => shown.path.clone(),
+            (None, Step::Field(key)) => path + &spell_member(key),
+            (None, Step::Original { index, .. }) => format!("{path}[{index}]"),
+            (None, Step::Added { .. }) => path + "[-]",
+        };
+    }
+    path
+}
+
+fn spell_member(key: &[u8]) -> String {
+    let key = String::from_utf8_lossy(key);
+    let is_word = !key.is_empty() && key.chars().all(|character| character.is_alphanumeric() || character == '_');
+    if is_word { format!(".{key}") } else { format!("[\"{key}\"]") }
+}

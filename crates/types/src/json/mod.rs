@@ -1,0 +1,80 @@
+//! JSON documents: one version for the whole text, plus one part for each place that was edited since.
+//!
+//! Nothing is kept decoded. A command walks the stored text only along its path, and lays the edits over what it
+//! finds there. `docs/documents.md` has the rules.
+
+mod arrays;
+mod canonical;
+mod conflicts;
+mod edit;
+mod node;
+mod path;
+mod place;
+mod read;
+mod scalars;
+mod select;
+mod stored;
+#[cfg(test)]
+mod tests;
+mod text;
+mod visit;
+mod write;
+
+use cellmesh_crdt::{Blob, Closing, Unit};
+
+pub(crate) use self::conflicts::conflicts;
+use crate::Kind;
+use crate::arguments::{self, Args};
+use crate::command::{Command, KeyLayout};
+use crate::entry::Entry;
+use crate::failure::Outcome;
+
+/// A document is one unit, so that no replica ever holds an edit without the text that it was made on.
+const UNIT: &[u8] = &[Kind::Document.tag()];
+
+/// A path with many matches multiplies a reply or a write. Neither may pass the largest string that Redis takes.
+const BYTES_MAX: usize = 512 << 20;
+
+pub(crate) const COMMANDS: &[Command] = &[
+    Command::read("json.get", -2, read::get),
+    Command::read_many("json.mget", -3, KeyLayout::AllBut(1), read::get_many),
+    Command::read("json.type", -2, read::type_name),
+    Command::read("json.objkeys", -2, read::object_keys),
+    Command::read("json.objlen", -2, read::object_length),
+    Command::write("json.set", -4, write::set),
+    Command::write_many("json.mset", -4, KeyLayout::Every(3), write::set_many),
+    Command::write("json.merge", 4, write::merge),
+    Command::write("json.del", -2, write::delete),
+    Command::write("json.forget", -2, write::delete),
+    Command::write("json.clear", -2, write::clear),
+    Command::write("json.arrappend", -4, arrays::append),
+    Command::write("json.arrinsert", -5, arrays::insert),
+    Command::write("json.arrpop", -2, arrays::pop),
+    Command::write("json.arrtrim", 5, arrays::trim),
+    Command::read("json.arrlen", -2, arrays::length),
+    Command::read("json.arrindex", -4, arrays::index),
+    Command::write("json.numincrby", 4, scalars::increment),
+    Command::write("json.nummultby", 4, scalars::multiply),
+    Command::write("json.strappend", -3, scalars::append),
+    Command::read("json.strlen", -2, scalars::length),
+    Command::write("json.toggle", -2, scalars::toggle),
+];
+
+/// Whether a read would show anything of the document.
+pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
+    unit.find(&stored::Role::Assigned.at(&[])).is_ok() || node::Node::root(&stored::spots(unit, closings)).is_some()
+}
+
+/// The whole document as JSON, unless it shows nothing.
+pub(crate) fn text_of(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
+    node::Node::root(&stored::spots(unit, closings)).map(|root| Blob::new(&root.json()))
+}
+
+/// Replaces the whole document by text in the stored spelling.
+pub(crate) fn replace(entry: &mut Entry, text: &[u8]) {
+    edit::assign(entry, &[], 0, text);
+}
+
+fn optional_path<'a>(rest: Args<'a>) -> Outcome<&'a [u8]> {
+    Ok(arguments::optional(rest)?.unwrap_or(path::Path::DEFAULT))
+}

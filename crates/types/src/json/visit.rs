@@ -1,0 +1,111 @@
+//! What all commands on a path share: finding its matches, and replying in the path's dialect.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::Key;
+use cellmesh_resp::Reply;
+
+use super::UNIT;
+use super::canonical::Canonical;
+use super::edit::Edits;
+use super::node::Node;
+use super::path::{Path, Segment};
+use super::select::{TooBroad, select};
+use super::stored::spots;
+use super::text::Shape;
+use crate::Kind;
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+
+/// Runs `plan` on the document's root, if it has one, and then makes the planned writes unless it failed.
+pub fn with_root<T>(entry: &mut Entry, plan: impl FnOnce(Option<Node<'_>>, &mut Edits) -> Outcome<T>) -> Outcome<T> {
+    entry.expect(Kind::Document)?;
+    let closings = entry.closings();
+    let spots = entry.unit(UNIT).map(|unit| spots(unit, &closings)).unwrap_or_default();
+    let mut edits = Edits::default();
+    let answer = plan(Node::root(&spots), &mut edits)?;
+    edits.apply(entry);
+    Ok(answer)
+}
+
+pub fn parse_path(source: &[u8]) -> Outcome<Path<'_>> {
+    Path::parse(source).map_err(refusal)
+}
+
+pub fn parse_value(json: &[u8]) -> Outcome<Canonical> {
+    Canonical::parse(json).map_err(refusal)
+}
+
+pub fn refusal(cause: impl std::fmt::Display) -> Failure {
+    format!("ERR {cause}").into()
+}
+
+pub fn no_document() -> Failure {
+    Failure::new("ERR could not perform this operation on a key that doesn't exist")
+}
+
+pub fn no_match(path: &Path<'_>) -> Failure {
+    Failure::from(format!("ERR Path '{}' does not exist", path.source.escape_debug()))
+}
+
+/// The matches of a path.
+pub fn find<'a>(root: &Node<'a>, segments: &[Segment]) -> Outcome<Vec<Node<'a>>> {
+    select(root, segments).map_err(|TooBroad| Failure::new("ERR the path visits too many values"))
+}
+
+/// The matches of a path, each once.
+pub fn find_distinct<'a>(root: &Node<'a>, segments: &[Segment]) -> Outcome<Vec<Node<'a>>> {
+    let mut matches = find(root, segments)?;
+    if matches.len() > 1 {
+        let mut seen = BTreeSet::new();
+        matches.retain(|node| seen.insert(node.place.clone()));
+    }
+    Ok(matches)
+}
+
+/// Answers for each match of the right shape. A legacy path gives the first answer alone.
+pub fn read_each(entry: &mut Entry, path: &[u8], shape: Shape, answer: impl Fn(&Node<'_>) -> Reply) -> Outcome {
+    let path = parse_path(path)?;
+    with_root(entry, |root, _| {
+        let Some(root) = root else { return if path.is_legacy { Ok(Reply::Null) } else { Err(no_document()) } };
+        let matches = find(&root, &path.segments)?;
+        if !path.is_legacy {
+            let answers = matches.iter().map(|node| if node.shape() == shape { answer(node) } else { Reply::Null });
+            return Ok(Reply::Array(answers.collect()));
+        }
+        match matches.first() {
+            Some(node) if node.shape() == shape => Ok(answer(node)),
+            Some(node) => Err(wrong_shape(shape, node.shape())),
+            None if shape == Shape::Object => Ok(Reply::Null),
+            None => Err(no_match(&path)),
+        }
+    })
+}
+
+/// Plans a write to each match of the right shape. A legacy path gives the last answer alone.
+pub fn write_each(
+    entry: &mut Entry,
+    path: &Path<'_>,
+    shape: Shape,
+    plan: impl Fn(&Node<'_>, &mut Edits) -> Outcome,
+) -> Outcome {
+    with_root(entry, |root, edits| {
+        let matches = find_distinct(&root.ok_or_else(no_document)?, &path.segments)?;
+        let fits = |node: &Node<'_>| node.shape() == shape || node.shape().is_number() && shape.is_number();
+        let answers = matches.iter().map(|node| fits(node).then(|| plan(node, edits)).transpose());
+        let answers: Vec<_> = answers.collect::<Result<_, _>>()?;
+        if !path.is_legacy {
+            return Ok(Reply::Array(answers.into_iter().map(|answer| answer.unwrap_or(Reply::Null)).collect()));
+        }
+        let missing = || matches.first().map_or_else(|| no_match(path), |node| wrong_shape(shape, node.shape()));
+        answers.into_iter().flatten().next_back().ok_or_else(missing)
+    })
+}
+
+fn wrong_shape(expected: Shape, found: Shape) -> Failure {
+    Failure::from(format!(
+        "WRONGTYPE wrong type of path value - expected {} but found {}",
+        expected.name(),
+        found.name()
+    ))
+}
