@@ -174,11 +174,11 @@ impl<'a> Node<'a> {
 
     /// Its elements, in order, if it is an array.
     pub fn elements(&self) -> impl Iterator<Item = Self> {
-        let is_array = self.shape() == Shape::Array;
-        let mut originals = (0..).zip(text::elements(self.text)).peekable();
-        let mut edited = self.edited_steps().peekable();
+        let array = if self.shape() == Shape::Array { self.text } else { &[] };
+        let mut originals = (0..).zip(text::elements(array)).peekable();
+        let mut edited = self.edited_steps().take_while(move |_| !array.is_empty()).peekable();
         std::iter::from_fn(move || {
-            while is_array {
+            loop {
                 let next_index = originals.peek().map(|(index, _)| *index);
                 let added = edited.next_if(|(step, _)| match (*step, next_index) {
                     (Step::Added { gap, .. }, Some(next)) => gap <= next,
@@ -201,7 +201,6 @@ impl<'a> Node<'a> {
                     return child;
                 }
             }
-            None
         })
     }
 
