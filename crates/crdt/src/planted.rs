@@ -35,7 +35,8 @@ impl Bug {
     ];
 }
 
-const ENABLED: bool = cfg!(feature = "planted");
+/// Whether this build has the `planted` feature.
+pub const ENABLED: bool = cfg!(feature = "planted");
 
 static IN_PROCESS: LazyLock<Option<Bug>> = LazyLock::new(|| {
     let wanted = std::env::var("CELLMESH_PLANT").ok()?;

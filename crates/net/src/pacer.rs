@@ -13,14 +13,18 @@ pub(crate) const ACK_BYTES: u64 = 8 * 1024;
 
 const WINDOW_BYTES_MIN: u64 = 32 * 1024;
 const WINDOW_BYTES_MAX: u64 = 64 * 1024 * 1024;
-/// One round trip of data fills the link; the rest keeps it full while TCP repairs a loss, and lets the rate grow.
-const WINDOW_ROUND_TRIPS: f64 = 2.5;
+/// One round trip of data fills the link; the rest lets the rate grow.
+const WINDOW_ROUND_TRIPS: f64 = 1.5;
+/// While TCP repairs a loss the receiver reads nothing, and then a lot at once. The window has room for this many such
+/// bursts, so it is wide on a lossy link and narrow on a clean one.
+const WINDOW_BURSTS: u64 = 2;
+const WINDOW_BURSTS_ROUND_TRIPS_MAX: f64 = 3.0;
 /// Covers the time that a busy receiver takes to be scheduled.
 const WINDOW_SLACK: Duration = Duration::from_millis(30);
 /// A bulk piece holds the link for about this long, so that an urgent one never waits much longer.
 const PIECE_TIME: Duration = Duration::from_millis(50);
 const PIECE_BYTES_MIN: usize = 2048;
-const RATE_MEMORY: Duration = Duration::from_secs(10);
+const PEAK_MEMORY: Duration = Duration::from_secs(10);
 /// Under load every sample of the round trip includes the queue that the window causes, so an estimate that followed
 /// the samples would grow without end. It may rise only after the link was drained, which idles it for a round trip.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(60);
@@ -35,6 +39,13 @@ struct Flight {
     acked_bytes_then: u64,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Peaks {
+    bytes_per_second: u64,
+    /// The most that one acknowledgement covered.
+    burst_bytes: u64,
+}
+
 pub(crate) struct Pacer {
     pub(crate) sent_bytes: u64,
     pub(crate) acked_bytes: u64,
@@ -44,9 +55,9 @@ pub(crate) struct Pacer {
     /// While the link drains: the bytes that must be acknowledged before more bulk is sent.
     drain_bytes: Option<u64>,
     drained_at: Instant,
-    /// The highest rates of the last period and of this one.
-    rates: [u64; 2],
-    rate_period_start: Instant,
+    /// Of the last period and of this one.
+    peaks: [Peaks; 2],
+    period_start: Instant,
 }
 
 impl Pacer {
@@ -58,13 +69,13 @@ impl Pacer {
             flights: VecDeque::new(),
             drain_bytes: None,
             drained_at: now,
-            rates: [0; 2],
-            rate_period_start: now,
+            peaks: Default::default(),
+            period_start: now,
         }
     }
 
     pub(crate) fn rate_bytes_per_second(&self) -> u64 {
-        self.rates[0].max(self.rates[1])
+        self.peaks[0].bytes_per_second.max(self.peaks[1].bytes_per_second)
     }
 
     pub(crate) fn handle_sent(&mut self, now: Instant, wire_bytes: usize) {
@@ -79,7 +90,9 @@ impl Pacer {
     }
 
     pub(crate) fn handle_ack(&mut self, now: Instant, ack: Ack) {
-        self.acked_bytes = ack.received_bytes.clamp(self.acked_bytes, self.sent_bytes);
+        let news_bytes = ack.received_bytes.min(self.sent_bytes).saturating_sub(self.acked_bytes);
+        self.acked_bytes += news_bytes;
+        self.peaks[1].burst_bytes = self.peaks[1].burst_bytes.max(news_bytes);
         let landed = self.flights.partition_point(|flight| flight.end_bytes <= self.acked_bytes);
         let Some(flight) = self.flights.drain(..landed).next_back() else { return };
         let took = now.duration_since(flight.sent_at).saturating_sub(ack.delay).max(Duration::from_micros(1));
@@ -91,15 +104,17 @@ impl Pacer {
         let delivered_bytes = self.acked_bytes - flight.acked_bytes_then;
         // Only a link that has enough to do can show that it has become slower.
         let busy = delivered_bytes >= self.window_bytes() / 2;
-        if busy && now.duration_since(self.rate_period_start) >= RATE_MEMORY {
-            (self.rates, self.rate_period_start) = ([self.rates[1], 0], now);
+        if busy && now.duration_since(self.period_start) >= PEAK_MEMORY {
+            (self.peaks, self.period_start) = ([self.peaks[1], Peaks::default()], now);
         }
-        self.rates[1] = self.rates[1].max((delivered_bytes as f64 / took.as_secs_f64()) as u64);
+        let peak = &mut self.peaks[1].bytes_per_second;
+        *peak = (*peak).max((delivered_bytes as f64 / took.as_secs_f64()) as u64);
     }
 
     fn sample_round_trip(&mut self, now: Instant, flight: &Flight, took: Duration) {
         self.round_trip = self.round_trip.min(took);
-        let interval = if took > 2 * self.window_time() { DRAIN_INTERVAL_SUSPECT } else { DRAIN_INTERVAL };
+        let explained = self.round_trip.mul_f64(WINDOW_ROUND_TRIPS + WINDOW_BURSTS_ROUND_TRIPS_MAX) + WINDOW_SLACK;
+        let interval = if took > 2 * explained { DRAIN_INTERVAL_SUSPECT } else { DRAIN_INTERVAL };
         match self.drain_bytes {
             Some(bytes) if flight.acked_bytes_then >= bytes => {
                 (self.round_trip, self.drain_bytes, self.drained_at) = (took, None, now);
@@ -117,16 +132,18 @@ impl Pacer {
         if draining || self.sent_bytes + batched_bytes as u64 - self.acked_bytes >= self.window_bytes() {
             return 0;
         }
-        ((self.rate_bytes_per_second() as f64 * PIECE_TIME.as_secs_f64()) as usize).max(PIECE_BYTES_MIN)
+        (self.bytes_in(PIECE_TIME) as usize).max(PIECE_BYTES_MIN)
     }
 
-    fn window_time(&self) -> Duration {
-        self.round_trip.mul_f64(WINDOW_ROUND_TRIPS) + WINDOW_SLACK
+    fn bytes_in(&self, time: Duration) -> u64 {
+        (self.rate_bytes_per_second() as f64 * time.as_secs_f64()) as u64
     }
 
     fn window_bytes(&self) -> u64 {
-        let bytes = self.rate_bytes_per_second() as f64 * self.window_time().as_secs_f64();
-        (bytes as u64).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
+        let steady = self.bytes_in(self.round_trip.mul_f64(WINDOW_ROUND_TRIPS) + WINDOW_SLACK);
+        let bursts = WINDOW_BURSTS * self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
+        let bursts_max = self.bytes_in(self.round_trip.mul_f64(WINDOW_BURSTS_ROUND_TRIPS_MAX));
+        (steady + bursts.min(bursts_max)).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
 }
 
