@@ -18,5 +18,6 @@ pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};
 pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version};
+pub use placement::first_voters;
 pub use range::{Member, Range, Status};
 pub use stretch::{Stretch, StretchError};

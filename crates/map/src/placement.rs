@@ -4,13 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::map::Policy;
-use crate::{Cell, CellSpec, ClusterId, Map, Range, Slot, SlotId, Stretch};
+use crate::{Cell, CellSpec, ClusterId, Map, Range, Slot, SlotId, Stretch, VOTERS_MAX};
 
 /// Enough that a lost cell's load spreads over many others, and few enough that knowledge stays in few pieces.
 const FIRST_SLOTS_PER_CORE_CELL: usize = 4;
+
+/// The cells that form a cluster and vote first: its first core cells, from different zones where possible.
+pub fn first_voters(cells: &[CellSpec]) -> Vec<CellId> {
+    let cores = cells.iter().filter(|cell| cell.tier == Tier::Core).collect_vec();
+    let earlier_in_zone = |index: usize| {
+        cores[..index].iter().filter(|earlier| earlier.zone.is_some() && earlier.zone == cores[index].zone).count()
+    };
+    let order = (0..cores.len()).sorted_by_key(|index| earlier_in_zone(*index));
+    order.take(VOTERS_MAX).map(|index| cores[index].name.clone()).collect()
+}
 
 impl Map {
     /// The map that a cluster forms with. Each replica is joining until its cell announces a disk.

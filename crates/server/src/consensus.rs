@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
 use cellmesh_consensus::{Consensus, Options, Transport};
 use cellmesh_crdt::{CellId, Tier};
-use cellmesh_map::{ClusterId, Map};
+use cellmesh_map::{ClusterId, Map, first_voters};
 use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
 use cellmesh_settings::CellSettings;
 use futures_util::future::BoxFuture;
@@ -36,8 +36,10 @@ pub fn start(
     network: &Network,
     known: watch::Receiver<Option<Arc<Map>>>,
 ) -> Result<Arc<Consensus>> {
-    let specs = settings.cluster.cells.iter().map(spec_of).collect::<Result<Vec<_>>>()?;
-    let (copies, founders) = (settings.cluster.copies, settings.founders.clone());
+    let first_cells =
+        settings.founders.iter().filter_map(|name| settings.cluster.cells.iter().find(|cell| cell.name == *name));
+    let specs = first_cells.map(spec_of).collect::<Result<Vec<_>>>()?;
+    let (copies, founders) = (settings.cluster.copies, first_voters(&specs));
     let options = Options {
         me: settings.name.clone(),
         file: data.join("raft"),
