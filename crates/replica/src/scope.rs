@@ -92,6 +92,11 @@ impl Replica {
         }
     }
 
+    /// The spans that frames are accepted for.
+    pub fn accepted(&self) -> Spans {
+        self.accepted.read().clone()
+    }
+
     /// Makes all later writes in the name of a new actor, as a cell must before it serves a range that it dropped.
     pub fn renew_actor(&self, actor: Actor) {
         let mut shards = self.cache.lock_all();

@@ -1,0 +1,60 @@
+//! Shares one cell's memory for syncing among its links.
+//!
+//! A storm is admitted by shrinking every share, not by queueing links: each link is slow, so one that waits its
+//! turn wastes time that it can never make up.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::Config;
+
+/// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
+#[derive(Debug)]
+pub struct Budget {
+    bytes: usize,
+    busy_halves: AtomicUsize,
+}
+
+impl Budget {
+    /// A budget of this many bytes.
+    pub fn new(bytes: usize) -> Arc<Self> {
+        Arc::new(Self { bytes, busy_halves: AtomicUsize::new(0) })
+    }
+}
+
+/// The part of the budget that one half of a link may use.
+pub(crate) struct Share {
+    budget: Arc<Budget>,
+    busy: bool,
+}
+
+impl Share {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        Self { budget, busy: false }
+    }
+
+    /// Only halves with a backlog divide the budget.
+    pub fn set_busy(&mut self, busy: bool) {
+        match (std::mem::replace(&mut self.busy, busy), busy) {
+            (false, true) => drop(self.budget.busy_halves.fetch_add(1, Ordering::Relaxed)),
+            (true, false) => drop(self.budget.busy_halves.fetch_sub(1, Ordering::Relaxed)),
+            _ => (),
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.busy
+    }
+
+    /// The share that this half has, or would have if it were busy.
+    pub fn bytes(&self, config: &Config) -> usize {
+        let halves = self.budget.busy_halves.load(Ordering::Relaxed) + usize::from(!self.busy);
+        (self.budget.bytes / halves.max(1)).min(config.share_bytes_max).max(config.share_bytes_min)
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.set_busy(false);
+    }
+}

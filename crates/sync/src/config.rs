@@ -1,0 +1,92 @@
+//! The limits and timings of a link.
+//!
+//! Sizes are weights: about the memory that decoded items take, which is their bytes and a fixed amount for each.
+
+use std::time::Duration;
+
+/// The limits and timings of a link.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How long a window stays open.
+    pub pace: Pace,
+    /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
+    pub batch_time: Duration,
+    /// The least weight that a batch is filled to, if there is that much to send.
+    pub batch_bytes_min: usize,
+    /// The greatest weight that a batch is filled to. One unit is never cut, so it may be exceeded.
+    pub batch_bytes_max: usize,
+    /// The most items that a sweep compares in one batch, and that a receiver scans for removals in one step.
+    pub compared_items_max: usize,
+    /// What each half of a link may hold, however many links share the [`Budget`](crate::Budget).
+    pub share_bytes_min: usize,
+    /// What each half of a link may hold, however few links share the [`Budget`](crate::Budget).
+    pub share_bytes_max: usize,
+    /// History that would send less than this in vain is always preferred to a sweep.
+    pub waste_bytes_free: usize,
+    /// How many history records are read at a time.
+    pub records_per_read: usize,
+    /// How many batches one stretch is swept for before the next has a turn.
+    pub batches_per_turn: u32,
+    /// How soon to look again when the replica is busy, or does not yet accept a span.
+    pub retry: Duration,
+    /// How long an idle link keeps its compressor.
+    pub compressor_idle: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            pace: Pace::CORE,
+            batch_time: Duration::from_millis(200),
+            batch_bytes_min: 32 << 10,
+            batch_bytes_max: 4 << 20,
+            compared_items_max: 1 << 16,
+            share_bytes_min: 2 << 20,
+            share_bytes_max: 48 << 20,
+            waste_bytes_free: 16 << 10,
+            records_per_read: 256,
+            batches_per_turn: 64,
+            retry: Duration::from_millis(50),
+            compressor_idle: Duration::from_secs(10),
+        }
+    }
+}
+
+/// The time between windows. An item that changes many times in a window is sent once.
+///
+/// A write after a quiet spell leaves at once.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// The least time. A quarter of the round trip is added.
+    pub least: Duration,
+    /// Windows grow, up to `most`, to keep the link's bytes under this rate.
+    pub frugal_bytes_per_second: u64,
+    /// The most time, on a link with no backlog.
+    pub most: Duration,
+    /// The time on a link with a backlog, where every repeat of a hot key delays the rest.
+    pub with_backlog: Duration,
+}
+
+impl Pace {
+    /// Between core cells, where bytes are cheap and every hop delays all the cells behind it.
+    pub const CORE: Self = Self {
+        least: Duration::from_millis(4),
+        frugal_bytes_per_second: 200_000,
+        most: Duration::from_millis(25),
+        with_backlog: Duration::from_millis(200),
+    };
+
+    /// To or from a field cell, where bytes are scarce and may be billed.
+    pub const FIELD: Self = Self {
+        least: Duration::from_millis(100),
+        frugal_bytes_per_second: 5_000,
+        most: Duration::from_millis(700),
+        with_backlog: Duration::from_secs(4),
+    };
+
+    /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.
+    pub(crate) fn after(&self, last_bytes: usize, round_trip: Duration) -> Duration {
+        let frugal = Duration::from_secs_f64(last_bytes as f64 / self.frugal_bytes_per_second.max(1) as f64);
+        frugal.max(self.least + round_trip / 4).min(self.most)
+    }
+}

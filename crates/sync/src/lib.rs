@@ -1,0 +1,42 @@
+//! The data protocol of one link: what to send to a peer, and how to merge what it sends.
+//!
+//! A [`Link`] has two halves that run side by side. The receiving half says which spans it wants and what it knows
+//! of them. The sending half then tails the replica's history where that reaches back far enough, and sweeps a
+//! snapshot elsewhere. Nothing here does IO or reads a clock, and nothing is stored: the replicas' knowledge is the
+//! only record of progress, so a new link carries on where any other left off.
+
+mod budget;
+mod config;
+mod fingerprint;
+mod link;
+mod peer;
+mod receive;
+mod send;
+mod sketch;
+mod spans;
+mod status;
+mod weight;
+mod wire;
+
+pub use budget::Budget;
+pub use config::{Config, Pace};
+pub use link::{Half, Lane, Link, Path, Step};
+pub use status::{Backlog, Counters, Status};
+pub use wire::Malformed;
+
+/// Why a link must end. A new one starts afresh.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The peer runs a release with another wire format.
+    #[error("the peer speaks sync format {theirs}, and this cell speaks {}", wire::VERSION)]
+    Version {
+        /// The peer's format.
+        theirs: u8,
+    },
+    /// The peer broke the protocol.
+    #[error("bad sync message: {0}")]
+    Malformed(#[from] Malformed),
+    /// This cell's replica cannot go on.
+    #[error(transparent)]
+    Replica(#[from] cellmesh_replica::Refusal),
+}

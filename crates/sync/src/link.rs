@@ -1,0 +1,238 @@
+//! A link: the handle that a driver feeds and polls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
+use cellmesh_replica::{Lsn, Replica, Source};
+use parking_lot::Mutex;
+
+use crate::budget::Share;
+use crate::peer::Peer;
+use crate::receive::{self, Receiver};
+use crate::send::{self, Sender};
+use crate::spans::Priorities;
+use crate::wire::{Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
+use crate::{Budget, Config, Error, Status};
+
+/// One of a link's two ordered, reliable streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Small messages, which should overtake the other lane.
+    Control,
+    /// Batches of frames.
+    Bulk,
+}
+
+/// A half of a link, and so one of its two poll methods.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Half {
+    /// [`Link::poll_send`].
+    Send,
+    /// [`Link::poll_receive`].
+    Receive,
+}
+
+/// What the network knows of a link now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Path {
+    /// The round trip with no queue.
+    pub round_trip: Duration,
+    /// The rate, or 0 if it is not known yet.
+    pub bytes_per_second: u64,
+    /// What waits on the bulk lane.
+    pub queued_bytes: usize,
+}
+
+/// What one poll did, and when the half must be polled again even if nothing is fed to the link.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// Messages to send, in order, before this half is polled again.
+    pub messages: Vec<(Lane, Bytes)>,
+    /// At this uptime, which may be now.
+    pub again: Option<Duration>,
+    /// When the replica next publishes.
+    pub on_history: bool,
+    /// When the replica's log is synced to here.
+    pub on_synced: Option<Lsn>,
+    /// Whether the half is working off a backlog, so that its next poll can yield to other work.
+    pub backlog: bool,
+}
+
+impl Step {
+    pub(crate) fn send(&mut self, lane: Lane, message: &Message) {
+        self.messages.push((lane, message.encode()));
+    }
+
+    pub(crate) fn again_at(&mut self, uptime: Duration) {
+        self.again = Some(self.again.map_or(uptime, |again| again.min(uptime)));
+    }
+}
+
+/// This end of the data protocol over one connection. A new connection takes a new link.
+///
+/// The two `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
+/// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
+pub struct Link {
+    config: Arc<Config>,
+    peer: Arc<Mutex<Peer>>,
+    inbox: Mutex<Inbox>,
+    sender: Mutex<Sender>,
+    receiver: Mutex<Receiver>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    spans: Spans,
+    for_sender: Vec<send::Event>,
+    for_receiver: Vec<receive::Event>,
+    /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
+    packed_bytes: (usize, usize),
+}
+
+impl Link {
+    /// A link to this peer that syncs nothing yet.
+    pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
+        // Named after the cell, so that a new connection does not echo what came over the last.
+        let source = Source(xxhash_rust::xxh3::xxh3_64(peer.as_str().as_bytes()));
+        let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
+        Self {
+            sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
+            receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
+            inbox: Mutex::default(),
+            config,
+            peer,
+        }
+    }
+
+    /// Sets the spans to sync. Data flows both ways where both ends have set a span, in whatever order they do.
+    ///
+    /// Frames come only for what the replica accepts. Take a span off the link before dropping it.
+    pub fn set_spans(&self, spans: Spans) {
+        let mut inbox = self.inbox.lock();
+        if inbox.spans != spans {
+            inbox.for_sender.push(send::Event::Spans(spans.clone()));
+            inbox.for_receiver.push(receive::Event::Spans(spans.clone()));
+            inbox.spans = spans;
+        }
+    }
+
+    /// Sets the order in which this end sends a backlog, highest first. The default is 0, and later entries win.
+    pub fn set_priorities(&self, priorities: &[(Span, i64)]) {
+        let priorities = priorities.iter().filter(|(span, _)| !span.is_empty()).cloned().collect();
+        self.inbox.lock().for_sender.push(send::Event::Priorities(Priorities(priorities)));
+    }
+
+    /// Limits the rate at which this end sends batches.
+    pub fn set_rate_limit(&self, bytes_per_second: Option<u64>) {
+        self.inbox.lock().for_sender.push(send::Event::RateLimit(bytes_per_second));
+    }
+
+    /// Sends all that is synced so far without waiting for its window to close, since somebody waits on it.
+    pub fn hurry(&self) {
+        let mut inbox = self.inbox.lock();
+        if !matches!(inbox.for_sender.last(), Some(send::Event::Hurry)) {
+            inbox.for_sender.push(send::Event::Hurry);
+        }
+    }
+
+    /// Takes a message from either lane. Returns the half to poll.
+    pub fn handle_message(&self, bytes: &[u8]) -> Result<Half, Error> {
+        let event = match Message::decode(bytes)? {
+            Message::ToSender(message) => {
+                let event = self.handle_answer(message)?;
+                self.inbox.lock().for_sender.extend(event);
+                return Ok(Half::Send);
+            }
+            Message::ToReceiver(message) => {
+                if let ToReceiver::Backlog(backlog) = message {
+                    self.peer.lock().incoming = backlog;
+                }
+                receive::Event::Message(message)
+            }
+            Message::Batch(batch) => {
+                self.count_packed(batch.bytes.len())?;
+                receive::Event::Batch(batch)
+            }
+        };
+        self.inbox.lock().for_receiver.push(event);
+        Ok(Half::Receive)
+    }
+
+    /// A sender starts a batch only within its credit, and a packed batch is no larger than its weight.
+    fn count_packed(&self, bytes: usize) -> Result<(), Malformed> {
+        const SLACK_BYTES: usize = 16 << 20;
+        let (left, since) = &mut self.inbox.lock().packed_bytes;
+        let within_credit = *left + *since <= self.config.share_bytes_max + SLACK_BYTES;
+        *since += bytes;
+        within_credit.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
+    }
+
+    fn handle_answer(&self, message: ToSender) -> Result<Option<send::Event>, Malformed> {
+        let mut peer = self.peer.lock();
+        Ok(Some(match message {
+            ToSender::Want { spans, knowledge } => {
+                let spans = span_set(spans);
+                peer.confirmed.join(&unpack_knowledge(&knowledge)?);
+                peer.wanted.extend(spans.clone());
+                send::Event::Wanted(spans)
+            }
+            ToSender::Stop { spans, batches_sent } => {
+                let spans = span_set(spans);
+                spans.iter().for_each(|span| peer.handle_stop(span, batches_sent));
+                send::Event::Stopped(spans)
+            }
+            ToSender::Reject(id) => send::Event::Rejected(peer.handle_reject(id)?),
+            ToSender::Need(id, need) => send::Event::Need(id, need),
+            ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
+        }))
+    }
+
+    /// Does one step of sending.
+    pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
+        let mut sender = self.sender.lock();
+        let events = std::mem::take(&mut self.inbox.lock().for_sender);
+        sender.poll(events, replica, path, now.uptime)
+    }
+
+    /// Does one step of receiving.
+    pub fn poll_receive(&self, replica: &Replica, now: Now) -> Result<Step, Error> {
+        let mut receiver = self.receiver.lock();
+        let events = {
+            let mut inbox = self.inbox.lock();
+            inbox.packed_bytes = (0, 0);
+            std::mem::take(&mut inbox.for_receiver)
+        };
+        let step = receiver.poll(events, replica, now);
+        self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
+        step
+    }
+
+    /// What the peer is known to have on its disk. It changes only in [`Self::handle_message`] and
+    /// [`Self::poll_receive`].
+    pub fn confirmed(&self) -> Knowledge {
+        self.peer.lock().confirmed.clone()
+    }
+
+    /// Whether the peer is known to have this on its disk, all over the span.
+    pub fn confirms(&self, span: &Span, vector: &Vector) -> bool {
+        self.peer.lock().confirmed.covers(span, vector)
+    }
+
+    /// The state of the link.
+    pub fn status(&self, replica: &Replica) -> Status {
+        let (spans, published) = (self.inbox.lock().spans.clone(), replica.published());
+        let peer = self.peer.lock();
+        let level = |span: &Span| {
+            let theirs = peer.confirmed.within(span);
+            peer.wanted.gaps(span).next().is_none()
+                && theirs == published.knowledge.within(span)
+                && theirs == replica.latest(span).0
+        };
+        let mut outgoing = peer.outgoing;
+        outgoing.bytes += peer.wire_bytes_in_flight() as u64;
+        let caught_up = peer.incoming.bytes == 0 && spans.iter().all(level);
+        Status { caught_up, outgoing, incoming: peer.incoming, counters: peer.counters }
+    }
+}

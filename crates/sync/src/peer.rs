@@ -1,0 +1,117 @@
+//! What this end knows of the other: the one piece of state that both halves of a link share.
+//!
+//! It is updated as messages arrive, so a confirmation never waits for a half that is busy with a chunk.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Frame, Knowledge, Span, Spans, Vector};
+use rangemap::RangeMap;
+
+use crate::wire::{FrameId, Malformed};
+use crate::{Backlog, Counters};
+
+/// A frame that was sent and is not yet confirmed.
+pub(crate) struct SentFrame {
+    pub span: Span,
+    /// What the peer will know once it confirms. Empty after a rejection.
+    pub upto: Vector,
+    /// A chunk's set, kept until the peer has found the removals.
+    pub fingerprints: Option<Arc<[u64]>>,
+}
+
+/// A batch that was sent and is not yet confirmed.
+pub(crate) struct Flight {
+    pub frames: Vec<SentFrame>,
+    pub weight: usize,
+    pub wire_bytes: usize,
+}
+
+/// How many batches each end had sent when the peer stopped a span. It may have dropped the span since, so those
+/// batches no longer show what it knows there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Stop {
+    mine: u64,
+    theirs: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Peer {
+    /// What the peer has on its disk.
+    pub confirmed: Knowledge,
+    /// The spans that the peer wants.
+    pub wanted: Spans,
+    /// The weight that may be in flight.
+    pub credit_bytes: usize,
+    pub incoming: Backlog,
+    pub outgoing: Backlog,
+    pub counters: Counters,
+    /// The spans that the peer has ever stopped.
+    stops: RangeMap<Border, Stop>,
+    flights: VecDeque<Flight>,
+    batches_confirmed: u64,
+    weight_in_flight: usize,
+}
+
+impl Peer {
+    pub fn batches_sent(&self) -> u64 {
+        self.batches_confirmed + self.flights.len() as u64
+    }
+
+    pub fn weight_in_flight(&self) -> usize {
+        self.weight_in_flight
+    }
+
+    pub fn wire_bytes_in_flight(&self) -> usize {
+        self.flights.iter().map(|flight| flight.wire_bytes).sum()
+    }
+
+    pub fn launch(&mut self, flight: Flight) {
+        self.weight_in_flight += flight.weight;
+        self.flights.push_back(flight);
+    }
+
+    pub fn sent_frame(&mut self, id: FrameId) -> Option<&mut SentFrame> {
+        let index = usize::try_from(id.batch.checked_sub(self.batches_confirmed)?).ok()?;
+        self.flights.get_mut(index)?.frames.get_mut(id.index)
+    }
+
+    pub fn handle_ack(&mut self, batches: u64, credit_bytes: usize) -> Result<(), Malformed> {
+        while self.batches_confirmed < batches {
+            let flight = self.flights.pop_front().ok_or(Malformed("a batch was confirmed but never sent"))?;
+            let batch = self.batches_confirmed;
+            flight.frames.iter().for_each(|frame| self.raise(&frame.span, &frame.upto, |stop| batch < stop.mine));
+            self.weight_in_flight -= flight.weight;
+            self.batches_confirmed += 1;
+        }
+        self.credit_bytes = credit_bytes;
+        Ok(())
+    }
+
+    /// Returns the frame's span. The peer knows less there than was thought, so nothing is assumed until it says.
+    pub fn handle_reject(&mut self, id: FrameId) -> Result<Span, Malformed> {
+        let frame = self.sent_frame(id).ok_or(Malformed("a frame was rejected but never sent"))?;
+        frame.upto = Vector::default();
+        let span = frame.span.clone();
+        self.confirmed.set(span.clone(), Vector::default());
+        self.counters.frames_rejected += 1;
+        Ok(span)
+    }
+
+    pub fn handle_stop(&mut self, span: &Span, batches_sent: u64) {
+        self.wanted.remove(span.clone());
+        self.confirmed.set(span.clone(), Vector::default());
+        self.stops.insert(span.clone(), Stop { mine: self.batches_sent(), theirs: batches_sent });
+    }
+
+    /// A frame from the peer shows what it has on its disk.
+    pub fn hear(&mut self, batch: u64, frame: &Frame) {
+        self.raise(&frame.span, &frame.upto, |stop| batch < stop.theirs);
+    }
+
+    fn raise(&mut self, span: &Span, upto: &Vector, is_void: impl Fn(&Stop) -> bool) {
+        let void = self.stops.overlapping(span).filter(|(_, stop)| is_void(stop));
+        let void: Spans = void.map(|(span, _)| span.clone()).collect();
+        void.gaps(span).for_each(|span| self.confirmed.raise(&span, upto));
+    }
+}

@@ -1,0 +1,291 @@
+//! The receiving half of a link.
+//!
+//! Frames are merged strictly in order. While the first waits for evidence of its removals, later batches are
+//! unpacked and compared, so that many chunks share the round trips.
+
+mod removals;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Frame, Knowledge, Now, Span, Spans, probe};
+use cellmesh_replica::{Lsn, Refusal, Replica, Snapshot, Source, Verdict};
+use parking_lot::Mutex;
+
+use self::removals::Search;
+use crate::budget::Share;
+use crate::peer::Peer;
+use crate::spans::{within, without};
+use crate::wire::{Batch, Decompressor, FrameCodec, FrameId, Message, ToReceiver, ToSender, pack_knowledge};
+use crate::{Config, Error, Lane, Step};
+
+/// What the receiving half is told between polls.
+pub(crate) enum Event {
+    Spans(Spans),
+    Batch(Batch),
+    Message(ToReceiver),
+}
+
+/// A frame that waits its turn.
+struct Held {
+    id: FrameId,
+    frame: Frame,
+    search: Search,
+    /// Whether its `base` was not yet covered, so that it must wait for the frames before it.
+    early: bool,
+}
+
+/// What came of trying the first held frame.
+enum Attempt {
+    Merged,
+    Rejected,
+    /// A part was merged, and the rest is next.
+    Continued,
+    /// Evidence is on its way.
+    Waiting,
+    Later,
+}
+
+pub(crate) struct Receiver {
+    config: Arc<Config>,
+    source: Source,
+    peer: Arc<Mutex<Peer>>,
+    share: Share,
+    spans: Spans,
+    /// What the peer has been told to send.
+    wanted: Spans,
+    packed: VecDeque<Batch>,
+    decompressor: Decompressor,
+    codec: FrameCodec,
+    batches_unpacked: u64,
+    held: VecDeque<Held>,
+    /// The last confirmation that was queued.
+    confirmed: (u64, usize),
+    /// Answers in order, each with the place in the log that must be synced before it leaves.
+    answers: VecDeque<(Lsn, ToSender)>,
+    /// The place in the log of all that was merged or told so far.
+    lsn: Lsn,
+}
+
+impl Receiver {
+    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
+        Self {
+            config,
+            source,
+            peer,
+            share,
+            spans: Spans::new(),
+            wanted: Spans::new(),
+            packed: VecDeque::new(),
+            decompressor: Decompressor::default(),
+            codec: FrameCodec::default(),
+            batches_unpacked: 0,
+            held: VecDeque::new(),
+            confirmed: (0, 0),
+            answers: VecDeque::new(),
+            lsn: Lsn::default(),
+        }
+    }
+
+    /// The bytes of the batches that wait to be unpacked.
+    pub fn packed_bytes(&self) -> usize {
+        self.packed.iter().map(|batch| batch.bytes.len()).sum()
+    }
+
+    /// Takes the events, and does about one batch's work.
+    pub fn poll(&mut self, events: Vec<Event>, replica: &Replica, now: Now) -> Result<Step, Error> {
+        let mut step = Step::default();
+        events.into_iter().for_each(|event| self.handle(event, replica));
+        self.update_wanted(replica);
+        if self.wanted != self.spans {
+            step.again_at(now.uptime + 4 * self.config.retry);
+        }
+        if self.held.is_empty() {
+            self.unpack()?;
+        }
+        match self.merge_batch(replica, now, &mut step)? {
+            Attempt::Later => step.again_at(now.uptime + self.config.retry),
+            Attempt::Waiting => {
+                let worked = self.compare_ahead(replica, &mut step)? || self.unpack()?;
+                worked.then(|| step.again_at(now.uptime));
+            }
+            _ if !self.held.is_empty() || !self.packed.is_empty() => step.again_at(now.uptime),
+            _ => (),
+        }
+        self.confirm();
+        let synced = replica.synced();
+        while let Some((_, answer)) = self.answers.pop_front_if(|(lsn, _)| *lsn <= synced) {
+            step.send(Lane::Control, &Message::ToSender(answer));
+        }
+        step.backlog = self.share.is_busy();
+        step.on_synced = self.answers.front().map(|(lsn, _)| *lsn);
+        Ok(step)
+    }
+
+    fn handle(&mut self, event: Event, replica: &Replica) {
+        match event {
+            Event::Spans(spans) => {
+                // A span that goes and comes back between two polls may have been dropped meanwhile.
+                self.stop(without(&self.wanted, &spans));
+                self.spans = spans;
+            }
+            Event::Batch(batch) => self.packed.push_back(batch),
+            Event::Message(ToReceiver::Ask(span)) => self.want(within(&self.wanted, &span).into_iter().collect(), replica),
+            Event::Message(ToReceiver::Evidence(id, evidence)) => {
+                if let Some(held) = self.held.iter_mut().find(|held| held.id == id) {
+                    held.search.handle_evidence(evidence);
+                }
+            }
+            Event::Message(ToReceiver::Backlog(backlog)) => self.share.set_busy(backlog.bytes > 0),
+        }
+    }
+
+    /// Wants just the link's spans that the replica accepts. A leaving replica pauses frames this way.
+    fn update_wanted(&mut self, replica: &Replica) {
+        let open: Spans = self.spans.intersection(&replica.accepted()).collect();
+        if open != self.wanted {
+            self.stop(without(&self.wanted, &open));
+            self.want(without(&open, &self.wanted), replica);
+        }
+    }
+
+    fn want(&mut self, spans: Spans, replica: &Replica) {
+        if spans.is_empty() {
+            return;
+        }
+        let mut knowledge = Knowledge::default();
+        for span in spans.iter() {
+            let (known, lsn) = replica.latest(span);
+            knowledge.join(&known);
+            self.lsn = self.lsn.max(lsn);
+            self.wanted.insert(span.clone());
+        }
+        self.answer(ToSender::Want { spans: spans.into_iter().collect(), knowledge: pack_knowledge(&knowledge).into() });
+    }
+
+    fn stop(&mut self, spans: Spans) {
+        if !spans.is_empty() {
+            self.wanted = without(&self.wanted, &spans);
+            let batches_sent = self.peer.lock().batches_sent();
+            self.answer(ToSender::Stop { spans: spans.into_iter().collect(), batches_sent });
+        }
+    }
+
+    fn answer(&mut self, answer: ToSender) {
+        self.answers.push_back((self.lsn, answer));
+    }
+
+    /// Confirms the batches that are through, and grants credit when it changes much.
+    fn confirm(&mut self) {
+        let batches = self.held.front().map_or(self.batches_unpacked, |held| held.id.batch);
+        let credit_bytes =
+            if self.share.is_busy() { self.share.bytes(&self.config) } else { self.config.share_bytes_min };
+        if batches > self.confirmed.0 || credit_bytes > 2 * self.confirmed.1 {
+            self.confirmed = (batches, credit_bytes);
+            self.answer(ToSender::Ack { batches, credit_bytes });
+        }
+    }
+
+    /// Unpacks the next batch. Returns whether there was one.
+    fn unpack(&mut self) -> Result<bool, Error> {
+        let Some(Batch { packing, bytes }) = self.packed.pop_front() else { return Ok(false) };
+        let parcels = self.codec.decode(&self.decompressor.unpack(packing, &bytes)?)?;
+        let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
+        self.batches_unpacked += 1;
+        for (index, parcel) in parcels.into_iter().enumerate() {
+            peer.hear(batch, &parcel.frame);
+            let search = Search::new(parcel.summary);
+            self.held.push_back(Held { id: FrameId { batch, index }, frame: parcel.frame, search, early: false });
+        }
+        Ok(true)
+    }
+
+    /// Merges held frames to the end of the first batch, or until one has to wait.
+    fn merge_batch(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
+        let batch = self.held.front().map(|held| held.id.batch);
+        while let Some(mut held) = self.held.pop_front_if(|held| Some(held.id.batch) == batch) {
+            match self.attempt(&mut held, replica, now, step) {
+                Ok(Attempt::Merged) => (),
+                Ok(Attempt::Rejected) | Err(Refusal::NotAccepted) => self.answer(ToSender::Reject(held.id)),
+                Ok(unfinished) => {
+                    self.held.push_front(held);
+                    return Ok(unfinished);
+                }
+                Err(Refusal::Busy | Refusal::DiskFull) => {
+                    self.held.push_front(held);
+                    return Ok(Attempt::Later);
+                }
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+        Ok(Attempt::Merged)
+    }
+
+    fn attempt(&mut self, held: &mut Held, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Refusal> {
+        if !self.is_wanted(&held.frame.span) {
+            return Ok(Attempt::Rejected);
+        }
+        if held.search.can_compare() || matches!(held.search, Search::Listed(_)) {
+            let (known, _) = replica.latest(&held.frame.span);
+            if !known.covers(&held.frame.span, &held.frame.base) {
+                return Ok(Attempt::Rejected);
+            }
+            if known.covers(&held.frame.span, &held.frame.upto) {
+                held.search = Search::Done;
+            } else {
+                replica.check_writable()?;
+                let Some(snapshot) = snapshot_for(&held.frame, replica)? else { return Ok(Attempt::Later) };
+                if let Search::Listed(list) = &held.search {
+                    let (first, rest) = removals::by_list(&held.frame, list, &snapshot, self.config.compared_items_max)?;
+                    return Ok(match (self.accept(&first, replica, now)?, rest) {
+                        (Attempt::Merged, Some(rest)) => {
+                            held.frame = rest;
+                            Attempt::Continued
+                        }
+                        (attempt, _) => attempt,
+                    });
+                }
+                compare(held, &snapshot, &self.config, step)?;
+            }
+        }
+        if matches!(held.search, Search::Done) { self.accept(&held.frame, replica, now) } else { Ok(Attempt::Waiting) }
+    }
+
+    fn is_wanted(&self, span: &Span) -> bool {
+        self.wanted.gaps(span).next().is_none()
+    }
+
+    fn accept(&mut self, frame: &Frame, replica: &Replica, now: Now) -> Result<Attempt, Refusal> {
+        Ok(match replica.accept(frame, self.source, now)? {
+            Verdict::Accepted(lsn) => {
+                self.lsn = self.lsn.max(lsn);
+                Attempt::Merged
+            }
+            Verdict::Rejected { .. } => Attempt::Rejected,
+        })
+    }
+
+    /// Compares one chunk that is not yet first. Returns whether there was one.
+    fn compare_ahead(&mut self, replica: &Replica, step: &mut Step) -> Result<bool, Refusal> {
+        let Some(held) = self.held.iter_mut().find(|held| held.search.can_compare() && !held.early) else {
+            return Ok(false);
+        };
+        probe!("sync: a chunk was compared ahead of its turn");
+        match snapshot_for(&held.frame, replica)? {
+            Some(snapshot) => compare(held, &snapshot, &self.config, step)?,
+            None => held.early = true,
+        }
+        Ok(true)
+    }
+}
+
+fn snapshot_for(frame: &Frame, replica: &Replica) -> Result<Option<Snapshot>, Refusal> {
+    Ok(Some(replica.snapshot(&frame.span)?).filter(|snapshot| snapshot.knowledge().covers(&frame.span, &frame.base)))
+}
+
+fn compare(held: &mut Held, snapshot: &Snapshot, config: &Config, step: &mut Step) -> Result<(), Refusal> {
+    if let Some(need) = held.search.compare(&mut held.frame, snapshot, config.compared_items_max)? {
+        step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
+    }
+    Ok(())
+}

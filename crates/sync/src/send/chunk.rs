@@ -1,0 +1,86 @@
+//! One chunk of a sweep: the items that the peer lacks, and the fingerprints of all the others.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Frame, Part, Position, Span, Vector, probe};
+use cellmesh_replica::{Refusal, Snapshot};
+
+use crate::fingerprint::Fingerprinter;
+use crate::spans::{border_between, push_unit};
+use crate::weight;
+
+/// What is left of a batch.
+#[derive(Clone, Copy)]
+pub(super) struct Room {
+    pub weight: usize,
+    pub compared_items: usize,
+}
+
+impl Room {
+    pub fn is_used_up(self) -> bool {
+        self.weight == 0 || self.compared_items == 0
+    }
+}
+
+pub(super) struct Chunk {
+    /// Every item with a version that `base` lacks.
+    pub frame: Frame,
+    /// The versions of all other items. Whatever else the peer has, of what both have seen, was removed here.
+    pub fingerprints: Vec<u64>,
+    /// The bytes of all that was passed, sent or not.
+    pub scanned_bytes: usize,
+}
+
+impl Chunk {
+    /// Scans from the start of the span until the room is used up. The snapshot must know `upto` all over it.
+    pub fn scan(snapshot: &Snapshot, span: Span, base: Vector, upto: Vector, room: &mut Room) -> Result<Self, Refusal> {
+        let frame = Frame { span: span.clone(), base, upto, swept: true, keys: Vec::new() };
+        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0 };
+        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes } = &mut chunk;
+        let is_new = |part: &Part| part.versions.iter().any(|version| !base.has(version.dot));
+        // A key may take as much room again before it is cut, so that only large collections are.
+        let (spare, mut spare_left) = (*room, *room);
+        let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
+        snapshot.scan(&span, |stored| {
+            let same_key = last.as_ref().is_some_and(|last| (last.0, &last.1) == (stored.position, &stored.key));
+            if let Some((position, key)) = &last
+                && room.is_used_up()
+                && (!same_key || spare_left.is_used_up())
+            {
+                if same_key {
+                    probe!("sync: a chunk ended inside a key");
+                }
+                reached.end = border_between((*position, key), stored.position, &stored.key, &stored.unit.name);
+                return ControlFlow::Break(());
+            }
+            let (mut weight, compared_before) = (0, fingerprints.len());
+            if !same_key {
+                (last, spare_left) = (Some((stored.position, stored.key.clone())), spare);
+                *scanned_bytes += stored.key.len();
+            }
+            *scanned_bytes += stored.content_bytes();
+            for part in stored.unit.parts.iter().filter(|part| !is_new(part)) {
+                let fingerprinter = Fingerprinter::new(&stored.key, &stored.unit.name);
+                fingerprints.extend(part.versions.iter().map(|version| fingerprinter.of(&part.name, version.dot)));
+            }
+            if stored.unit.parts.iter().any(is_new) {
+                match snapshot.load(&stored, is_new) {
+                    Ok(unit) => {
+                        weight = weight::OVERHEAD_BYTES + stored.key.len() + weight::of_unit(&unit);
+                        push_unit(keys, stored.position, &stored.key, unit);
+                    }
+                    Err(refusal) => {
+                        failure = Err(refusal);
+                        return ControlFlow::Break(());
+                    }
+                }
+            }
+            for room in [&mut *room, &mut spare_left] {
+                room.weight = room.weight.saturating_sub(weight);
+                room.compared_items = room.compared_items.saturating_sub(fingerprints.len() - compared_before);
+            }
+            ControlFlow::Continue(())
+        })?;
+        failure.map(|()| chunk)
+    }
+}

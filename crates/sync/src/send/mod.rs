@@ -1,0 +1,347 @@
+//! The sending half of a link.
+//!
+//! Each place that both ends sync is in one of three states: waiting to hear what the peer knows, unswept, or
+//! followed in history. A chunk that is sent moves its span from the second to the third.
+
+mod chunk;
+mod outlet;
+mod queue;
+mod resume;
+mod sweep;
+mod tail;
+mod timer;
+mod window;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{Border, Knowledge, Position, Span, Spans, probe};
+use cellmesh_replica::{Replica, Source};
+use parking_lot::Mutex;
+use rangemap::RangeMap;
+
+use self::chunk::{Chunk, Room};
+use self::outlet::{Load, Outlet};
+use self::sweep::Sweep;
+use self::tail::Tail;
+use self::timer::WindowTimer;
+use crate::budget::Share;
+use crate::peer::Peer;
+use crate::sketch::{Evidence, Need};
+use crate::spans::{Priorities, entries_within, overlay, within, without};
+use crate::wire::{FrameId, Malformed, Message, ToReceiver};
+use crate::{Backlog, Config, Error, Lane, Path, Step, weight};
+
+/// What the peer said that it knows is used for this long. After that it is asked again.
+const WANT_FRESH: Duration = Duration::from_secs(2);
+
+/// How often the peer is told of a backlog.
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+
+/// What the sending half is told between polls.
+pub(crate) enum Event {
+    Spans(Spans),
+    Priorities(Priorities),
+    RateLimit(Option<u64>),
+    Hurry,
+    Wanted(Spans),
+    Stopped(Spans),
+    Rejected(Span),
+    Need(FrameId, Need),
+}
+
+pub(crate) struct Sender {
+    config: Arc<Config>,
+    source: Source,
+    peer: Arc<Mutex<Peer>>,
+    share: Share,
+    spans: Spans,
+    /// When the peer last said that it wants each span.
+    wanted_at: RangeMap<Border, Duration>,
+    /// The spans that are unswept or followed.
+    running: Spans,
+    /// What the frames so far tell the peer.
+    told: Knowledge,
+    tail: Tail,
+    sweep: Sweep,
+    timer: WindowTimer,
+    outlet: Outlet,
+    /// At equal priority, the tail and the sweep take turns.
+    sweep_is_next: bool,
+    /// The end of history at the last poll.
+    history_seen: u64,
+    reported_at: Duration,
+}
+
+impl Sender {
+    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
+        Self {
+            config,
+            source,
+            peer,
+            share,
+            spans: Spans::new(),
+            wanted_at: RangeMap::new(),
+            running: Spans::new(),
+            told: Knowledge::default(),
+            tail: Tail::new(source),
+            sweep: Sweep::default(),
+            timer: WindowTimer::default(),
+            outlet: Outlet::new(),
+            sweep_is_next: false,
+            history_seen: 0,
+            reported_at: Duration::ZERO,
+        }
+    }
+
+    /// Takes the events, and sends at most one batch.
+    pub fn poll(&mut self, events: Vec<Event>, replica: &Replica, path: Path, now: Duration) -> Result<Step, Error> {
+        let mut step = Step::default();
+        for event in events {
+            self.handle(event, replica, now, &mut step)?;
+        }
+        let published = replica.published();
+        let share_bytes = self.share.bytes(&self.config);
+        for span in self.tail.read(replica, &self.config, share_bytes) {
+            self.sweep.add(span);
+        }
+        let credit_bytes = self.credit_bytes(share_bytes);
+        if self.timer.closes(&self.tail, !self.sweep.is_done(), share_bytes, &self.config, path, now) {
+            self.tail.close_window();
+        }
+        self.timer.note_published(published.lsn, self.tail.window.is_empty());
+        if self.has_backlog() && self.peer.lock().weight_in_flight() < credit_bytes {
+            match self.outlet.blocked_until(&self.config, path, now) {
+                Some(later) => step.again_at(later),
+                None => self.send_batch(replica, path, credit_bytes, now, &mut step)?,
+            }
+        }
+        step.backlog = self.has_backlog();
+        self.share.set_busy(step.backlog);
+        self.report(replica, path, now, &mut step);
+        if !self.has_backlog()
+            && let Some(rest_at) = self.outlet.rest_at(&self.config)
+        {
+            if now >= rest_at {
+                self.outlet.rest();
+                self.launch(Load::default(), path, now, &mut step);
+            } else {
+                step.again_at(rest_at);
+            }
+        }
+        let busy_history = std::mem::replace(&mut self.history_seen, published.history.end) != published.history.end;
+        if !self.running.is_empty() {
+            self.timer.wait(&self.tail, !self.sweep.is_done(), busy_history, &self.config, path, now, &mut step);
+        }
+        Ok(step)
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.tail.queue.weight() > 0 || !self.sweep.is_done()
+    }
+
+    /// The peer bounds what it must hold, and this end the fingerprints that it must keep.
+    fn credit_bytes(&self, share_bytes: usize) -> usize {
+        self.peer.lock().credit_bytes.min(share_bytes).max(1)
+    }
+
+    fn handle(&mut self, event: Event, replica: &Replica, now: Duration, step: &mut Step) -> Result<(), Error> {
+        match event {
+            Event::Spans(spans) => {
+                let old = std::mem::replace(&mut self.spans, spans);
+                without(&old, &self.spans).iter().for_each(|span| self.halt(span));
+                let added = without(&self.spans, &old);
+                let wanted: Vec<_> = added.iter().flat_map(|span| entries_within(&self.wanted_at, span)).collect();
+                for (span, wanted_at) in wanted {
+                    if now <= wanted_at + WANT_FRESH { self.start(&span, replica) } else { ask(span, step) }
+                }
+            }
+            Event::Priorities(priorities) => {
+                self.tail.queue.reorder(&priorities);
+                self.tail.priorities = priorities;
+                self.sweep.replan();
+            }
+            Event::RateLimit(bytes_per_second) => self.outlet.bytes_per_second_max = bytes_per_second,
+            Event::Hurry => self.timer.hurry(replica.synced()),
+            Event::Wanted(spans) => {
+                spans.iter().for_each(|span| self.wanted_at.insert(span.clone(), now));
+                let shared: Spans = spans.intersection(&self.spans).collect();
+                without(&shared, &self.running).iter().for_each(|span| self.start(span, replica));
+            }
+            Event::Stopped(spans) => {
+                for span in spans {
+                    self.halt(&span);
+                    self.wanted_at.remove(span);
+                }
+            }
+            Event::Rejected(span) => {
+                probe!("sync: a frame was rejected");
+                self.halt(&span);
+                ask(span, step);
+            }
+            Event::Need(id, need) => {
+                let mut peer = self.peer.lock();
+                peer.counters.needs_answered += 1;
+                // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.
+                let Some(frame) = peer.sent_frame(id) else { return Ok(()) };
+                let set = frame.fingerprints.clone().ok_or(Malformed("symbols were asked of a frame that has none"))?;
+                drop(peer);
+                if let Need::Symbols(range) = &need {
+                    self.sweep.note_need(range.end, set.len());
+                }
+                step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Evidence(id, Evidence::of(&set, &need))));
+            }
+        }
+        Ok(())
+    }
+
+    /// What the peer will know of a span once all that was sent has arrived.
+    fn expected(&self, span: &Span) -> Knowledge {
+        expected(&self.peer, &self.told, span)
+    }
+
+    fn start(&mut self, span: &Span, replica: &Replica) {
+        let window_bytes = self.share.bytes(&self.config) / 2;
+        let cursors = resume::cursors(replica, &self.config, self.source, &self.expected(span), span, window_bytes);
+        cursors.gaps(span).for_each(|gap| self.sweep.add(gap));
+        cursors.into_iter().for_each(|(piece, position)| self.tail.follow(piece, position));
+        self.running.insert(span.clone());
+        self.timer.hurry(replica.synced());
+    }
+
+    fn halt(&mut self, span: &Span) {
+        for span in within(&self.running, span) {
+            self.tail.abandon(&span);
+            self.sweep.remove(span.clone());
+            self.told.set(span.clone(), Default::default());
+            self.running.remove(span);
+        }
+    }
+
+    fn send_batch(
+        &mut self,
+        replica: &Replica,
+        path: Path,
+        credit_bytes: usize,
+        now: Duration,
+        step: &mut Step,
+    ) -> Result<(), Error> {
+        let weight_max = self.outlet.batch_weight(&self.config, path, credit_bytes);
+        self.plan_sweep(replica);
+        let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
+        let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
+        self.sweep_is_next = !sweeps;
+        let load = if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
+        // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
+        step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
+        if !load.is_empty() {
+            let wire_bytes = self.launch(load, path, now, step);
+            self.timer.note_sent(if sweeps { 0 } else { wire_bytes });
+        }
+        Ok(())
+    }
+
+    fn plan_sweep(&mut self, replica: &Replica) {
+        let theirs = |span: &Span| expected(&self.peer, &self.told, span);
+        self.sweep.plan(&replica.published().knowledge, theirs, &self.tail.priorities);
+    }
+
+    /// Takes queued frames down to this priority.
+    fn load_tail(&mut self, weight_max: usize, priority_min: Option<i64>) -> Load {
+        let mut load = Load::default();
+        while load.weight() < weight_max
+            && self.tail.queue.priority() >= priority_min
+            && let Some((frame, weight)) = self.tail.queue.pop(weight_max)
+        {
+            let mut peer = self.peer.lock();
+            if !frame.base.covers(&frame.upto) && !peer.confirmed.covers(&frame.span, &frame.upto) {
+                peer.counters.tail_frames_sent += 1;
+                load.add(frame, weight);
+            }
+        }
+        load
+    }
+
+    /// Scans chunks, each from a fresh snapshot, so that its tail starts close to the end of history.
+    fn load_chunks(&mut self, replica: &Replica, weight_max: usize) -> Result<Load, Error> {
+        let mut load = Load::default();
+        let mut room = Room { weight: weight_max, compared_items: self.config.compared_items_max };
+        let priority_min = self.tail.queue.priority();
+        while !room.is_used_up()
+            && let Some((span, _)) = self.sweep.next().filter(|(_, priority)| Some(*priority) >= priority_min)
+        {
+            let snapshot = replica.snapshot(&span)?;
+            for (mut piece, upto, base) in overlay(snapshot.knowledge(), &self.expected(&span), &span) {
+                if !base.covers(&upto) {
+                    let chunk = Chunk::scan(&snapshot, piece, base, upto, &mut room)?;
+                    piece = chunk.frame.span.clone();
+                    room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
+                    self.load_chunk(chunk, &mut load);
+                }
+                self.sweep.remove(piece.clone());
+                self.tail.follow(piece, snapshot.history_position());
+                if room.is_used_up() {
+                    break;
+                }
+            }
+        }
+        self.sweep.note_batch(&self.config);
+        Ok(load)
+    }
+
+    fn load_chunk(&mut self, chunk: Chunk, load: &mut Load) {
+        self.peer.lock().counters.chunks_sent += 1;
+        self.sweep.note_chunk(&chunk);
+        let weight = weight::of_frame(&chunk.frame);
+        if chunk.frame.base.meet(&chunk.frame.upto).is_empty() || planted::on(Bug::RevivedRemoval) {
+            load.add(chunk.frame, weight);
+        } else {
+            let symbols = self.sweep.symbols_for(&chunk);
+            load.add_compared(chunk.frame, weight, chunk.fingerprints, symbols);
+        }
+    }
+
+    /// Returns the bytes on the wire.
+    fn launch(&mut self, load: Load, path: Path, now: Duration, step: &mut Step) -> usize {
+        load.tell(&mut self.told);
+        let (message, flight) = self.outlet.pack(load, path, self.has_backlog(), now);
+        let wire_bytes = flight.wire_bytes;
+        self.peer.lock().launch(flight);
+        step.messages.push((Lane::Bulk, message));
+        wire_bytes
+    }
+
+    /// Tells the peer when a backlog begins and ends, and now and then how large it is.
+    fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
+        let reported = self.peer.lock().outgoing;
+        if self.has_backlog() == (reported.bytes > 0) && (!self.has_backlog() || now < self.reported_at + REPORT_EVERY) {
+            return;
+        }
+        let mut backlog = Backlog::default();
+        if self.has_backlog() {
+            self.plan_sweep(replica);
+            let weight = self.tail.queue.weight() as f64 + self.sweep.weight_left(replica);
+            backlog.bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
+            backlog.milliseconds = backlog.bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path);
+        }
+        self.reported_at = now;
+        self.peer.lock().outgoing = backlog;
+        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
+    }
+}
+
+fn expected(peer: &Mutex<Peer>, told: &Knowledge, span: &Span) -> Knowledge {
+    let mut expected = told.within(span);
+    expected.join(&peer.lock().confirmed.within(span));
+    expected
+}
+
+fn ask(span: Span, step: &mut Step) {
+    step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Ask(span)));
+}
+
+fn stored_bytes(replica: &Replica, span: &Span) -> u64 {
+    let [first, last] = [&span.start, &span.end].map(|border| border.position().unwrap_or(Position(u64::MAX)));
+    replica.bytes_in(first..=last)
+}

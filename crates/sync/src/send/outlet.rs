@@ -1,0 +1,159 @@
+//! Turns frames into batches on the wire, and decides when and how large.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Frame, Knowledge};
+
+use crate::peer::{Flight, SentFrame};
+use crate::sketch::Summary;
+use crate::wire::{Batch, Compressor, FrameCodec, Message, Parcel};
+use crate::{Config, Path};
+
+/// The network's queue is kept at least this full, so that it can find out that the link is faster.
+const QUEUED_BYTES_MIN: usize = 64 << 10;
+
+/// Below this rate the link is so slow that a higher zstd level costs little CPU.
+const SLOW_BYTES_PER_SECOND: u64 = 1_000_000;
+/// Above this rate the default zstd level would hold the link back.
+const FAST_BYTES_PER_SECOND: u64 = 20_000_000;
+/// A change of level starts the stream anew, and a link's rate is not known at once.
+const LEVEL_HOLD: Duration = Duration::from_secs(2);
+
+/// The frames of the next batch.
+#[derive(Default)]
+pub(super) struct Load {
+    parcels: Vec<Parcel>,
+    sent: Vec<SentFrame>,
+    weight: usize,
+}
+
+impl Load {
+    pub fn is_empty(&self) -> bool {
+        self.parcels.is_empty()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Adds a frame. One that merely continues the last joins it, so that their keys are sorted together.
+    pub fn add(&mut self, mut frame: Frame, weight: usize) {
+        self.weight += weight;
+        if let (Some(Parcel { frame: last, summary: None }), Some(sent)) = (self.parcels.last_mut(), self.sent.last_mut())
+            && (&last.span.end, last.swept, &last.base, &last.upto)
+                == (&frame.span.start, frame.swept, &frame.base, &frame.upto)
+            && !crate::spans::is_inside_key(&frame.span.start)
+        {
+            last.keys.append(&mut frame.keys);
+            (last.span.end, sent.span.end) = (frame.span.end.clone(), frame.span.end);
+        } else {
+            self.push(frame.into(), None);
+        }
+    }
+
+    /// Adds a chunk whose removals the peer must find.
+    pub fn add_compared(&mut self, frame: Frame, weight: usize, fingerprints: Vec<u64>, symbols: usize) {
+        self.weight += weight + size_of_val(&fingerprints[..]);
+        self.push(Parcel { frame, summary: Some(Summary::of(&fingerprints, symbols)) }, Some(fingerprints.into()));
+    }
+
+    fn push(&mut self, parcel: Parcel, fingerprints: Option<Arc<[u64]>>) {
+        self.sent.push(SentFrame { span: parcel.frame.span.clone(), upto: parcel.frame.upto.clone(), fingerprints });
+        self.parcels.push(parcel);
+    }
+
+    /// Raises the knowledge by all that the batch tells.
+    pub fn tell(&self, knowledge: &mut Knowledge) {
+        self.sent.iter().for_each(|frame| knowledge.raise(&frame.span, &frame.upto));
+    }
+}
+
+pub(super) struct Outlet {
+    codec: FrameCodec,
+    compressor: Compressor,
+    level: i32,
+    level_since: Option<Duration>,
+    last_batch_at: Duration,
+    /// Sums over recent batches, of their weight and of their bytes on the wire.
+    recent: (f64, f64),
+    pub bytes_per_second_max: Option<u64>,
+    /// When the bytes so far will have been paid for under the rate limit.
+    paid_at: Duration,
+}
+
+impl Outlet {
+    pub fn new() -> Self {
+        Self {
+            codec: FrameCodec::default(),
+            compressor: Compressor::default(),
+            level: zstd::DEFAULT_COMPRESSION_LEVEL,
+            level_since: None,
+            last_batch_at: Duration::ZERO,
+            recent: (2.0, 1.0),
+            bytes_per_second_max: None,
+            paid_at: Duration::ZERO,
+        }
+    }
+
+    pub fn wire_bytes_per_weight(&self) -> f64 {
+        self.recent.1 / self.recent.0
+    }
+
+    pub fn bytes_per_second(&self, path: Path) -> u64 {
+        path.bytes_per_second.min(self.bytes_per_second_max.unwrap_or(u64::MAX)).max(1)
+    }
+
+    fn batch_wire_bytes(&self, config: &Config, path: Path) -> f64 {
+        self.bytes_per_second(path) as f64 * config.batch_time.as_secs_f64()
+    }
+
+    /// The weight to fill a batch to. Several must fit in the credit, or the link would stop and go.
+    pub fn batch_weight(&self, config: &Config, path: Path, credit_bytes: usize) -> usize {
+        let weight = (self.batch_wire_bytes(config, path) / self.wire_bytes_per_weight()) as usize;
+        weight.min(config.batch_bytes_max).min(credit_bytes / 8).max(config.batch_bytes_min)
+    }
+
+    /// When to look again, if no batch may be made now. One that is made late is made from fresher data.
+    pub fn blocked_until(&self, config: &Config, path: Path, now: Duration) -> Option<Duration> {
+        let enough_bytes = (self.batch_wire_bytes(config, path) as usize).max(QUEUED_BYTES_MIN);
+        let sent_in = Duration::from_secs_f64(path.queued_bytes as f64 / path.bytes_per_second.max(1) as f64);
+        let pause = (sent_in / 4).min(config.retry).max(Duration::from_millis(1));
+        let queued_until = (path.queued_bytes >= enough_bytes).then(|| now + pause);
+        queued_until.max(Some(self.paid_at).filter(|paid_at| *paid_at > now))
+    }
+
+    /// Packs a batch. Only a link with a backlog shows its real rate.
+    pub fn pack(&mut self, load: Load, path: Path, backlog: bool, now: Duration) -> (Bytes, Flight) {
+        if backlog && now >= *self.level_since.get_or_insert(now) + LEVEL_HOLD {
+            self.level_since = Some(now);
+            self.level = match self.bytes_per_second(path) {
+                ..SLOW_BYTES_PER_SECOND => 7,
+                FAST_BYTES_PER_SECOND.. => 1,
+                _ => zstd::DEFAULT_COMPRESSION_LEVEL,
+            };
+        }
+        let (packing, bytes) = self.compressor.pack(&self.codec.encode(&load.parcels), self.level);
+        let message = Message::Batch(Batch { packing, bytes: bytes.into() }).encode();
+        const KEPT: f64 = 0.8;
+        self.recent = (self.recent.0 * KEPT + load.weight as f64 + 1.0, self.recent.1 * KEPT + message.len() as f64);
+        self.last_batch_at = now;
+        if let Some(rate) = self.bytes_per_second_max {
+            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(message.len() as f64 / rate.max(1) as f64);
+        }
+        let flight = Flight { frames: load.sent, weight: load.weight, wire_bytes: message.len() };
+        (message, flight)
+    }
+
+    /// When the compressor will have been idle for long enough to free it.
+    pub fn rest_at(&self, config: &Config) -> Option<Duration> {
+        self.compressor.is_open().then(|| self.last_batch_at + config.compressor_idle)
+    }
+
+    /// Frees the compressor. An empty batch then frees the peer's side.
+    pub fn rest(&mut self) {
+        self.compressor.close();
+        (self.level, self.level_since) = (zstd::DEFAULT_COMPRESSION_LEVEL, None);
+    }
+}

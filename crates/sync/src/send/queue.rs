@@ -1,0 +1,123 @@
+//! Frames that are ready to send, in order of priority. Frames over any one place keep their order.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, Span, Spans, overlap, probe};
+
+use crate::spans::{Priorities, border_between, push_unit};
+use crate::weight;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    /// Each frame with its weight. No level is empty.
+    levels: BTreeMap<i64, VecDeque<(Frame, usize)>>,
+    weight: usize,
+}
+
+impl Queue {
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// The priority of the next frame, if there is one.
+    pub fn priority(&self) -> Option<i64> {
+        self.levels.last_key_value().map(|(priority, _)| *priority)
+    }
+
+    pub fn push(&mut self, frame: Frame, priorities: &Priorities) {
+        match priorities.pieces(&frame.span).as_slice() {
+            [(_, priority)] => self.push_at(*priority, frame),
+            pieces => {
+                for (span, priority) in pieces {
+                    frame.within(span).into_iter().for_each(|piece| self.push_at(*priority, piece));
+                }
+            }
+        }
+    }
+
+    fn push_at(&mut self, priority: i64, frame: Frame) {
+        let weight = weight::of_frame(&frame);
+        self.weight += weight;
+        self.levels.entry(priority).or_default().push_back((frame, weight));
+    }
+
+    /// Takes the next frame, or its first piece if it weighs much more than `weight_max`. Returns its weight too.
+    pub fn pop(&mut self, weight_max: usize) -> Option<(Frame, usize)> {
+        let mut level = self.levels.last_entry()?;
+        let frames = level.get_mut();
+        if let Some((frame, weight)) = frames.pop_front_if(|(_, weight)| *weight > 2 * weight_max) {
+            probe!("sync: a window was cut into several frames");
+            self.weight -= weight;
+            for piece in cut(frame, weight_max).into_iter().rev() {
+                let weight = weight::of_frame(&piece);
+                self.weight += weight;
+                frames.push_front((piece, weight));
+            }
+        }
+        let (frame, weight) = frames.pop_front()?;
+        self.weight -= weight;
+        if frames.is_empty() {
+            level.remove();
+        }
+        Some((frame, weight))
+    }
+
+    /// Forgets all that lies in the span.
+    pub fn discard(&mut self, span: &Span) {
+        if self.levels.values().flatten().all(|(frame, _)| overlap(&frame.span, span).is_none()) {
+            return;
+        }
+        let unwanted = Spans::from_iter([span.clone()]);
+        for (priority, frames) in std::mem::take(self).levels {
+            for (frame, _) in frames {
+                if unwanted.overlaps(&frame.span) {
+                    let kept = unwanted.gaps(&frame.span).filter_map(|gap| frame.within(&gap));
+                    kept.for_each(|piece| self.push_at(priority, piece));
+                } else {
+                    self.push_at(priority, frame);
+                }
+            }
+        }
+    }
+
+    pub fn reorder(&mut self, priorities: &Priorities) {
+        std::mem::take(self).levels.into_values().flatten().for_each(|(frame, _)| self.push(frame, priorities));
+    }
+}
+
+/// Cuts a frame into pieces of about this weight. Only a key that outweighs a piece is cut inside.
+fn cut(frame: Frame, weight_max: usize) -> Vec<Frame> {
+    let Frame { span, base, upto, swept, keys } = frame;
+    let piece_from = |start: Border| Frame {
+        span: start..span.end.clone(),
+        base: base.clone(),
+        upto: upto.clone(),
+        swept,
+        keys: Vec::new(),
+    };
+    let (mut pieces, mut piece, mut filled) = (Vec::new(), piece_from(span.start.clone()), 0);
+    // Counts `weight` more, after starting a new piece at this unit if the open one is full.
+    let mut make_room = |piece: &mut Frame, delta: &KeyDelta, unit: &[u8], weight: usize| {
+        if let Some(last) = piece.keys.last().filter(|_| filled >= weight_max) {
+            piece.span.end = border_between(last.order(), delta.position, &delta.key, unit);
+            pieces.push(std::mem::replace(piece, piece_from(piece.span.end.clone())));
+            filled = 0;
+        }
+        filled += weight;
+    };
+    for mut delta in keys {
+        let weight = weight::of_key(&delta);
+        if weight <= weight_max || delta.units.is_empty() {
+            make_room(&mut piece, &delta, &[], weight);
+            piece.keys.push(delta);
+            continue;
+        }
+        for unit in std::mem::take(&mut delta.units) {
+            make_room(&mut piece, &delta, &unit.name, weight::of_unit(&unit));
+            push_unit(&mut piece.keys, delta.position, &delta.key, unit);
+            piece.keys.last_mut().into_iter().for_each(|last| last.whole = delta.whole);
+        }
+    }
+    pieces.push(piece);
+    pieces
+}

@@ -1,0 +1,95 @@
+//! Where in history a peer can carry on, and where it must be swept.
+
+use cellmesh_crdt::{Border, KeyDelta, Knowledge, Span, Spans, Vector, probe};
+use cellmesh_replica::{Origin, Record, Replica, Source};
+use rangemap::RangeMap;
+
+use crate::spans::{overlay, within};
+use crate::{Config, weight};
+
+/// A sweep scans this many bytes in the time that a slow link takes for one.
+const SCANNED_BYTES_PER_LINK_BYTE: usize = 256;
+
+/// For each part of the span that history serves best, the first record that the peer lacks.
+///
+/// `window_bytes` is what one window can coalesce.
+pub(super) fn cursors(
+    replica: &Replica,
+    config: &Config,
+    peer: Source,
+    theirs: &Knowledge,
+    span: &Span,
+    window_bytes: usize,
+) -> RangeMap<Border, u64> {
+    let published = replica.published();
+    let (mut current, mut search) = (RangeMap::new(), Search::default());
+    for (piece, mine, theirs) in overlay(&published.knowledge, theirs, span) {
+        if theirs.covers(&mine) {
+            current.insert(piece, published.history.end);
+        } else if !theirs.is_empty() {
+            // A peer that knows nothing is always swept: history would tell it of all that is long gone.
+            search.open.insert(piece);
+        }
+    }
+    let mut end = published.history.end;
+    while !search.open.is_empty() && end > published.history.start {
+        let start = end.saturating_sub(config.records_per_read as u64).max(published.history.start);
+        let Some(records) = replica.history(start, (end - start) as usize) else { break };
+        for (offset, record) in records.iter().enumerate().rev() {
+            search.step_back(record, start + offset as u64, peer, theirs);
+        }
+        end = start;
+    }
+    // Beyond one window, hot items go more than once.
+    let wasted = search.known_bytes + search.all_bytes.saturating_sub(window_bytes) / 4;
+    let notable = wasted > config.waste_bytes_free && wasted > search.all_bytes / 16;
+    if notable && wasted.saturating_mul(SCANNED_BYTES_PER_LINK_BYTE) as u64 > super::stored_bytes(replica, span) {
+        probe!("sync: a sweep cost less than history");
+    } else {
+        current.extend(search.found);
+    }
+    current
+}
+
+/// A walk back through history.
+#[derive(Default)]
+struct Search {
+    /// Where the peer covers none of the states passed so far.
+    open: Spans,
+    found: RangeMap<Border, u64>,
+    /// The weight of the records passed.
+    all_bytes: usize,
+    /// The weight in them of items that the peer has.
+    known_bytes: usize,
+}
+
+impl Search {
+    fn step_back(&mut self, record: &Record, position: u64, peer: Source, theirs: &Knowledge) {
+        for (piece, theirs) in within(&self.open, &record.span).iter().flat_map(|open| theirs.pieces(open)) {
+            match &record.origin {
+                Origin::Frame { source, upto, .. } if *source == peer && !theirs.covers(upto) => {
+                    probe!("sync: the peer forgot its own frame");
+                    self.open.remove(piece);
+                    continue;
+                }
+                Origin::Drop => {
+                    self.open.remove(piece);
+                    continue;
+                }
+                Origin::Frame { source, .. } if *source == peer => (),
+                _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
+            }
+            if theirs.covers(&record.before) {
+                self.open.remove(piece.clone());
+                self.found.insert(piece, position);
+            }
+        }
+    }
+
+    fn weigh(&mut self, delta: &KeyDelta, theirs: &Vector) {
+        self.all_bytes += weight::of_key(delta);
+        let parts = delta.units.iter().flat_map(|unit| &unit.parts).filter(|part| !part.versions.is_empty());
+        let known = parts.filter(|part| part.versions.iter().all(|version| theirs.has(version.dot)));
+        self.known_bytes += known.map(weight::of_part).sum::<usize>();
+    }
+}

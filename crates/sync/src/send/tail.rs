@@ -1,0 +1,115 @@
+//! Follows the replica's history, and turns it into frames.
+//!
+//! Records are taken at once, whatever the link can carry, because history is shared and a busy cell turns it
+//! over in a moment.
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, probe};
+use cellmesh_replica::{Origin, Record, Replica, Source};
+use rangemap::RangeMap;
+
+use super::queue::Queue;
+use super::window::Window;
+use crate::Config;
+use crate::spans::{Priorities, entries_within};
+
+pub(super) struct Tail {
+    peer: Source,
+    /// For each span that is followed, the position of the next record to take.
+    cursors: RangeMap<Border, u64>,
+    pub window: Window,
+    pub queue: Queue,
+    pub priorities: Priorities,
+}
+
+impl Tail {
+    pub fn new(peer: Source) -> Self {
+        let (cursors, window, queue, priorities) = Default::default();
+        Self { peer, cursors, window, queue, priorities }
+    }
+
+    pub fn weight(&self) -> usize {
+        self.window.weight() + self.queue.weight()
+    }
+
+    /// Follows a span from this position on. The peer must cover the state just before it.
+    pub fn follow(&mut self, span: Span, position: u64) {
+        self.cursors.insert(span, position);
+    }
+
+    /// Stops following a span, and forgets what was not yet sent of it.
+    pub fn abandon(&mut self, span: &Span) {
+        self.cursors.remove(span.clone());
+        self.window.take(span);
+        self.queue.discard(span);
+    }
+
+    pub fn close_window(&mut self) {
+        self.close_window_over(&RING);
+    }
+
+    fn close_window_over(&mut self, span: &Span) {
+        self.window.take(span).into_iter().for_each(|frame| self.queue.push(frame, &self.priorities));
+    }
+
+    /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
+    pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize) -> Vec<Span> {
+        let (mut lost, head) = (Vec::new(), replica.published().history.end);
+        while let Some(from) = self.cursors.iter().map(|(_, cursor)| *cursor).min().filter(|from| *from < head) {
+            let Some(records) = replica.history(from, config.records_per_read) else {
+                probe!("sync: history ran out under a tail");
+                let behind = self.spans_before(from + 1);
+                behind.iter().for_each(|span| self.abandon(span));
+                lost.extend(behind);
+                continue;
+            };
+            let mut reached = from;
+            for record in &records {
+                if self.weight() >= weight_max {
+                    break;
+                }
+                for (span, cursor) in entries_within(&self.cursors, &record.span) {
+                    if cursor <= reached && !self.take(record, &span, weight_max) {
+                        self.abandon(&span);
+                        lost.push(span);
+                    }
+                }
+                reached += 1;
+            }
+            if reached == from {
+                break;
+            }
+            self.spans_before(reached).into_iter().for_each(|span| self.cursors.insert(span, reached));
+        }
+        lost
+    }
+
+    fn spans_before(&self, position: u64) -> Vec<Span> {
+        self.cursors.iter().filter(|(_, cursor)| **cursor < position).map(|(span, _)| span.clone()).collect()
+    }
+
+    /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
+    fn take(&mut self, record: &Record, span: &Span, weight_max: usize) -> bool {
+        match &record.origin {
+            Origin::Drop => return false,
+            Origin::Frame { source, upto, swept: false } if *source == self.peer => {
+                self.window.add_echo(record, span, upto);
+            }
+            Origin::Local | Origin::Frame { swept: false, .. } => self.window.add(record, span),
+            // A swept record is a window by itself, and the peer's own is an empty one.
+            Origin::Frame { source, .. } if *source == self.peer => self.close_window_over(span),
+            Origin::Frame { .. } if self.weight() >= weight_max / 2 => {
+                // Chunks come faster than this link carries them. Sweeping them later spares the other spans.
+                probe!("sync: a chunk was left for a later sweep");
+                return false;
+            }
+            Origin::Frame { .. } => {
+                probe!("sync: a chunk was passed on");
+                self.close_window_over(span);
+                let keys = KeyDelta::all_within(&record.keys, span).collect();
+                let (base, upto) = (record.before.clone(), record.after.clone());
+                self.queue.push(Frame { span: span.clone(), base, upto, swept: true, keys }, &self.priorities);
+            }
+        }
+        true
+    }
+}

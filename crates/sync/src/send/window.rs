@@ -1,0 +1,161 @@
+//! The open window: history records coalesced, so that an item touched many times is sent once.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Part, Position, Span, Unit, Vector, overlap, probe};
+use cellmesh_replica::Record;
+use itertools::Itertools;
+use rangemap::RangeMap;
+
+use crate::spans::{entries_within, is_inside_key, merge_keys, push_unit};
+use crate::weight;
+
+/// The sender's knowledge at a window's two ends.
+#[derive(Clone, PartialEq, Eq)]
+struct Ends {
+    base: Vector,
+    upto: Vector,
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    ends: RangeMap<Border, Ends>,
+    /// The last state of each item to send.
+    units: BTreeMap<Border, Unit>,
+    /// The keys that were touched whole, each over as much of it as its record covered.
+    wholes: RangeMap<Border, (Position, Blob)>,
+    weight: usize,
+}
+
+impl Window {
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Adds the part of a record that lies in the span.
+    pub fn add(&mut self, record: &Record, span: &Span) {
+        let opened = self.ends.gaps(span).map(|gap| (gap, record.before.clone())).collect_vec();
+        let extended = entries_within(&self.ends, span).into_iter().map(|(piece, ends)| (piece, ends.base));
+        for (piece, base) in extended.chain(opened) {
+            self.ends.insert(piece, Ends { base, upto: record.after.clone() });
+        }
+        for delta in KeyDelta::all_within(&record.keys, span) {
+            if delta.whole && !planted::on(Bug::RevivedRemoval) {
+                let whole = key_span(&delta, span);
+                self.take_units(&whole).for_each(drop);
+                self.weight += whole_weight(self.wholes.overlaps(&whole));
+                self.wholes.insert(whole, (delta.position, delta.key.clone()));
+            }
+            for unit in delta.units {
+                self.list(Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() }, unit);
+            }
+        }
+    }
+
+    /// Adds the part of a record that came from the peer itself, in a frame that reached `their_upto`.
+    ///
+    /// Its items are not sent back. But an item that is sent anyway must go in its last state, whoever caused that.
+    pub fn add_echo(&mut self, record: &Record, span: &Span, their_upto: &Vector) {
+        let open = entries_within(&self.ends, span);
+        if open.is_empty() {
+            return;
+        }
+        for (piece, ends) in open {
+            self.ends.insert(piece, Ends { base: ends.base.join(their_upto), upto: record.after.clone() });
+        }
+        for delta in KeyDelta::all_within(&record.keys, span) {
+            if delta.whole {
+                for part in self.units.range_mut(key_span(&delta, span)).flat_map(|(_, unit)| &mut unit.parts) {
+                    self.weight -= weight::of_part(part);
+                    part.versions.clear();
+                    self.weight += weight::of_part(part);
+                }
+            }
+            for mut unit in delta.units {
+                let border = Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() };
+                if !self.wholes.contains_key(&border) {
+                    let Some(listed) = self.units.get(&border) else { continue };
+                    unit.parts.retain(|part| listed.find(&part.name).is_ok());
+                }
+                probe!("sync: the peer changed an item that a window sends");
+                self.list(border, unit);
+            }
+        }
+    }
+
+    fn list(&mut self, border: Border, unit: Unit) {
+        let listed = self.units.entry(border).or_insert_with_key(|border| {
+            let empty = Unit::named(unit.name.clone());
+            self.weight += entry_weight(border, &empty);
+            empty
+        });
+        let planted_out = |part: &Part| planted::on(Bug::RevivedRemoval) && part.versions.is_empty();
+        for part in unit.parts.into_iter().filter(|part| !planted_out(part)) {
+            self.weight += weight::of_part(&part);
+            self.weight -= listed.find(&part.name).map_or(0, |index| weight::of_part(&listed.parts[index]));
+            listed.list(part);
+        }
+    }
+
+    /// Closes the window over the span, and returns its frames.
+    pub fn take(&mut self, span: &Span) -> Vec<Frame> {
+        let mut frames = Vec::new();
+        for (piece, Ends { base, upto }) in entries_within(&self.ends, span) {
+            // A frame says "whole" of all of a key that lies in it, so it must end where the mark does.
+            let marks = self.wholes.overlapping(&piece).flat_map(|(whole, _)| [&whole.start, &whole.end]);
+            let cuts = marks.filter(|border| is_inside_key(border) && piece.contains(border)).cloned().collect_vec();
+            for (start, end) in [piece.start].into_iter().chain(cuts).chain([piece.end]).dedup().tuple_windows() {
+                let keys = self.take_keys(&(start.clone()..end.clone()));
+                frames.push(Frame { span: start..end, base: base.clone(), upto: upto.clone(), swept: false, keys });
+            }
+        }
+        self.ends.remove(span.clone());
+        if self.is_empty() {
+            self.weight = 0;
+        }
+        frames
+    }
+
+    fn take_keys(&mut self, span: &Span) -> Vec<KeyDelta> {
+        let mark = |(_, (position, key)): (&Span, &(Position, Blob))| KeyDelta {
+            position: *position,
+            key: key.clone(),
+            whole: true,
+            ..KeyDelta::default()
+        };
+        let wholes = self.wholes.overlapping(span).map(mark).collect_vec();
+        self.wholes.remove(span.clone());
+        let mut keys = Vec::new();
+        for (border, unit) in self.take_units(span) {
+            if let Border::At { position, key, .. } = border {
+                push_unit(&mut keys, position, &key, unit);
+            }
+        }
+        merge_keys(wholes, keys)
+    }
+
+    fn take_units(&mut self, span: &Span) -> impl Iterator<Item = (Border, Unit)> {
+        let taken = self.units.extract_if(span.clone(), |_, _| true);
+        taken.inspect(|(border, unit)| self.weight -= entry_weight(border, unit))
+    }
+}
+
+/// As much of a delta's key as lies in the span that the delta was cut to.
+fn key_span(delta: &KeyDelta, span: &Span) -> Span {
+    overlap(span, &Border::around_key(delta.position, &delta.key)).expect("the delta lies in the span")
+}
+
+/// Marks are weighed when they are first made, and given back only when the whole window closes.
+fn whole_weight(marked_before: bool) -> usize {
+    if marked_before { 0 } else { 2 * weight::OVERHEAD_BYTES }
+}
+
+fn entry_weight(border: &Border, unit: &Unit) -> usize {
+    let key_bytes = if let Border::At { key, .. } = border { key.len() } else { 0 };
+    weight::OVERHEAD_BYTES + key_bytes + weight::of_unit(unit)
+}

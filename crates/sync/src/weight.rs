@@ -1,0 +1,22 @@
+//! About how much memory decoded items take. Batches, credit and the budget are all counted in it.
+
+use cellmesh_crdt::{Frame, KeyDelta, Part, Unit};
+
+/// What a key or a part takes besides its bytes.
+pub(crate) const OVERHEAD_BYTES: usize = 96;
+
+pub(crate) fn of_part(part: &Part) -> usize {
+    OVERHEAD_BYTES + part.name.len() + part.versions.iter().map(|version| version.payload.len()).sum::<usize>()
+}
+
+pub(crate) fn of_unit(unit: &Unit) -> usize {
+    unit.name.len() + unit.parts.iter().map(of_part).sum::<usize>()
+}
+
+pub(crate) fn of_key(delta: &KeyDelta) -> usize {
+    OVERHEAD_BYTES + delta.key.len() + delta.units.iter().map(of_unit).sum::<usize>()
+}
+
+pub(crate) fn of_frame(frame: &Frame) -> usize {
+    4 * OVERHEAD_BYTES + frame.keys.iter().map(of_key).sum::<usize>()
+}

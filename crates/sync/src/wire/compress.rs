@@ -1,0 +1,114 @@
+//! One zstd stream for each direction of a link, so that a small batch gains from the ones before it.
+//!
+//! A stream takes a few megabytes at each end. It opens with the first batch that is worth it, and an idle link
+//! closes it.
+
+use std::io::Write;
+
+use serde::{Deserialize, Serialize};
+use zstd::stream::raw::{self, Operation};
+
+use super::Malformed;
+use super::column::Column;
+
+/// The stream looks back one megabyte.
+const WINDOW_LOG: u32 = 20;
+
+/// A batch below this size does not open a stream.
+const WORTH_A_STREAM_BYTES: usize = 400;
+
+/// A column from this size on gets a zstd block, and so entropy tables, of its own.
+const WORTH_A_BLOCK_BYTES: usize = 200;
+
+/// No batch unpacks to more. Only one that holds a huge unit comes near.
+const UNPACKED_BYTES_MAX: usize = 2 << 30;
+
+/// How a batch's bytes are packed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Packing {
+    /// Not at all. Any stream has ended.
+    Plain,
+    /// As the start of a new stream.
+    Opening,
+    /// As more of the open stream.
+    Continuing,
+}
+
+#[derive(Default)]
+pub(crate) struct Compressor {
+    stream: Option<(i32, zstd::Encoder<'static, Vec<u8>>)>,
+}
+
+impl Compressor {
+    pub fn is_open(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    /// Frees the stream. The next small batch tells the other end.
+    pub fn close(&mut self) {
+        self.stream = None;
+    }
+
+    /// Packs the columns end to end. A change of level starts a new stream.
+    pub fn pack(&mut self, columns: &[Column], level: i32) -> (Packing, Vec<u8>) {
+        self.try_pack(columns, level).expect("compressing in memory fails only when memory does")
+    }
+
+    fn try_pack(&mut self, columns: &[Column], level: i32) -> std::io::Result<(Packing, Vec<u8>)> {
+        let small = columns.iter().map(|column| column.0.len()).sum::<usize>() < WORTH_A_STREAM_BYTES;
+        let (packing, stream) = match &mut self.stream {
+            Some((open_level, stream)) if small || *open_level == level => (Packing::Continuing, stream),
+            None if small => return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect())),
+            slot => {
+                let mut stream = zstd::Encoder::new(Vec::new(), level)?;
+                stream.window_log(WINDOW_LOG)?;
+                (Packing::Opening, &mut slot.insert((level, stream)).1)
+            }
+        };
+        let mut block_bytes = 0;
+        for Column(bytes) in columns {
+            if bytes.len() >= WORTH_A_BLOCK_BYTES || block_bytes >= WORTH_A_BLOCK_BYTES {
+                stream.flush()?;
+                block_bytes = 0;
+            }
+            stream.write_all(bytes)?;
+            block_bytes += bytes.len();
+        }
+        stream.flush()?;
+        Ok((packing, std::mem::take(stream.get_mut())))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Decompressor {
+    stream: Option<raw::Decoder<'static>>,
+}
+
+impl Decompressor {
+    pub fn unpack(&mut self, packing: Packing, packed: &[u8]) -> Result<Vec<u8>, Malformed> {
+        let damaged = |_| Malformed("a batch does not decompress");
+        let stream = match packing {
+            Packing::Plain => {
+                self.stream = None;
+                return Ok(packed.to_vec());
+            }
+            Packing::Opening => {
+                let stream = self.stream.insert(raw::Decoder::new().map_err(damaged)?);
+                stream.set_parameter(raw::DParameter::WindowLogMax(WINDOW_LOG)).map_err(damaged)?;
+                stream
+            }
+            Packing::Continuing => self.stream.as_mut().ok_or(Malformed("a batch continues no stream"))?,
+        };
+        let (mut input, mut unpacked) = (raw::InBuffer::around(packed), Vec::new());
+        // A full buffer may hide more output, even when all the input is read.
+        while input.pos() < packed.len() || unpacked.len() == unpacked.capacity() {
+            if unpacked.len() >= UNPACKED_BYTES_MAX {
+                return Err(Malformed("a batch is too large"));
+            }
+            unpacked.reserve(4 * packed.len() + 1);
+            let filled = unpacked.len();
+            stream.run(&mut input, &mut raw::OutBuffer::around_pos(&mut unpacked, filled)).map_err(damaged)?;
+        }
+        Ok(unpacked)
+    }
+}

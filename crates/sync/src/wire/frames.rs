@@ -1,0 +1,109 @@
+//! A batch of frames as columns. Each batch builds on the ones before it, so they must be read in order.
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
+
+use super::Malformed;
+use super::column::{Column, Cursor};
+use super::items::{COLUMNS, ItemReader, ItemWriter};
+use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
+use crate::sketch::Summary;
+
+/// A frame on the wire. A sweep's chunk comes with a summary of what it leaves out, from which the receiver finds
+/// the removals before it merges.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Parcel {
+    pub frame: Frame,
+    pub summary: Option<Summary>,
+}
+
+impl From<Frame> for Parcel {
+    fn from(frame: Frame) -> Self {
+        Self { frame, summary: None }
+    }
+}
+
+/// What both ends remember of the frames so far.
+pub(crate) struct FrameCodec {
+    actors: Actors,
+    /// The last `upto` of each stretch, which is nearly always the next `base` there.
+    uptos: Knowledge,
+    span: Span,
+    base: Vector,
+    upto: Vector,
+    time_ms: u64,
+}
+
+impl Default for FrameCodec {
+    fn default() -> Self {
+        let (actors, uptos, base, upto) = Default::default();
+        Self { actors, uptos, span: Border::End..Border::End, base, upto, time_ms: 0 }
+    }
+}
+
+impl FrameCodec {
+    /// The columns of a batch. The first holds the others' lengths and the frames' headers.
+    pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
+        let (mut headers, mut items) = (Column::default(), ItemWriter::default());
+        headers.count(parcels.len());
+        for Parcel { frame, summary } in parcels {
+            put_span(&frame.span, &self.span, &mut headers);
+            let last_here = self.uptos.at(&frame.span.start);
+            put_vector(&frame.base, &[&last_here, &self.base], &mut self.actors, &mut headers);
+            put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
+            headers.put(&(frame.swept, summary));
+            self.remember(frame);
+            items.put_keys(&frame.keys);
+        }
+        let columns = items.finish(&mut self.actors, &mut self.time_ms);
+        let mut head = Column::default();
+        columns.iter().for_each(|column| head.count(column.0.len()));
+        head.bytes(&headers.0);
+        std::iter::once(head).chain(columns).collect()
+    }
+
+    /// Reads the columns of [`Self::encode`], laid end to end.
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<Parcel>, Malformed> {
+        let mut input = Cursor(bytes);
+        let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
+        let mut parcels = Vec::new();
+        for _ in 0..input.count()? {
+            let span = get_span(&self.span, &mut input)?;
+            let base = get_vector(&[&self.uptos.at(&span.start), &self.base], &mut self.actors, &mut input)?;
+            let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input)?;
+            let (swept, summary) = input.get()?;
+            let frame = Frame { span, base, upto, swept, keys: Vec::new() };
+            self.remember(&frame);
+            parcels.push(Parcel { frame, summary });
+        }
+        let mut columns = [Cursor::default(); COLUMNS];
+        for (column, length) in columns.iter_mut().zip(lengths) {
+            *column = Cursor(input.bytes(length)?);
+        }
+        let mut items = ItemReader::new(columns, &mut self.actors, &mut self.time_ms)?;
+        for Parcel { frame, .. } in &mut parcels {
+            frame.keys = items.get_keys()?;
+            check(frame)?;
+        }
+        Ok(parcels)
+    }
+
+    fn remember(&mut self, frame: &Frame) {
+        self.uptos.set(frame.span.clone(), frame.upto.clone());
+        (self.span, self.base, self.upto) = (frame.span.clone(), frame.base.clone(), frame.upto.clone());
+    }
+}
+
+/// Refuses a frame that would leave the replica with data that its knowledge does not account for.
+fn check(frame: &Frame) -> Result<(), Malformed> {
+    let inside = |delta: &KeyDelta| {
+        let mut ends = delta.units.first().into_iter().chain(delta.units.last());
+        overlap(&frame.span, &Border::around_key(delta.position, &delta.key)).is_some()
+            && ends.all(|unit| frame.span.contains(&Border::at(delta.position, &delta.key, &unit.name)))
+    };
+    if !frame.keys.first().into_iter().chain(frame.keys.last()).all(inside) {
+        return Err(Malformed("a frame lists an item outside its span"));
+    }
+    let parts = frame.keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
+    let covered = parts.flat_map(|part| &part.versions).all(|version| frame.upto.has(version.dot));
+    covered.then_some(()).ok_or(Malformed("a frame lists a version that it does not cover"))
+}

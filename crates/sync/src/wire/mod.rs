@@ -1,0 +1,100 @@
+//! The messages of a link, and their bytes.
+//!
+//! Each end has a sending half and a receiving half. A message is the format's version, the half that it is for,
+//! and its postcard encoding. Batches go on the bulk lane and all else on the control lane.
+
+mod column;
+mod compress;
+mod frames;
+mod items;
+#[cfg(test)]
+mod tests;
+mod vectors;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Span, Spans};
+use serde::{Deserialize, Serialize};
+
+use column::{Column, Cursor};
+pub(crate) use compress::{Compressor, Decompressor, Packing};
+pub(crate) use frames::{FrameCodec, Parcel};
+pub(crate) use vectors::{pack_knowledge, unpack_knowledge};
+
+use crate::{Backlog, Error};
+use crate::sketch::{Evidence, Need};
+
+/// The version of this format.
+pub(crate) const VERSION: u8 = 1;
+
+/// Why some bytes are not a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub(crate) &'static str);
+
+/// Names a frame on a link: the number of its batch, from 0, and its index there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FrameId {
+    pub batch: u64,
+    pub index: usize,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Batch(Batch),
+    ToSender(ToSender),
+    ToReceiver(ToReceiver),
+}
+
+/// Frames, packed. Batches are numbered by their order on the bulk lane.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    pub packing: Packing,
+    pub bytes: Bytes,
+}
+
+/// What a receiving half says.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToSender {
+    /// Send me these spans. I durably know this much of them.
+    Want { spans: Vec<Span>, knowledge: Bytes },
+    /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
+    Stop { spans: Vec<Span>, batches_sent: u64 },
+    /// I did not merge all of this frame.
+    Reject(FrameId),
+    /// All else in the first `batches` batches is on my disk, and this much more may be under way.
+    Ack { batches: u64, credit_bytes: usize },
+    /// I need more to find the removals of this chunk.
+    Need(FrameId, Need),
+}
+
+/// What a sending half says, besides batches.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ToReceiver {
+    /// Say again what you know of this span.
+    Ask(Span),
+    /// The answer to [`ToSender::Need`].
+    Evidence(FrameId, Evidence),
+    /// About this much is still to come, besides the open window.
+    Backlog(Backlog),
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        let mut out = Column::default();
+        out.put(&(VERSION, self));
+        out.0.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
+        let mut input = Cursor(bytes);
+        match input.get()? {
+            VERSION => Ok(input.get()?),
+            theirs => Err(Error::Version { theirs }),
+        }
+    }
+}
+
+/// The spans of a message as a set. The set's own type cannot hold an empty span.
+pub(crate) fn span_set(spans: Vec<Span>) -> Spans {
+    spans.into_iter().filter(|span| !span.is_empty()).collect()
+}
