@@ -5,7 +5,7 @@ use cellmesh_net::Network;
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
 use crate::listen::listen;
-use crate::{Clock, MeshHandle, Storage};
+use crate::{Clock, MeshHandle, Storage, Syncer};
 
 /// What the command line says about one cell.
 #[derive(Clone, Debug)]
@@ -42,7 +42,8 @@ impl Cell {
 
         let storage = Storage::start(&options.folder.data_path(), options.memory_bytes, options.threads)?;
         let clock = Clock::start();
-        let _mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, clock)?;
+        let syncer = Syncer::start(&network, storage.clone(), clock, options);
+        let _mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
 
         network.start(peer_listener);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");

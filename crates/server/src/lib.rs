@@ -8,8 +8,10 @@ mod listen;
 mod mesh;
 mod spec;
 mod storage;
+mod sync;
 
 pub use cell::{Cell, Options};
 pub use clock::Clock;
 pub use mesh::MeshHandle;
 pub use storage::Storage;
+pub use sync::Syncer;

@@ -18,7 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::spec::spec_of;
-use crate::{Clock, Storage, consensus};
+use crate::{Clock, Storage, Syncer, consensus};
 
 /// The control messages that may wait for the mesh. A link that would add more is closed, and starts afresh.
 const QUEUED_BYTES_MAX: usize = 64 << 20;
@@ -26,6 +26,8 @@ const QUEUED_BYTES_MAX: usize = 64 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// A busy replica publishes hundreds of times a second, and the mesh need not look each time.
 const REPLICA_LOOK_GAP: Duration = Duration::from_millis(4);
+/// A link's backlog counts for the mesh once it takes longer than this.
+const NOTABLE_BACKLOG: Duration = Duration::from_secs(1);
 
 type Outcome = Result<Version, ProposalError>;
 
@@ -54,6 +56,7 @@ impl MeshHandle {
         data: &Path,
         network: &Network,
         storage: &Storage,
+        syncer: &Syncer,
         clock: Clock,
     ) -> Result<Self> {
         let cores = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core);
@@ -80,6 +83,7 @@ impl MeshHandle {
             consensus: consensus.clone(),
             network: network.clone(),
             storage: storage.clone(),
+            syncer: syncer.clone(),
             clock,
             links: BTreeMap::new(),
             wants: BTreeMap::new(),
@@ -155,6 +159,7 @@ struct Driver {
     consensus: Option<Arc<Consensus>>,
     network: Network,
     storage: Storage,
+    syncer: Syncer,
     clock: Clock,
     /// The links as the mesh knows them, so that what it meant for one never goes to that one's successor.
     links: BTreeMap<CellId, Link>,
@@ -210,6 +215,7 @@ impl Driver {
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }
+        self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
         for effect in self.mesh.poll(now) {
             self.perform(effect);
         }
@@ -226,6 +232,7 @@ impl Driver {
             Effect::Sync(cell, spans) => {
                 if let Some(link) = self.links.get(&cell) {
                     tracing::debug!(peer = %link.peer(), ?spans, "syncing");
+                    self.syncer.set_spans(link, spans);
                 }
             }
             Effect::Close(cell, reason) => drop(self.links.remove(&cell).map(|link| link.close(reason))),
@@ -270,6 +277,7 @@ impl Driver {
         tracing::debug!(version = map.version(), "heard a map");
         self.known.send_replace(Some(map.clone()));
         self.storage.replica().keep_history(map.cells().len() > 1);
+        self.syncer.set_priorities(map.priorities().map(|(span, priority)| (span.clone(), priority)).collect());
         for cell in map.cells() {
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
         }

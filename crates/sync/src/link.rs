@@ -220,19 +220,23 @@ impl Link {
         self.peer.lock().confirmed.covers(span, vector)
     }
 
+    /// The time that the longer of the two backlogs is expected to take.
+    pub fn backlog_time(&self) -> Duration {
+        let peer = self.peer.lock();
+        Duration::from_millis(peer.incoming.milliseconds.max(peer.outgoing.milliseconds))
+    }
+
     /// The state of the link.
     pub fn status(&self, replica: &Replica) -> Status {
         let (spans, published) = (self.inbox.lock().spans.clone(), replica.published());
         let peer = self.peer.lock();
         let level = |span: &Span| {
             let theirs = peer.confirmed.within(span);
-            peer.wanted.gaps(span).next().is_none()
-                && theirs == published.knowledge.within(span)
-                && theirs == replica.latest(span).0
+            theirs == published.knowledge.within(span) && theirs == replica.latest(span).0
         };
         let mut outgoing = peer.outgoing;
         outgoing.bytes += peer.wire_bytes_in_flight() as u64;
-        let caught_up = peer.incoming.bytes == 0 && spans.iter().all(level);
+        let caught_up = peer.incoming.bytes == 0 && peer.wanted == spans && spans.iter().all(level);
         Status { caught_up, outgoing, incoming: peer.incoming, counters: peer.counters }
     }
 }

@@ -98,7 +98,9 @@ pub(crate) fn difference(mine: &[u64], their_symbols: &[Symbol], their_tallies: 
         let symbol = symbols[index];
         if symbol.holds_just_one() {
             found.push(symbol.sum);
-            toggle_all(&mut symbols, symbol.sum, |index, left| candidates.extend(left.holds_just_one().then_some(index)));
+            toggle_all(&mut symbols, symbol.sum, |index, left| {
+                candidates.extend(left.holds_just_one().then_some(index))
+            });
         }
     }
     if symbols.first() == Some(&Symbol::default()) {

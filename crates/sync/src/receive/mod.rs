@@ -130,7 +130,9 @@ impl Receiver {
                 self.spans = spans;
             }
             Event::Batch(batch) => self.packed.push_back(batch),
-            Event::Message(ToReceiver::Ask(span)) => self.want(within(&self.wanted, &span).into_iter().collect(), replica),
+            Event::Message(ToReceiver::Ask(span)) => {
+                self.want(within(&self.wanted, &span).into_iter().collect(), replica)
+            }
             Event::Message(ToReceiver::Evidence(id, evidence)) => {
                 if let Some(held) = self.held.iter_mut().find(|held| held.id == id) {
                     held.search.handle_evidence(evidence);
@@ -160,7 +162,10 @@ impl Receiver {
             self.lsn = self.lsn.max(lsn);
             self.wanted.insert(span.clone());
         }
-        self.answer(ToSender::Want { spans: spans.into_iter().collect(), knowledge: pack_knowledge(&knowledge).into() });
+        self.answer(ToSender::Want {
+            spans: spans.into_iter().collect(),
+            knowledge: pack_knowledge(&knowledge).into(),
+        });
     }
 
     fn stop(&mut self, spans: Spans) {
@@ -236,7 +241,8 @@ impl Receiver {
                 replica.check_writable()?;
                 let Some(snapshot) = snapshot_for(&held.frame, replica)? else { return Ok(Attempt::Later) };
                 if let Search::Listed(list) = &held.search {
-                    let (first, rest) = removals::by_list(&held.frame, list, &snapshot, self.config.compared_items_max)?;
+                    let (first, rest) =
+                        removals::by_list(&held.frame, list, &snapshot, self.config.compared_items_max)?;
                     return Ok(match (self.accept(&first, replica, now)?, rest) {
                         (Attempt::Merged, Some(rest)) => {
                             held.frame = rest;

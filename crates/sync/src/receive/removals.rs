@@ -55,7 +55,12 @@ impl Search {
     }
 
     /// Lists the removals in the frame, or says what is needed for that. The snapshot must cover the frame's `base`.
-    pub fn compare(&mut self, frame: &mut Frame, snapshot: &Snapshot, items_max: usize) -> Result<Option<Need>, Refusal> {
+    pub fn compare(
+        &mut self,
+        frame: &mut Frame,
+        snapshot: &Snapshot,
+        items_max: usize,
+    ) -> Result<Option<Need>, Refusal> {
         if let Self::Unscanned { tallies, symbols } = self {
             let (tallies, symbols) = (std::mem::take(tallies), std::mem::take(symbols));
             let (mut mine, mut positions) = (Vec::new(), Vec::new());
@@ -74,7 +79,8 @@ impl Search {
             *self = Self::Comparing { tallies, symbols, mine, positions, asked: false };
         }
         let Self::Comparing { tallies, symbols, mine, positions, asked } = self else { return Ok(None) };
-        let difference = match if mine.is_empty() { Ok(Vec::new()) } else { sketch::difference(mine, symbols, tallies) } {
+        let difference = match if mine.is_empty() { Ok(Vec::new()) } else { sketch::difference(mine, symbols, tallies) }
+        {
             Ok(difference) => difference,
             Err(need) => {
                 probe!("sync: more symbols were needed");

@@ -315,7 +315,8 @@ impl Sender {
     /// Tells the peer when a backlog begins and ends, and now and then how large it is.
     fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
         let reported = self.peer.lock().outgoing;
-        if self.has_backlog() == (reported.bytes > 0) && (!self.has_backlog() || now < self.reported_at + REPORT_EVERY) {
+        if self.has_backlog() == (reported.bytes > 0) && (!self.has_backlog() || now < self.reported_at + REPORT_EVERY)
+        {
             return;
         }
         let mut backlog = Backlog::default();

@@ -41,7 +41,8 @@ impl Load {
     /// Adds a frame. One that merely continues the last joins it, so that their keys are sorted together.
     pub fn add(&mut self, mut frame: Frame, weight: usize) {
         self.weight += weight;
-        if let (Some(Parcel { frame: last, summary: None }), Some(sent)) = (self.parcels.last_mut(), self.sent.last_mut())
+        if let (Some(Parcel { frame: last, summary: None }), Some(sent)) =
+            (self.parcels.last_mut(), self.sent.last_mut())
             && (&last.span.end, last.swept, &last.base, &last.upto)
                 == (&frame.span.start, frame.swept, &frame.base, &frame.upto)
             && !crate::spans::is_inside_key(&frame.span.start)

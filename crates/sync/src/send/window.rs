@@ -52,7 +52,10 @@ impl Window {
                 self.wholes.insert(whole, (delta.position, delta.key.clone()));
             }
             for unit in delta.units {
-                self.list(Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() }, unit);
+                self.list(
+                    Border::At { position: delta.position, key: delta.key.clone(), unit: unit.name.clone() },
+                    unit,
+                );
             }
         }
     }

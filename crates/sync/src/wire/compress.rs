@@ -58,7 +58,9 @@ impl Compressor {
         let small = columns.iter().map(|column| column.0.len()).sum::<usize>() < WORTH_A_STREAM_BYTES;
         let (packing, stream) = match &mut self.stream {
             Some((open_level, stream)) if small || *open_level == level => (Packing::Continuing, stream),
-            None if small => return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect())),
+            None if small => {
+                return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect()));
+            }
             slot => {
                 let mut stream = zstd::Encoder::new(Vec::new(), level)?;
                 stream.window_log(WINDOW_LOG)?;

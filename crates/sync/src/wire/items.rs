@@ -180,7 +180,8 @@ impl<'a> ItemReader<'a> {
             for _ in 0..self.shapes.count()? {
                 let (dot, time_ms) = self.stamps.next().ok_or(Malformed("a version has no dot"))?;
                 let length = self.payload_lengths.count()?;
-                let column = if length >= LONG_PAYLOAD_BYTES { &mut self.long_payloads } else { &mut self.short_payloads };
+                let column =
+                    if length >= LONG_PAYLOAD_BYTES { &mut self.long_payloads } else { &mut self.short_payloads };
                 part.versions.push(Version { dot, time_ms, payload: Blob::from(column.bytes(length)?) });
             }
             in_order(&part.versions, |version| &version.dot)?;

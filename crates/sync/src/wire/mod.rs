@@ -20,8 +20,8 @@ pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use frames::{FrameCodec, Parcel};
 pub(crate) use vectors::{pack_knowledge, unpack_knowledge};
 
-use crate::{Backlog, Error};
 use crate::sketch::{Evidence, Need};
+use crate::{Backlog, Error};
 
 /// The version of this format.
 pub(crate) const VERSION: u8 = 1;

@@ -1,0 +1,121 @@
+//! Batches come back as they went in, and no bytes make a decoder panic.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{Actor, Border, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Unit, Vector, Version};
+use itertools::Itertools;
+use proptest::collection::{btree_map, btree_set, vec};
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+use crate::sketch::Summary;
+
+fn dot() -> impl Strategy<Value = Dot> {
+    (0..6_u64, prop_oneof![1..50_u64, 1..u64::MAX]).prop_map(|(actor, sequence)| Dot { actor: Actor(actor), sequence })
+}
+
+fn name() -> impl Strategy<Value = Vec<u8>> {
+    vec(0..3_u8, 0..30)
+}
+
+fn units() -> impl Strategy<Value = Vec<Unit>> {
+    let versions = btree_map(dot(), (prop_oneof![Just(0), any::<u64>()], vec(any::<u8>(), 0..100)), 0..3);
+    let version = |(dot, (time_ms, payload)): (Dot, (u64, Vec<u8>))| Version { dot, time_ms, payload: payload.into() };
+    let part = move |(name, versions): (Vec<u8>, BTreeMap<_, _>)| Part {
+        name: name.into(),
+        versions: versions.into_iter().map(version).collect(),
+    };
+    let unit = move |(name, parts): (Vec<u8>, BTreeMap<_, _>)| Unit {
+        name: name.into(),
+        parts: parts.into_iter().map(part).collect(),
+    };
+    btree_map(name(), btree_map(name(), versions, 0..3), 0..3).prop_map(move |all| all.into_iter().map(unit).collect())
+}
+
+fn parcel() -> impl Strategy<Value = Parcel> {
+    let keys = btree_map(name(), (any::<bool>(), units()), 0..4);
+    let summary = proptest::option::of((vec(any::<u64>(), 0..40), 0..9_usize));
+    (keys, vec(dot(), 0..6), any::<bool>(), summary, any::<u64>()).prop_map(|(keys, base, swept, summary, start)| {
+        let delta = |(key, (whole, units)): (Vec<u8>, (bool, Vec<Unit>))| KeyDelta {
+            position: Position::of(&key),
+            key: key.into(),
+            whole,
+            units: units.into(),
+        };
+        let keys = keys.into_iter().map(delta).sorted_by(|left, right| left.order().cmp(&right.order())).collect_vec();
+        let parts = keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
+        let upto = parts.flat_map(|part| &part.versions).map(|version| version.dot).collect();
+        let span = if keys.is_empty() { Border::before(Position(start))..Border::End } else { RING.clone() };
+        let summary = summary.map(|(set, symbols)| Summary::of(&set, symbols));
+        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys }, summary }
+    })
+}
+
+fn flat(columns: Vec<Column>) -> Vec<u8> {
+    columns.into_iter().flat_map(|column| column.0).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn a_stream_of_batches_comes_back(batches in vec((vec(parcel(), 0..4), 1..4_i32, any::<bool>()), 1..5)) {
+        let (mut encoder, mut decoder) = (FrameCodec::default(), FrameCodec::default());
+        let (mut compressor, mut decompressor) = (Compressor::default(), Decompressor::default());
+        for (parcels, level, rests) in batches {
+            if rests {
+                compressor.close();
+            }
+            let (packing, bytes) = compressor.pack(&encoder.encode(&parcels), level);
+            prop_assert_eq!(decoder.decode(&decompressor.unpack(packing, &bytes)?)?, parcels);
+        }
+    }
+
+    #[test]
+    fn knowledge_comes_back(borders in btree_set(any::<u64>(), 0..9), vectors in vec(vec(dot(), 0..6), 8)) {
+        let spans = BTreeSet::into_iter(borders).map(|position| Border::before(Position(position))).tuple_windows();
+        let pieces = spans.zip(vectors).map(|((start, end), dots)| (start..end, Vector::from(dots)));
+        let knowledge = Knowledge::from(pieces.collect_vec());
+        prop_assert_eq!(unpack_knowledge(&pack_knowledge(&knowledge))?, knowledge);
+    }
+
+    #[test]
+    fn a_damaged_batch_never_panics(parcels in vec(parcel(), 1..3), damage in vec(any::<(usize, u8)>(), 1..4)) {
+        let whole = flat(FrameCodec::default().encode(&parcels));
+        for (place, byte) in damage {
+            let mut bytes = whole.clone();
+            bytes[place % whole.len()] = byte;
+            let _ = FrameCodec::default().decode(&bytes);
+            prop_assert!(FrameCodec::default().decode(&whole[..place % whole.len()]).is_err());
+        }
+    }
+
+    #[test]
+    fn noise_never_panics(noise in vec(prop_oneof![0..4_u8, any::<u8>()], 0..200)) {
+        let _ = Message::decode(&[&[VERSION], &noise[..]].concat());
+        let _ = unpack_knowledge(&noise);
+        let _ = FrameCodec::default().decode(&noise);
+        let _ = Decompressor::default().unpack(Packing::Opening, &noise);
+    }
+}
+
+#[test]
+fn another_format_is_named() {
+    let error = Message::decode(&[9, 0]).unwrap_err();
+    assert_eq!(error.to_string(), "the peer speaks sync format 9, and this cell speaks 1");
+}
+
+#[test]
+fn a_header_does_not_grow_with_the_actors() {
+    let header_bytes = |actors: u64| {
+        let mut codec = FrameCodec::default();
+        let base: Vector = (1..=actors).map(|actor| Dot { actor: Actor(actor), sequence: 7 }).collect();
+        let upto = base.with(Dot { actor: Actor(1), sequence: 8 });
+        let frame =
+            Frame { span: RING.clone(), base: Vector::default(), upto: base.clone(), swept: false, keys: vec![] };
+        codec.encode(&[frame.clone().into()]);
+        flat(codec.encode(&[Frame { base, upto, ..frame }.into()])).len()
+    };
+    assert_eq!(header_bytes(1000), header_bytes(1));
+}

@@ -1,0 +1,258 @@
+//! Drives the data protocol: two tasks for each link, which run its halves on blocking threads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
+use cellmesh_net::{Handler, Lane, Network};
+use cellmesh_sync::{Budget, Config, Error, Half, Link, Pace, Path, Status, Step};
+use parking_lot::RwLock;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, watch};
+
+use crate::{Clock, Options, Storage};
+
+/// The part of a cell's memory that links may fill with frames.
+const MEMORY_DIVISOR: u64 = 8;
+
+/// Moves data between this cell and its peers.
+#[derive(Clone)]
+pub struct Syncer(Arc<Shared>);
+
+struct Shared {
+    storage: Storage,
+    clock: Clock,
+    runtime: Handle,
+    tier: Tier,
+    budget: Arc<Budget>,
+    /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
+    backlog_turns: Semaphore,
+    state: RwLock<State>,
+    changed: watch::Sender<()>,
+}
+
+#[derive(Default)]
+struct State {
+    rate_limits: BTreeMap<CellId, u64>,
+    priorities: Vec<(Span, i64)>,
+    connections: BTreeMap<CellId, Arc<Connection>>,
+}
+
+struct Connection {
+    socket: cellmesh_net::Link,
+    link: Link,
+    send_due: Notify,
+    receive_due: Notify,
+}
+
+impl Syncer {
+    /// Starts syncing over the network's links, for the spans that it is later given.
+    pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options) -> Self {
+        let shared = Arc::new(Shared {
+            storage,
+            clock,
+            runtime: Handle::current(),
+            tier: network.identity().tier,
+            budget: Budget::new((options.memory_bytes / MEMORY_DIVISOR) as usize),
+            backlog_turns: Semaphore::new((options.threads / 2).max(2)),
+            state: RwLock::default(),
+            changed: watch::Sender::default(),
+        });
+        network.add_handler(&[Lane::SyncControl, Lane::SyncBulk], Arc::new(Self(shared.clone())));
+        Self(shared)
+    }
+
+    /// Sets the spans to sync over a link, which starts with none. Data flows where both ends have set a span.
+    pub fn set_spans(&self, socket: &cellmesh_net::Link, spans: Spans) {
+        if let Some(connection) = self.0.connect(socket) {
+            connection.link.set_spans(spans);
+            connection.wake(Half::Send);
+            connection.wake(Half::Receive);
+        }
+    }
+
+    /// Sets the order in which this cell sends backlogs, highest first. The default is 0, and later entries win.
+    pub fn set_priorities(&self, priorities: Vec<(Span, i64)>) {
+        let mut state = self.0.state.write();
+        if state.priorities != priorities {
+            for connection in state.connections.values() {
+                connection.link.set_priorities(&priorities);
+                connection.wake(Half::Send);
+            }
+            state.priorities = priorities;
+        }
+    }
+
+    /// Limits the rate of the frames that this cell sends to a peer.
+    pub fn set_rate_limit(&self, peer: &CellId, bytes_per_second: Option<u64>) {
+        let mut state = self.0.state.write();
+        if let Some(connection) = state.connections.get(peer) {
+            connection.link.set_rate_limit(bytes_per_second);
+            connection.wake(Half::Send);
+        }
+        match bytes_per_second {
+            Some(limit) => state.rate_limits.insert(peer.clone(), limit),
+            None => state.rate_limits.remove(peer),
+        };
+    }
+
+    /// Sends all that is synced so far without waiting for windows to close, since somebody waits on it.
+    pub fn hurry(&self) {
+        for connection in self.0.state.read().connections.values() {
+            connection.link.hurry();
+            connection.wake(Half::Send);
+        }
+    }
+
+    /// What a linked peer is known to have on its disk.
+    pub fn confirmed(&self, peer: &CellId) -> Option<Knowledge> {
+        self.0.state.read().connections.get(peer).map(|connection| connection.link.confirmed())
+    }
+
+    /// The linked peers that are known to have this on their disks, all over the span.
+    pub fn peers_covering(&self, span: &Span, vector: &Vector) -> Vec<CellId> {
+        let state = self.0.state.read();
+        let covering = state.connections.iter().filter(|(_, connection)| connection.link.confirms(span, vector));
+        covering.map(|(peer, _)| peer.clone()).collect()
+    }
+
+    /// The state of each link that is up.
+    pub fn status(&self) -> BTreeMap<CellId, Status> {
+        let (state, replica) = (self.0.state.read(), self.0.storage.replica());
+        state.connections.iter().map(|(peer, connection)| (peer.clone(), connection.link.status(replica))).collect()
+    }
+
+    /// The longest time that any link expects its backlog to take, either way.
+    pub fn backlog_time(&self) -> Duration {
+        let state = self.0.state.read();
+        state.connections.values().map(|connection| connection.link.backlog_time()).max().unwrap_or_default()
+    }
+
+    /// Changes whenever a peer may have confirmed more, and when a link ends.
+    pub fn changed(&self) -> watch::Receiver<()> {
+        self.0.changed.subscribe()
+    }
+}
+
+impl Handler for Syncer {
+    fn link_up(&self, socket: &cellmesh_net::Link) {
+        self.0.connect(socket);
+    }
+
+    fn message(&self, socket: &cellmesh_net::Link, _: Lane, message: Bytes) {
+        let Some(connection) = self.0.connection(socket) else { return };
+        match connection.link.handle_message(&message) {
+            Ok(half) => connection.wake(half),
+            Err(error) => connection.fail(&error),
+        }
+        self.0.changed.send_replace(());
+    }
+
+    fn lane_ready(&self, socket: &cellmesh_net::Link, _: Lane) {
+        self.0.connection(socket).inspect(|connection| connection.wake(Half::Send));
+    }
+
+    fn link_down(&self, socket: &cellmesh_net::Link) {
+        if let Some(connection) = self.0.state.write().connections.remove(socket.peer()) {
+            connection.wake(Half::Send);
+            connection.wake(Half::Receive);
+        }
+        self.0.changed.send_replace(());
+    }
+}
+
+impl Shared {
+    /// The connection over an open link. The mesh may name a link before this handler hears of it.
+    fn connect(self: &Arc<Self>, socket: &cellmesh_net::Link) -> Option<Arc<Connection>> {
+        let (mut state, peer) = (self.state.write(), socket.peer());
+        if !socket.is_open() {
+            return None;
+        }
+        if let Some(connection) = state.connections.get(peer).filter(|known| known.socket.id() == socket.id()) {
+            return Some(connection.clone());
+        }
+        let pace = if (self.tier, socket.peer_tier()) == (Tier::Core, Tier::Core) { Pace::CORE } else { Pace::FIELD };
+        let link = Link::new(peer, Config { pace, ..Config::default() }, &self.budget);
+        link.set_priorities(&state.priorities);
+        link.set_rate_limit(state.rate_limits.get(peer).copied());
+        let connection =
+            Arc::new(Connection { socket: socket.clone(), link, send_due: Notify::new(), receive_due: Notify::new() });
+        for half in [Half::Send, Half::Receive] {
+            self.runtime.spawn(self.clone().run(connection.clone(), half));
+        }
+        state.connections.insert(peer.clone(), connection.clone());
+        Some(connection)
+    }
+
+    fn connection(&self, socket: &cellmesh_net::Link) -> Option<Arc<Connection>> {
+        self.state.read().connections.get(socket.peer()).cloned()
+    }
+
+    /// Polls one half whenever it has work, until the link ends.
+    async fn run(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
+        let (mut published, mut step) = (self.storage.watch_published(), Step::default());
+        while connection.socket.is_open() {
+            let turn = if step.backlog { self.backlog_turns.acquire().await.ok() } else { None };
+            published.mark_unchanged();
+            let (shared, polled) = (self.clone(), connection.clone());
+            step = match tokio::task::spawn_blocking(move || shared.poll(&polled, half)).await {
+                Ok(Ok(step)) => step,
+                Ok(Err(error)) => return connection.fail(&error),
+                Err(ended) => return connection.socket.close(ended),
+            };
+            drop(turn);
+            let again = self.clock.instant_at(step.again.unwrap_or_default());
+            if step.again.is_some() && again <= Instant::now() {
+                continue;
+            }
+            tokio::select! {
+                () = connection.due(half).notified() => (),
+                () = tokio::time::sleep_until(again.into()), if step.again.is_some() => (),
+                _ = published.changed(), if step.on_history => (),
+                synced = self.storage.synced(step.on_synced.unwrap_or_default()), if step.on_synced.is_some() => {
+                    synced.unwrap_or_else(|refusal| connection.fail(&refusal.into()));
+                }
+            }
+        }
+    }
+
+    fn poll(&self, connection: &Connection, half: Half) -> Result<Step, Error> {
+        let Connection { socket, link, .. } = connection;
+        let (replica, now) = (self.storage.replica(), self.clock.now());
+        let path = Path {
+            round_trip: socket.round_trip(),
+            bytes_per_second: socket.rate_bytes_per_second(),
+            queued_bytes: socket.queued_bytes(Lane::SyncBulk),
+        };
+        let mut step = match half {
+            // Frames still in hand from a link that has ended may be from a disk that was replaced.
+            _ if !socket.is_open() => Step::default(),
+            Half::Send => link.poll_send(replica, path, now)?,
+            Half::Receive => link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?,
+        };
+        for (lane, message) in step.messages.drain(..) {
+            socket.send(if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
+        }
+        Ok(step)
+    }
+}
+
+impl Connection {
+    fn due(&self, half: Half) -> &Notify {
+        match half {
+            Half::Send => &self.send_due,
+            Half::Receive => &self.receive_due,
+        }
+    }
+
+    fn wake(&self, half: Half) {
+        self.due(half).notify_one();
+    }
+
+    fn fail(&self, error: &Error) {
+        tracing::warn!(peer = %self.socket.peer(), "ending the link: {error}");
+        self.socket.close(error);
+    }
+}
