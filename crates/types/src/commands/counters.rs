@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::Key;
 use cellmesh_resp::{Reply, parse_integer};
+use itertools::Itertools;
 
 use super::strings::STRING_UNIT;
 use crate::arguments::{Args, integer};
@@ -62,14 +63,21 @@ fn add_integer(entry: &mut Entry, unit_name: &[u8], step: i64, not_integer: Fail
         Some(Text::Plain(text)) => parse_integer(&text).map(i128::from),
         Some(Text::Counter(amount)) => amount.to_i128(),
     };
-    let Some(old) = old else { return Err(not_integer) };
     // A sum that merging took beyond 64 bits can be stepped back into range.
+    let Some(old) = old.filter(|old| i64::try_from(*old).is_ok() || has_several_writers(entry, unit_name)) else {
+        return Err(not_integer);
+    };
     let Ok(new) = i64::try_from(old.saturating_add(step.into())) else {
         let overflow = Failure::new("ERR increment or decrement would overflow");
         return Err(if i64::try_from(old).is_ok() { overflow } else { not_integer });
     };
     add(entry, unit_name, &step.into(), new.into());
     Ok(new.into())
+}
+
+fn has_several_writers(entry: &mut Entry, unit_name: &[u8]) -> bool {
+    let versions = entry.unit(unit_name).into_iter().flat_map(|unit| &unit.parts).flat_map(|part| &part.versions);
+    !versions.map(|version| version.dot.actor).all_equal()
 }
 
 fn add_float(entry: &mut Entry, unit_name: &[u8], step: LongDouble, not_float: Failure) -> Outcome {

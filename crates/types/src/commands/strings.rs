@@ -110,9 +110,9 @@ fn get_and_expire(entry: &mut Entry, args: Args) -> Outcome {
     while let Some(option) = options.next() {
         lifetimes::read_option(keyword(option), b"persist", &mut options, &mut life)?;
     }
-    let life = life.map_or(Ok(Life::Kept), |(option, time)| Life::parse(entry, &option, time, "getex"));
+    let life = life.map_or(Ok(Life::Kept), |(option, time)| Life::parse(entry, &option, time, "getex"))?;
     let Some(text) = get(entry)? else { return Ok(Reply::Null) };
-    match life? {
+    match life {
         Life::Kept => {}
         Life::Endless => entry.set_deadline(None),
         Life::Until(deadline_ms) => entry.set_deadline(Some(deadline_ms)),

@@ -1,0 +1,69 @@
+//! Graphs, cursors and random members: what a comparison with Valkey cannot check.
+
+use std::collections::BTreeSet;
+
+use cellmesh_types::testing::{cells, show};
+use itertools::Itertools;
+
+use crate::script::play;
+
+#[test]
+fn edges_are_listed_from_both_ends_in_byte_order() {
+    play(
+        r#"a: EDGE.ADD g a bc 2.5 {"km":4} = 1; a: EDGE.ADD g ab c 1 = 1; a: EDGE.ADD g a c 3 = 1; a: EDGE.COUNT g = 3;
+        a: EDGE.GET g a bc = [2.5, {"km":4}]; a: EDGE.GET g bc a = nil; a: EDGE.OUT g a = [[bc, 2.5], [c, 3]];
+        a: EDGE.IN g c = [[a, 3], [ab, 1]]; a: EDGE.ADD g a c 4 = 0; a: EDGE.DEL g ab c = 1; a: EDGE.DEL g ab c = 0;
+        a: EDGE.IN g c = [[a, 4]]; a: TYPE g = graph; a: RENAME g h; a: EDGE.GET h a bc = [2.5, {"km":4}]"#,
+    );
+}
+
+#[test]
+fn a_bad_edge_is_refused() {
+    play(
+        "a: EDGE.ADD g a b -1 = ERR an edge's weight must not be negative; \
+         a: EDGE.ADD g a b x = ERR value is not a valid float; \
+         a: EDGE.ADD g a b 1 { = ERR an edge's JSON is not valid: EOF while parsing an object at line 1 column 1; \
+         a: EDGE.ADD g a b 1 1 1 = ERR syntax error; a: EXISTS g = 0",
+    );
+}
+
+#[test]
+fn the_lightest_path_runs_over_all_the_graphs() {
+    play(
+        "a: EDGE.ADD road a d 10; a: EDGE.ADD road a b 1; a: EDGE.ADD road c d 2; a: EDGE.ADD road b a 0; \
+         a: EDGE.ADD sea b c 3.5; a: EDGE.PATH 1 road a d = [10, [a, d]]; \
+         a: EDGE.PATH 3 road none sea a d = [6.5, [a, b, c, d]]; a: EDGE.PATH 2 road sea d a = nil; \
+         a: EDGE.PATH 1 road a a = [0, [a]]; a: EDGE.PATH 2 road a d = ERR syntax error",
+    );
+}
+
+#[test]
+fn a_scan_returns_each_lasting_member_once_while_others_come_and_go_at_two_cells() {
+    let mut cells = cells::<2>();
+    let lasting = (0..500).map(|number| format!("lasting{number}")).sorted().collect_vec();
+    cells[0].run(&format!("SADD k {}", lasting.join(" ")));
+    let (mut cursor, mut found, mut pages) = ("0".to_owned(), Vec::new(), 0);
+    while pages == 0 || cursor != "0" {
+        cells[0].run(&format!("SADD k passing{pages}"));
+        cells[0].run(&format!("SREM k passing{}", pages - 5));
+        cellmesh_types::testing::merge_all(&mut cells);
+        cells.swap(0, 1);
+        let reply = cells[0].call(&[b"SSCAN", b"k", cursor.as_bytes(), b"MATCH", b"last*", b"COUNT", b"7"]);
+        let [next, page] = reply.as_list().unwrap() else { panic!("{reply:?}") };
+        found.extend(page.as_list().unwrap().iter().map(show));
+        (cursor, pages) = (show(next), pages + 1);
+    }
+    assert_eq!(found.into_iter().sorted().collect_vec(), lasting);
+    assert!(pages > 70, "{pages}");
+}
+
+#[test]
+fn random_members_reach_every_member_and_pops_never_repeat() {
+    let [mut cell] = cells();
+    cell.run("SADD k a b c d e");
+    let drawn: BTreeSet<_> = (0..200).map(|_| cell.run("SRANDMEMBER k")).collect();
+    assert_eq!(drawn.iter().join(""), "abcde");
+    assert_eq!(cell.call(&[b"SRANDMEMBER", b"k", b"-9"]).as_list().unwrap().len(), 9);
+    assert_eq!((0..5).map(|_| cell.run("SPOP k")).sorted().join(""), "abcde");
+    assert_eq!(cell.run("SPOP k"), "nil");
+}

@@ -1,0 +1,77 @@
+//! Deadlines, at one cell and across cells.
+
+use cellmesh_types::delete_expired;
+use cellmesh_types::testing::START_MS;
+
+use crate::script::play;
+
+#[test]
+fn a_key_ends_at_its_deadline_with_all_that_was_written_under_it() {
+    play("a: SET k x EX 10; a: PTTL k = 9990; wait 9; a: TTL k = 1; wait 1; a: GET k = nil; a: TTL k = -2");
+    play("a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n; b: SADD k o; a: SADD k p; wait 11; all: EXISTS k = 0");
+    play("a: INCR k; a: EXPIRE k 10; merge; a: INCR k; b: INCR k; all: TTL k = 10; wait 11; all: GET k = nil");
+}
+
+#[test]
+fn an_expired_key_starts_afresh_in_any_type() {
+    play("a: INCRBY k 5; a: EXPIRE k 10; merge; wait 11; b: INCR k = 1; all: GET k = 1; all: TTL k = -1");
+    play("a: ZADD k 1 m; a: ZCARD k = 1; a: EXPIRE k 10; wait 11; a: ZCARD k = 0; a: SADD k n; all: SMEMBERS k = [n]");
+}
+
+#[test]
+fn the_longer_life_wins_even_after_the_shorter_has_ended() {
+    let start = "a: SET k x; merge; a: EXPIRE k 100; b: EXPIRE k 10; wait 20; b: GET k = nil";
+    play(&format!("{start}; all: GET k = x; all: TTL k = 80; wait 90; all: GET k = nil"));
+    play("a: SET k x EX 50; merge; a: PERSIST k; b: EXPIRE k 10; wait 99; all: GET k = x; all: TTL k = -1");
+    play("a: SET k x; merge; a: PERSIST k = 0; b: EXPIRE k 10; wait 20; all: GET k = x");
+    play("a: SET k x; merge; a: EXPIRE k 100; b: EXPIRE k 0; b: GET k = nil; all: GET k = x");
+}
+
+#[test]
+fn commands_that_change_nothing_do_not_end_a_longer_life() {
+    play(
+        "a: SADD k m; merge; a: PERSIST k; b: EXPIRE k 10; wait 20; b: SREM k m = 0; b: EXPIRE k 5 = 0; \
+         b: SET k x XX = nil; all: SMEMBERS k = [m]",
+    );
+}
+
+#[test]
+fn a_deadline_that_saw_another_replaces_it() {
+    play("a: SET k x EX 100; merge; b: EXPIRE k 10; wait 11; all: GET k = nil");
+}
+
+#[test]
+fn a_concurrent_write_outlives_the_deadline() {
+    play("a: SET k x; merge; a: EXPIRE k 10; b: SET k y; all: TTL k = -1; a: APPEND k z; wait 11; all: GET k = yz");
+    let set = "a: SADD k m; merge; a: EXPIRE k 10; b: SADD k n; merge; b: SADD k o; all: SCARD k = 3; wait 11";
+    play(&format!("{set}; all: SMEMBERS k = [n]; all: TTL k = -1; c: SADD k p; all: SMEMBERS k = [n, p]"));
+}
+
+#[test]
+fn only_the_concurrent_increments_outlive_the_deadline() {
+    let counter = "b: INCRBY k 10; merge; a: EXPIRE k 10; b: INCRBY k 3; all: TTL k = 10";
+    play(&format!("{counter}; wait 11; all: GET k = 3; c: INCR k = 4; b: INCRBY k 20 = 23; all: GET k = 24"));
+    play(&format!("{counter}; b: INCRBY k 500; all: GET k = 513; wait 11; all: GET k = 3"));
+    play(
+        "b: HINCRBY k f 1; merge; a: EXPIRE k 10; b: HINCRBY k f 9; merge; a: EXPIRE k 10; b: HINCRBY k f 3; \
+         wait 5; merge; wait 6; all: HGETALL k = [f, 3]",
+    );
+}
+
+#[test]
+fn a_deadline_does_not_pass_to_a_new_key_of_the_same_name() {
+    let [a, ..] = play("a: SADD k m; a: EXPIRE k 10; a: SREM k m");
+    assert_eq!(a.units("k"), []);
+    play(
+        "a: SADD k m; merge; a: EXPIRE k 10; b: DEL k; merge; c: SADD k n; all: TTL k = -1; wait 11; all: SCARD k = 1",
+    );
+}
+
+#[test]
+fn an_unwritten_key_is_deleted_only_once_its_deadline_is_settled() {
+    let [mut a, ..] = play("a: HSET k f 1; a: EXPIRE k 10; wait 60");
+    assert!(!a.with_key("k", |key| delete_expired(key, START_MS + 10_000)));
+    assert_eq!(a.units("k").len(), 2);
+    assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
+    assert_eq!(a.units("k"), []);
+}
