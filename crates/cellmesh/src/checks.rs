@@ -14,6 +14,13 @@ pub fn drill(options: blackout::Options) -> Result<()> {
     Ok(())
 }
 
+pub fn faults(options: cellmesh_faults::Options) -> Result<()> {
+    let as_json = options.json;
+    let report = run_and_print(cellmesh_faults::run(current_exe()?, options), as_json)?;
+    ensure!(report.passed, "a promise was broken");
+    Ok(())
+}
+
 /// Ctrl-C drops the job instead of ending the process, so that its cells and their folders are cleared away.
 fn run_and_print<R: Display + Serialize>(job: impl Future<Output = Result<R>>, as_json: bool) -> Result<R> {
     let report = tokio::runtime::Runtime::new()?.block_on(async {

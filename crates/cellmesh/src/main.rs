@@ -30,6 +30,8 @@ enum Command {
     Serve(serve::Arguments),
     /// Ride out a blackout on a fresh local cluster, and check every answer
     Drill(cellmesh_drill::blackout::Options),
+    /// Kill, pause, cut and wipe cells under load, and check what clients saw against each promise
+    Faults(cellmesh_faults::Options),
     /// Show a cell's links and backlog
     Status(admin::Arguments),
     /// List the slots and their homes
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Command::Provision(arguments) => provision::run(&arguments),
         Command::Serve(arguments) => serve::run(arguments),
         Command::Drill(options) => checks::drill(options),
+        Command::Faults(options) => checks::faults(options),
         Command::Up(arguments) => up::run(&arguments),
         Command::Status(arguments) => admin::status(&arguments),
         Command::Slots(arguments) => admin::slots(&arguments),

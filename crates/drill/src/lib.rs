@@ -4,11 +4,9 @@
 //! frames, and shares no code with the server's merging.
 
 pub mod blackout;
-mod findings;
 mod latency;
 mod load;
 mod mix;
 mod oracle;
 
-pub use findings::Findings;
 pub use latency::{Latencies, Percentiles};

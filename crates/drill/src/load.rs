@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{Client, Command, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
+use cellmesh_harness::{Client, Command, Findings, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
 use futures_util::future::try_join_all;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::Latencies;
 use crate::mix::Operation;
 use crate::oracle::{Moment, Oracle, Reader, Write};
-use crate::{Findings, Latencies};
 
 /// Requests in flight when there is no schedule to keep.
 const CLOSED_LOOP_DEPTH: usize = 512;

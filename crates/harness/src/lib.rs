@@ -6,6 +6,7 @@
 mod client;
 mod cluster;
 mod command;
+mod findings;
 mod mesh;
 mod relay;
 mod reply;
@@ -15,6 +16,7 @@ pub use cellmesh_resp::Reply;
 pub use client::{Client, Replies, Requests};
 pub use cluster::{CellPlan, Cluster, ClusterPlan, Tier};
 pub use command::Command;
+pub use findings::Findings;
 pub use mesh::{Location, Slot, Status};
 pub use relay::{Cut, Relay, Shape, Traffic};
 pub use reply::{ReplyExt, render};

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::Client;
+use cellmesh_harness::{Client, Findings};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::Drill;
-use crate::Findings;
 use crate::mix::{Contents, Key, Tag};
 use crate::oracle::{Moment, Reader};
 

@@ -3,11 +3,11 @@
 use std::fmt;
 
 use bytesize::ByteSize;
-use cellmesh_harness::Traffic;
+use cellmesh_harness::{Findings, Traffic};
 use serde::Serialize;
 
+use crate::Percentiles;
 use crate::load::Tally;
-use crate::{Findings, Percentiles};
 
 /// The result of one drill.
 #[derive(Debug, Serialize)]

@@ -1,0 +1,217 @@
+//! Holds the record of one key against each promise.
+//!
+//! For each request it works out what the serving cell had to know: from the session's own past, from the other
+//! sessions of that cell, and from the last time that all replicas agreed. A read must show all of that, and may show
+//! only what somebody sent.
+
+#[cfg(test)]
+mod tests;
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use crate::history::{Cell, Conditions, Event, Outcome, Source};
+use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, Shown, each};
+
+/// The promises, as `docs/guarantees.md` words them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    SavedWritesSurvive,
+    RemovalsStay,
+    ReplicasAgree,
+    IncrementsCountOnce,
+    SessionsSeeTheirPast,
+    PoolsSeeAnsweredWrites,
+    HeldKeysAreServed,
+    RefusedMeansNotApplied,
+    RepliesMakeSense,
+}
+
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+    /// The index of the request that broke it, and the elements at fault.
+    pub event: usize,
+    pub elements: Elements,
+}
+
+/// Elements that were added, and those of them that were then removed.
+#[derive(Clone, Copy, Default)]
+struct Past {
+    added: Elements,
+    removed: Elements,
+}
+
+impl Past {
+    fn join(self, other: Self) -> Self {
+        Self { added: self.added | other.added, removed: self.removed | other.removed }
+    }
+}
+
+/// What a request had to know, by the promise that says so.
+#[derive(Clone, Copy, Default)]
+struct Duties {
+    settled: Past,
+    session: Past,
+    pool: Past,
+}
+
+pub struct Checker<'a> {
+    pub key: Key,
+    /// In the order sent.
+    pub events: &'a [Event],
+    pub cells: &'a [Cell],
+    pub conditions: &'a Conditions,
+}
+
+impl Checker<'_> {
+    /// The first violation, if any.
+    pub fn check(&self) -> Result<(), Violation> {
+        // What each earlier request did or showed.
+        let mut effects = Vec::with_capacity(self.events.len());
+        let mut ranking = Ranking::default();
+        for (index, event) in self.events.iter().enumerate() {
+            let duties = self.duties(event, &effects);
+            let known = duties.settled.join(duties.session).join(duties.pool).added;
+            let verdict = match &event.outcome {
+                Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking),
+                Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),
+                Outcome::Refused(_) | Outcome::Silence if self.must_be_served(event) => {
+                    Err((Promise::HeldKeysAreServed, "the cell holds this key", 0))
+                }
+                _ => Ok(()),
+            };
+            verdict.map_err(|(promise, detail, elements)| Violation {
+                promise,
+                detail: format!("{detail} [{}]", each(elements).join(" ")),
+                event: index,
+                elements,
+            })?;
+            let effect = match (event.action, &event.outcome) {
+                (Action::Add(element), Outcome::Saved { .. }) => Past { added: 1 << element, removed: 0 },
+                (Action::Remove(element), Outcome::Saved { .. }) => Past { added: 0, removed: known & 1 << element },
+                (Action::Clear, Outcome::Saved { .. }) => Past { added: 0, removed: known },
+                (_, Outcome::Read(shown)) => Past { added: shown.elements, removed: known & !shown.elements },
+                _ => Past::default(),
+            };
+            ranking.place(effect.added, known);
+            effects.push(effect);
+        }
+        Ok(())
+    }
+
+    fn duties(&self, event: &Event, effects: &[Past]) -> Duties {
+        let earlier = || self.events.iter().zip(effects.iter().copied());
+        let is_settling = event.source == Source::AllReplicas;
+        let last_settling = earlier().rev().find(|(other, _)| other.source == Source::AllReplicas);
+        let settled_at = if is_settling { Some(event.sent) } else { last_settling.map(|(other, _)| other.sent) };
+        let mut duties = Duties::default();
+        for (other, effect) in earlier() {
+            if other.source == Source::AllReplicas {
+                duties.settled.added |= effect.added;
+            } else if other.source == event.source {
+                duties.session = duties.session.join(effect);
+            } else if other.is_saved() && !self.may_be_lost(other) {
+                if Some(other.answered) < settled_at {
+                    duties.settled = duties.settled.join(effect);
+                } else if self.shares_pool(other, event) {
+                    duties.pool = duties.pool.join(effect);
+                }
+            }
+        }
+        duties
+    }
+
+    fn check_read(&self, read: &Event, shown: Shown, duties: Duties, ranking: &Ranking) -> Verdict {
+        require_none(shown.repeated, Promise::IncrementsCountOnce, "it counts these more than once:")?;
+        let (mut sent, mut removable) = (0, 0);
+        let possible = || {
+            let periods = self.events.iter().filter_map(|event| Some((event.action, event.possible_period()?)));
+            periods.filter(|(_, period)| period.start <= read.answered)
+        };
+        for (action, period) in possible() {
+            let Action::Add(element) = action else { continue };
+            let removes = |action| action == Action::Clear || action == Action::Remove(element);
+            sent |= 1 << element;
+            if possible().any(|(action, removal)| removes(action) && period.start <= removal.end) {
+                removable |= 1 << element;
+            }
+        }
+        require_none(shown.elements & !sent, Promise::RefusedMeansNotApplied, "these were refused, or never sent:")?;
+        for (past, on_loss, on_revival) in [
+            (duties.settled, Promise::SavedWritesSurvive, Promise::RemovalsStay),
+            (duties.session, Promise::SessionsSeeTheirPast, Promise::SessionsSeeTheirPast),
+            (duties.pool, Promise::PoolsSeeAnsweredWrites, Promise::PoolsSeeAnsweredWrites),
+        ] {
+            if self.key.model.family() == Family::Assignments {
+                require_none(ranking.above(shown.elements) & past.added, on_loss, "it is older than")?;
+            } else {
+                require_none(past.added & !shown.elements & !removable, on_loss, "it lacks")?;
+                require_none(past.removed & shown.elements, on_revival, "it has the removed")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn holds_key(&self, cell: usize) -> bool {
+        self.cells[cell].holds.contains(&self.key.tag)
+    }
+
+    /// Whether a saved write may have been on a destroyed disk alone.
+    fn may_be_lost(&self, write: &Event) -> bool {
+        let Some(cell) = write.cell() else { return false };
+        let may_have_run_at =
+            |other: usize| other == cell || (!self.holds_key(cell) && self.cells[other].holds.is_empty());
+        let overlaps = |period: &std::ops::Range<_>| write.sent < period.end && period.start < write.answered;
+        write.outcome != Outcome::Saved { is_copied: true }
+            && self.conditions.lost_disks.iter().any(|(lost, period)| overlaps(period) && may_have_run_at(*lost))
+    }
+
+    /// Whether `request` must see `write` because both went to one cell. A write that was forwarded may be out of reach.
+    fn shares_pool(&self, write: &Event, request: &Event) -> bool {
+        let Some(cell) = write.cell().filter(|cell| request.cell() == Some(*cell)) else { return false };
+        let is_calm =
+            self.conditions.calm.iter().any(|calm| calm.contains(&write.sent) && calm.contains(&request.answered));
+        let ran_here = self.holds_key(cell) && !self.is_in_outage(write);
+        write.answered < request.sent && (is_calm || ran_here)
+    }
+
+    fn must_be_served(&self, event: &Event) -> bool {
+        event.cell().is_some_and(|cell| self.holds_key(cell)) && !self.is_in_outage(event)
+    }
+
+    /// Whether the session was open during an outage of its cell, when it may have been forwarded for any key.
+    fn is_in_outage(&self, event: &Event) -> bool {
+        let Source::Session { cell, opened } = event.source else { return false };
+        let mut outages = self.conditions.outages.iter();
+        outages.any(|(other, period)| *other == cell && opened < period.end && period.start < event.answered)
+    }
+}
+
+type Verdict = Result<(), (Promise, &'static str, Elements)>;
+
+fn require_none(elements: Elements, promise: Promise, detail: &'static str) -> Verdict {
+    if elements == 0 { Ok(()) } else { Err((promise, detail, elements)) }
+}
+
+/// Which assignments are known to beat which. Every replica must rank them in one order.
+#[derive(Default)]
+struct Ranking {
+    beaten: [Elements; ELEMENTS_MAX as usize],
+}
+
+impl Ranking {
+    /// Notes that `winner`, one element or none, was written or shown by a cell that had seen `known`.
+    fn place(&mut self, winner: Elements, known: Elements) {
+        let losers = each(known & !winner).fold(0, |all, loser| all | 1 << loser | self.beaten[usize::from(loser)]);
+        let winners = if winner == 0 { 0 } else { winner | self.above(winner) };
+        each(winners).for_each(|element| self.beaten[usize::from(element)] |= losers);
+    }
+
+    /// The elements that beat `shown`. Every one beats showing nothing.
+    fn above(&self, shown: Elements) -> Elements {
+        let beats = |element: &u8| self.beaten[usize::from(*element)] & shown == shown;
+        (0..ELEMENTS_MAX).filter(beats).map(|element| 1 << element).sum()
+    }
+}

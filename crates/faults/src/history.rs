@@ -1,0 +1,110 @@
+//! The record: each request with its answer, and what was done to the cluster meanwhile.
+
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use crate::keys::{Action, Shown, Tag, each};
+
+/// Time since the run began.
+pub type Time = Duration;
+
+/// A cell, as far as clients can know it.
+#[derive(Clone, Debug)]
+pub struct Cell {
+    pub name: String,
+    pub address: String,
+    /// What it is sure to hold. That is nothing for a core cell, whose slots move.
+    pub holds: Vec<Tag>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// One connection to the cell with this index.
+    Session { cell: usize, opened: Time },
+    /// A read that gave the same at every replica, after a round.
+    AllReplicas,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// An acknowledged write. `WAIT` may have said that a second disk has it.
+    Saved {
+        is_copied: bool,
+    },
+    Read(Shown),
+    /// `NOREPLICA`, `TRYAGAIN` or `LOADING`: it was not applied.
+    Refused(Box<str>),
+    /// `UNCERTAIN`, or a broken connection.
+    Uncertain,
+    /// No reply came in time.
+    Silence,
+    /// A reply that the interface does not allow.
+    Nonsense(Box<str>),
+}
+
+/// One request to one key.
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub source: Source,
+    pub action: Action,
+    pub sent: Time,
+    pub answered: Time,
+    pub outcome: Outcome,
+}
+
+impl Event {
+    pub fn cell(&self) -> Option<usize> {
+        match self.source {
+            Source::Session { cell, .. } => Some(cell),
+            Source::AllReplicas => None,
+        }
+    }
+
+    pub fn is_saved(&self) -> bool {
+        matches!(self.outcome, Outcome::Saved { .. })
+    }
+
+    /// When it may have taken effect. An uncertain write may do so at any later time.
+    pub fn possible_period(&self) -> Option<Range<Time>> {
+        match self.outcome {
+            Outcome::Refused(_) => None,
+            Outcome::Saved { .. } | Outcome::Read(_) => Some(self.sent..self.answered),
+            _ => Some(self.sent..Time::MAX),
+        }
+    }
+
+    pub fn describe(&self, cells: &[Cell]) -> String {
+        let source = match self.source {
+            Source::Session { cell, opened } => format!("{} (session of {opened:.6?})", cells[cell].name),
+            Source::AllReplicas => "all replicas".to_owned(),
+        };
+        format!("{:.3?} to {:.3?} at {source}: {:?}, {}", self.sent, self.answered, self.action, self.outcome)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Saved { is_copied: true } => write!(formatter, "saved on two disks"),
+            Self::Saved { is_copied: false } => write!(formatter, "saved"),
+            Self::Read(shown) => write!(formatter, "shows [{}]", each(shown.elements).join(" ")),
+            Self::Refused(text) | Self::Nonsense(text) => write!(formatter, "{text}"),
+            Self::Uncertain => write!(formatter, "uncertain"),
+            Self::Silence => write!(formatter, "no reply"),
+        }
+    }
+}
+
+/// The faults that bear on what is promised.
+#[derive(Clone, Debug, Default)]
+pub struct Conditions {
+    /// A cell's disk was destroyed, and with it what only that disk had of the writes sent in this period.
+    pub lost_disks: Vec<(usize, Range<Time>)>,
+    /// A cell was starting or refilling, so it may have refused keys that it holds.
+    pub outages: Vec<(usize, Range<Time>)>,
+    /// Every cell was running and linked.
+    pub calm: Vec<Range<Time>>,
+}

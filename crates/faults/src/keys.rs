@@ -1,0 +1,204 @@
+//! Keys in which every write can be told from every other, and the commands for them.
+
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{Command, Reply, ReplyExt, command};
+
+/// A write's own mark in its key: a member, an increment of 4 to that power, or a value.
+pub type Element = u8;
+/// A set of elements, one bit each.
+pub type Elements = u32;
+
+/// A key takes no more elements than this, so that a score stays exact as a float.
+pub const ELEMENTS_MAX: Element = 24;
+/// Makes a document large enough to be stored apart from its key.
+const DOCUMENT_PADDING_BYTES: usize = 5000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Tag {
+    /// Held by two field cells at most.
+    Site(u16),
+    /// Held by every field cell.
+    Stock,
+    /// Held and released as the run goes.
+    Spare,
+    /// Held by no field cell.
+    Depot(u16),
+}
+
+impl Tag {
+    pub const COMMON: [Self; 7] =
+        [Self::Stock, Self::Spare, Self::Site(0), Self::Site(1), Self::Depot(0), Self::Depot(1), Self::Depot(2)];
+
+    /// What the field cell with this index holds all through the run.
+    pub fn held_by(field: u16) -> [Self; 3] {
+        [Self::Site(field), Self::Site(field + 1), Self::Stock]
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Site(number) => write!(formatter, "{{site-{number}}}"),
+            Self::Stock => write!(formatter, "{{stock}}"),
+            Self::Spare => write!(formatter, "{{spare}}"),
+            Self::Depot(number) => write!(formatter, "{{depot-{number}}}"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Model {
+    Set,
+    Hash,
+    Ranking,
+    Graph,
+    Counter,
+    FieldCounter,
+    ScoreCounter,
+    Text,
+    Document,
+}
+
+/// How the elements of a key combine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Each stays until it is removed.
+    Members,
+    /// They add up.
+    Increments,
+    /// One wins.
+    Assignments,
+}
+
+impl Model {
+    pub const ALL: [Self; 9] = [
+        Self::Counter,
+        Self::Set,
+        Self::Text,
+        Self::Hash,
+        Self::FieldCounter,
+        Self::Ranking,
+        Self::Document,
+        Self::ScoreCounter,
+        Self::Graph,
+    ];
+
+    pub fn family(self) -> Family {
+        match self {
+            Self::Set | Self::Hash | Self::Ranking | Self::Graph => Family::Members,
+            Self::Counter | Self::FieldCounter | Self::ScoreCounter => Family::Increments,
+            Self::Text | Self::Document => Family::Assignments,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key {
+    pub tag: Tag,
+    pub model: Model,
+    pub number: u64,
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:faults:{:?}:{}", self.tag, self.model, self.number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Add(Element),
+    /// Removes one member.
+    Remove(Element),
+    /// Deletes the key.
+    Clear,
+    Read,
+}
+
+/// What a read showed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shown {
+    pub elements: Elements,
+    /// Those of them that count more than once.
+    pub repeated: Elements,
+}
+
+impl Key {
+    pub fn command(&self, action: Action) -> Command {
+        match (action, self.model) {
+            (Action::Clear, _) => command!["DEL", self],
+            (Action::Add(element), Model::Set) => command!["SADD", self, element],
+            (Action::Add(element), Model::Hash) => command!["HSET", self, element, "x"],
+            (Action::Add(element), Model::Ranking) => command!["ZADD", self, element, element],
+            (Action::Add(element), Model::Graph) => command!["EDGE.ADD", self, "hub", element, 1],
+            (Action::Add(element), Model::Counter) => command!["INCRBY", self, amount(element)],
+            (Action::Add(element), Model::FieldCounter) => command!["HINCRBY", self, "count", amount(element)],
+            (Action::Add(element), Model::ScoreCounter) => command!["ZINCRBY", self, amount(element), "count"],
+            (Action::Add(element), Model::Text) => command!["SET", self, element],
+            (Action::Add(element), Model::Document) => {
+                command!["JSON.SET", self, "$", format!(r#"[{element},"{}"]"#, "x".repeat(DOCUMENT_PADDING_BYTES))]
+            }
+            (Action::Remove(element), Model::Hash) => command!["HDEL", self, element],
+            (Action::Remove(element), Model::Ranking) => command!["ZREM", self, element],
+            (Action::Remove(element), Model::Graph) => command!["EDGE.DEL", self, "hub", element],
+            (Action::Remove(element), _) => command!["SREM", self, element],
+            (Action::Read, Model::Set) => command!["SMEMBERS", self],
+            (Action::Read, Model::Hash) => command!["HKEYS", self],
+            (Action::Read, Model::Ranking) => command!["ZRANGE", self, 0, -1],
+            (Action::Read, Model::Graph) => command!["EDGE.OUT", self, "hub"],
+            (Action::Read, Model::Counter | Model::Text) => command!["GET", self],
+            (Action::Read, Model::FieldCounter) => command!["HGET", self, "count"],
+            (Action::Read, Model::ScoreCounter) => command!["ZSCORE", self, "count"],
+            (Action::Read, Model::Document) => command!["JSON.GET", self, "$[0]"],
+        }
+    }
+
+    /// What the reply to [`Action::Read`] shows.
+    pub fn shown(&self, reply: &Reply) -> Result<Shown> {
+        let numbers: Vec<i64> = match (self.model.family(), reply) {
+            (_, Reply::Null) => Vec::new(),
+            (Family::Members, _) => {
+                let name = |member: &Reply| member.as_list().and_then(<[_]>::first).unwrap_or(member).number();
+                reply.elements()?.iter().map(name).collect::<Result<_>>()?
+            }
+            (Family::Increments, _) => {
+                let total = reply.number()?;
+                ensure!((1..amount(ELEMENTS_MAX)).contains(&total), "no increments add up to {total}");
+                let times = |element| (total / amount(element) % 4) as usize;
+                (0..ELEMENTS_MAX).flat_map(|element| vec![i64::from(element); times(element)]).collect()
+            }
+            (Family::Assignments, _) if self.model == Model::Document => reply.json()?,
+            (Family::Assignments, _) => vec![reply.number()?],
+        };
+        numbers.into_iter().try_fold(Shown::default(), |shown, number| {
+            let element = Element::try_from(number).ok().filter(|element| *element < ELEMENTS_MAX);
+            let bit = 1 << element.with_context(|| format!("nobody wrote {number}"))?;
+            Ok(Shown { elements: shown.elements | bit, repeated: shown.repeated | (shown.elements & bit) })
+        })
+    }
+}
+
+/// Written in base 4, a total shows how often each increment was applied.
+fn amount(element: Element) -> i64 {
+    4_i64.pow(element.into())
+}
+
+/// The members of a set of elements.
+pub fn each(elements: Elements) -> impl Iterator<Item = Element> {
+    (0..ELEMENTS_MAX).filter(move |element| elements >> element & 1 == 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_total_shows_which_increments_it_has_and_which_twice() {
+        let key = Key { tag: Tag::Stock, model: Model::Counter, number: 0 };
+        let total = Reply::bulk((amount(0) + 2 * amount(2) + amount(23)).to_string());
+        assert_eq!(key.shown(&total).unwrap(), Shown { elements: 1 | 1 << 2 | 1 << 23, repeated: 1 << 2 });
+        assert!(key.shown(&Reply::bulk("-4")).is_err());
+    }
+}

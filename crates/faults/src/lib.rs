@@ -1,0 +1,21 @@
+//! The fault suite: breaks real cells under load, records what clients send and get back, and checks the record.
+//!
+//! A run is a series of rounds. In each, sessions at every cell read and write while faults come and go. Then all is
+//! healed, writes stop, and every replica must come to the merge of the saved writes.
+//!
+//! Every write adds an *element* that no other write adds, so each read says exactly which writes it has seen. The
+//! checker needs nothing else, and knows nothing of how cells merge.
+
+mod checker;
+mod history;
+mod keys;
+mod nemesis;
+mod options;
+mod report;
+mod rounds;
+mod session;
+mod settle;
+
+pub use options::Options;
+pub use report::Report;
+pub use rounds::run;

@@ -1,0 +1,320 @@
+//! Causes the faults, and notes those that bear on what is promised.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, Tier, command};
+use clap::ValueEnum;
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use crate::history::Time;
+use crate::keys::Tag;
+use crate::rounds::Suite;
+
+/// How long a fault lasts at most. Cells give up on a silent link within this, so both cases occur.
+const FAULT_MS_MAX: u64 = 6000;
+/// A cell that has just started may take this long to find that it reaches nobody.
+const START_GRACE: Duration = Duration::from_secs(10);
+/// Without a majority the map cannot change, and that is no failure.
+const MAP_PATIENCE: Duration = Duration::from_secs(2);
+const SLOW_LINK: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(300) };
+
+/// A kind of fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    /// SIGKILL one cell
+    Kill,
+    /// SIGKILL every cell at once
+    KillAll,
+    /// SIGTERM one cell
+    Restart,
+    /// SIGSTOP one cell
+    Pause,
+    /// Cut one cell off
+    Isolate,
+    /// Cut the cluster in two
+    Partition,
+    /// Cap and delay one cell's links
+    Slow,
+    /// Cut a core cell from the other core cells, move a slot away from it, then cut it off wholly
+    Strand,
+    /// Split a busy slot
+    Split,
+    /// Move a busy slot
+    Move,
+    /// Have a field cell hold or release a busy tag
+    Hold,
+    /// Empty one cell's disk
+    Wipe,
+    /// Put an earlier copy of one cell's disk back
+    OldDisk,
+}
+
+const PROCESS_FAULTS: [Fault; 6] =
+    [Fault::Kill, Fault::Kill, Fault::Pause, Fault::Pause, Fault::Restart, Fault::KillAll];
+const LINK_FAULTS: [Fault; 5] = [Fault::Isolate, Fault::Isolate, Fault::Partition, Fault::Slow, Fault::Strand];
+const MAP_FAULTS: [Fault; 4] = [Fault::Split, Fault::Move, Fault::Move, Fault::Hold];
+
+/// A copy of a cell's disk, and when it was made.
+struct Backup {
+    cell: usize,
+    folder: PathBuf,
+    made: Time,
+}
+
+pub struct Nemesis<'a> {
+    suite: &'a Suite,
+    cluster: &'a Cluster,
+    random: Mutex<SmallRng>,
+    backup: Mutex<Option<Backup>>,
+    /// Cells that a link fault is on, so that no other ends it early.
+    cut_cells: Mutex<BTreeSet<usize>>,
+    pub counts: Mutex<BTreeMap<Fault, u64>>,
+}
+
+/// What one round has besides changes of the map.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Weather {
+    Calm,
+    /// Faults of processes and links. It ends with a backup.
+    Stormy,
+    /// One disk is lost, and then it is stormy. With one loss to a round, a write on two disks is safe.
+    DiskLoss(Fault),
+}
+
+impl<'a> Nemesis<'a> {
+    pub fn new(suite: &'a Suite, cluster: &'a Cluster) -> Self {
+        let random = Mutex::new(SmallRng::seed_from_u64(suite.options.seed));
+        Self { suite, cluster, random, backup: Mutex::default(), cut_cells: Mutex::default(), counts: Mutex::default() }
+    }
+
+    pub fn forecast(&self, round: usize) -> Weather {
+        use Weather::{Calm, DiskLoss, Stormy};
+        match [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm][round % 5] {
+            DiskLoss(fault) if !self.is_enabled(fault) => Stormy,
+            weather => weather,
+        }
+    }
+
+    /// Causes faults from now until `end`, and has undone them all when it returns.
+    pub async fn rage(&self, round: usize, start: Time, end: Time) -> Result<()> {
+        let weather = self.forecast(round);
+        let storm = async {
+            if weather == Weather::Calm {
+                self.suite.conditions.lock().calm.push(start..end);
+                return Ok(());
+            }
+            self.linger(1500).await;
+            if let Weather::DiskLoss(fault) = weather {
+                self.lose_disk(fault, start, end).await?;
+            }
+            let processes = async {
+                self.repeat(&PROCESS_FAULTS, end).await?;
+                if self.forecast(round + 1) == Weather::DiskLoss(Fault::OldDisk) {
+                    self.back_up().await?;
+                }
+                Ok(())
+            };
+            tokio::try_join!(processes, self.repeat(&LINK_FAULTS, end), self.repeat(&LINK_FAULTS, end)).map(drop)
+        };
+        tokio::try_join!(storm, self.repeat(&MAP_FAULTS, end))?;
+        sleep(end.saturating_sub(self.suite.now())).await;
+        Ok(())
+    }
+
+    async fn repeat(&self, faults: &[Fault], end: Time) -> Result<()> {
+        let faults = faults.iter().copied().filter(|fault| self.is_enabled(*fault)).collect_vec();
+        while !faults.is_empty() && self.suite.now() < end {
+            self.cluster.check_alive()?;
+            self.cause(self.pick(&faults)).await?;
+            self.linger(1500).await;
+        }
+        Ok(())
+    }
+
+    async fn cause(&self, fault: Fault) -> Result<()> {
+        let cell = self.any_cell();
+        match fault {
+            Fault::Kill | Fault::Restart => self.bounce(fault, &[cell]).await,
+            Fault::KillAll => self.bounce(fault, &(0..self.suite.cells.len()).collect_vec()).await,
+            Fault::Pause => {
+                self.announce(fault, self.name(cell));
+                self.cluster.pause(self.name(cell))?;
+                self.linger(FAULT_MS_MAX).await;
+                self.cluster.resume(self.name(cell))
+            }
+            Fault::Split | Fault::Move | Fault::Hold => {
+                self.change_map(fault, None).await;
+                Ok(())
+            }
+            _ if self.cut_cells.lock().insert(cell) => {
+                self.disturb_links(fault, cell).await;
+                self.cut_cells.lock().remove(&cell);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn bounce(&self, fault: Fault, cells: &[usize]) -> Result<()> {
+        self.announce(fault, &cells.iter().map(|cell| self.name(*cell)).join(" "));
+        let stopped = self.suite.now();
+        let end = async |cell: &usize| {
+            if fault != Fault::Restart {
+                return self.cluster.kill(self.name(*cell)).await;
+            }
+            let status = self.cluster.stop(self.name(*cell)).await?;
+            ensure!(status.success(), "after SIGTERM {} ended with {status}", self.name(*cell));
+            Ok(())
+        };
+        try_join_all(cells.iter().map(end)).await?;
+        self.linger(FAULT_MS_MAX / 3).await;
+        try_join_all(cells.iter().map(|cell| self.serve(*cell, stopped))).await.map(drop)
+    }
+
+    async fn serve(&self, cell: usize, stopped: Time) -> Result<()> {
+        self.cluster.serve(self.name(cell)).await?;
+        self.suite.conditions.lock().outages.push((cell, stopped..self.suite.now() + START_GRACE));
+        Ok(())
+    }
+
+    async fn disturb_links(&self, fault: Fault, cell: usize) {
+        let (relay, name) = (&self.cluster.relay, self.name(cell));
+        let cut = self.pick(&[Cut::Reset, Cut::Stall, Cut::BlackHole]);
+        let (one_side, other_side): (Vec<_>, Vec<_>) = match fault {
+            Fault::Partition => self.cluster.names().into_iter().partition(|_| self.pick(&[true, false])),
+            Fault::Strand => self.cluster.names_in(Tier::Core).into_iter().partition(|core| core == name),
+            _ => (vec![name.to_owned()], Vec::new()),
+        };
+        if one_side.is_empty() {
+            return;
+        }
+        self.announce(fault, &format!("{} ({cut:?})", one_side.join(" ")));
+        let pairs = || one_side.iter().cartesian_product(&other_side);
+        pairs().for_each(|(one, other)| relay.separate(one, other, cut));
+        if fault == Fault::Strand {
+            tokio::join!(self.change_map(Fault::Move, Some(name)), self.linger(FAULT_MS_MAX / 3));
+        }
+        match fault {
+            Fault::Slow => relay.shape(name, SLOW_LINK),
+            Fault::Isolate | Fault::Strand => relay.isolate(name, cut),
+            _ => {}
+        }
+        self.linger(FAULT_MS_MAX).await;
+        relay.shape(name, Shape::default());
+        relay.rejoin(name);
+        pairs().for_each(|(one, other)| relay.reunite(one, other));
+        self.suite.log(format_args!("end of {fault:?} {}", one_side.join(" ")));
+    }
+
+    /// The change may be refused or time out, since the cell that is asked may be down, behind or in a minority.
+    async fn change_map(&self, fault: Fault, away_from: Option<&str>) {
+        let cores = self.cluster.names_in(Tier::Core);
+        let operator = self.pick(&cores.iter().filter(|core| Some(core.as_str()) != away_from).collect_vec());
+        let attempt = async {
+            let change = self.plan_change(fault, operator, away_from).await?;
+            self.cluster.run(operator, &change).await?;
+            anyhow::Ok(change)
+        };
+        if let Ok(Ok(change)) = timeout(MAP_PATIENCE, attempt).await {
+            self.announce(fault, &format!("{change:?} at {operator}"));
+        }
+    }
+
+    async fn plan_change(&self, fault: Fault, operator: &str, away_from: Option<&str>) -> Result<Command> {
+        if fault == Fault::Hold {
+            let field = self.pick(&self.cluster.names_in(Tier::Field));
+            return Ok(command!["MESH", self.pick(&["HOLD", "RELEASE"]), field, Tag::Spare]);
+        }
+        let number: u32 = self.random.lock().random();
+        let keys = Tag::COMMON.map(|tag| format!("{tag}:{number}"));
+        let mut client = self.cluster.connect(operator).await?;
+        let mut locations = client.locate_all(keys).await?;
+        locations.retain(|location| away_from.is_none_or(|cell| location.replicas.iter().any(|other| other == cell)));
+        ensure!(!locations.is_empty(), "the cell keeps no busy slot");
+        let location = self.pick(&locations);
+        if fault == Fault::Split {
+            return Ok(command!["MESH", "SPLIT", location.slot, location.position]);
+        }
+        let (homes, others): (Vec<_>, Vec<_>) =
+            self.cluster.names_in(Tier::Core).into_iter().partition(|core| location.replicas.contains(core));
+        ensure!(!homes.is_empty() && !others.is_empty(), "the slot has nowhere to go");
+        let from = away_from.map_or_else(|| self.pick(&homes), str::to_owned);
+        Ok(command!["MESH", "MOVE", location.slot, from, self.pick(&others)])
+    }
+
+    /// Copies a disk while its cell is down, and lets the cell write on, so that the copy is out of date.
+    async fn back_up(&self) -> Result<()> {
+        let (cell, made) = (self.any_cell(), self.suite.now());
+        self.suite.log(format_args!("copying the disk of {}", self.name(cell)));
+        self.cluster.kill(self.name(cell)).await?;
+        let folder = self.cluster.copy_disk(self.name(cell)).await?;
+        *self.backup.lock() = Some(Backup { cell, folder, made });
+        self.serve(cell, made).await?;
+        sleep(Duration::from_secs(2)).await;
+        Ok(())
+    }
+
+    async fn lose_disk(&self, fault: Fault, round_start: Time, round_end: Time) -> Result<()> {
+        let backup = self.backup.lock().take();
+        // Only a copy younger than the horizon is promised to merge exactly, and the cell needs time to hear the map.
+        let usable =
+            backup.as_ref().filter(|backup| self.suite.now() - backup.made < self.suite.options.horizon * 2 / 3);
+        let cell = usable.map_or_else(|| self.any_cell(), |backup| backup.cell);
+        let name = self.name(cell);
+        self.announce(if usable.is_some() { fault } else { Fault::Wipe }, name);
+        self.cluster.kill(name).await?;
+        self.suite.conditions.lock().lost_disks.push((cell, round_start..self.suite.now()));
+        self.suite.conditions.lock().outages.push((cell, round_start..round_end + START_GRACE));
+        match usable {
+            Some(backup) => self.cluster.restore_disk(name, &backup.folder).await?,
+            None => self.cluster.wipe(name)?,
+        }
+        self.cluster.serve(name).await?;
+        if usable.is_some() {
+            // An old disk that reaches nobody may serve without knowing, so no link is cut until it has asked.
+            let is_current = || async {
+                ensure!(self.cluster.connect(name).await?.status().await?.caught_up, "it has not");
+                Ok(())
+            };
+            self.cluster.wait_for(&format!("{name} to catch up from an old disk"), is_current).await?;
+        }
+        Ok(backup.map_or(Ok(()), |backup| std::fs::remove_dir_all(backup.folder))?)
+    }
+
+    fn is_enabled(&self, fault: Fault) -> bool {
+        self.suite.options.only.is_empty() || self.suite.options.only.contains(&fault)
+    }
+
+    fn announce(&self, fault: Fault, what: &str) {
+        *self.counts.lock().entry(fault).or_default() += 1;
+        self.suite.log(format_args!("{fault:?} {what}"));
+    }
+
+    async fn linger(&self, longest_ms: u64) {
+        let pause_ms = self.random.lock().random_range(longest_ms / 20..longest_ms);
+        sleep(Duration::from_millis(pause_ms)).await;
+    }
+
+    fn pick<T: Clone>(&self, choices: &[T]) -> T {
+        choices.choose(&mut self.random.lock()).expect("callers give at least one choice").clone()
+    }
+
+    fn any_cell(&self) -> usize {
+        (0..self.suite.cells.len()).choose(&mut self.random.lock()).expect("a cluster has cells")
+    }
+
+    fn name(&self, cell: usize) -> &str {
+        &self.suite.cells[cell].name
+    }
+}

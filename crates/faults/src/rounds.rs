@@ -1,0 +1,203 @@
+//! Runs the rounds, and holds what their sessions and faults share.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use cellmesh_harness::{Client, Cluster, PATIENCE};
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::history::{Cell, Conditions, Event, Time};
+use crate::keys::{ELEMENTS_MAX, Element, Key, Model, Tag};
+use crate::nemesis::{Nemesis, Weather};
+use crate::session::{PIPELINE_MAX, Session};
+use crate::settle::Breach;
+use crate::{Options, Report};
+
+/// The first of them waits for a second copy of each write.
+const SESSIONS_PER_CELL: usize = 5;
+
+pub struct Suite {
+    pub options: Options,
+    pub cells: Vec<Cell>,
+    pub history: Mutex<HashMap<Key, Vec<Event>>>,
+    pub conditions: Mutex<Conditions>,
+    pub is_loading: AtomicBool,
+    /// No disk will be lost in this round. A token goes with its disk.
+    pub tokens_are_safe: AtomicBool,
+    pub repeats_answered: AtomicU64,
+    start: Instant,
+    supply: Mutex<Supply>,
+    /// The keys used in this round.
+    touched: Mutex<BTreeSet<Key>>,
+}
+
+/// Hands out each element of each key once.
+struct Supply {
+    lanes: HashMap<(Tag, usize), (Key, Element)>,
+    keys: Vec<Key>,
+    /// Differs between runs, so that they can share a cluster.
+    first_number: u64,
+}
+
+/// Runs the suite on a fresh cluster of `program`, or on the one that the options name. It stops after the first round
+/// that breaks a promise.
+pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
+    if !options.against.is_empty() {
+        let identify = async |address: &String| {
+            let name = Client::connect(address, options.password.as_deref()).await?.status().await?.name;
+            anyhow::Ok(Cell { name, address: address.clone(), holds: Vec::new() })
+        };
+        let cells = try_join_all(options.against.iter().map(identify)).await?;
+        return Suite::new(options, cells)?.run(None).await;
+    }
+    let cluster = Cluster::start(options.plan(program)).await?;
+    let describe = |(index, name): (u16, String)| {
+        let holds = index.checked_sub(options.core).into_iter().flat_map(Tag::held_by).collect();
+        anyhow::Ok(Cell { address: cluster.address(&name)?.to_string(), name, holds })
+    };
+    let cells = (0..).zip(cluster.names()).map(describe).try_collect()?;
+    let result = Suite::new(Options { password: None, ..options }, cells)?.run(Some(&cluster)).await;
+    cluster.check_alive().and(result)
+}
+
+impl Suite {
+    fn new(options: Options, cells: Vec<Cell>) -> Result<Arc<Self>> {
+        let first_number = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * 1_000_000;
+        Ok(Arc::new(Self {
+            options,
+            cells,
+            history: Mutex::default(),
+            conditions: Mutex::default(),
+            is_loading: AtomicBool::default(),
+            tokens_are_safe: AtomicBool::default(),
+            repeats_answered: AtomicU64::default(),
+            start: Instant::now(),
+            supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), first_number }),
+            touched: Mutex::default(),
+        }))
+    }
+
+    async fn run(self: Arc<Self>, cluster: Option<&Cluster>) -> Result<Report> {
+        let nemesis = cluster.map(|cluster| Nemesis::new(&self, cluster));
+        let mut report = Report::default();
+        let mut breaches = Vec::new();
+        while breaches.is_empty() && self.now() < self.options.duration {
+            self.load(report.rounds, nemesis.as_ref()).await?;
+            cluster.map_or(Ok(()), Cluster::check_alive)?;
+            report.rounds += 1;
+            let stopped = self.now();
+            breaches = self.check_round(stopped).await;
+            report.slowest_agreement_seconds =
+                report.slowest_agreement_seconds.max((self.now() - stopped).as_secs_f64());
+        }
+        let keys = self.supply.lock().keys.clone();
+        report.keys = keys.len();
+        if breaches.is_empty() {
+            self.log(format_args!("checking all {} keys once more", keys.len()));
+            breaches = self.settle(keys, self.now() + self.options.patience).await;
+        }
+        report.passed = breaches.is_empty();
+        breaches.into_iter().for_each(|(promise, words)| report.broken.entry(promise).or_default().add(words));
+        self.history.lock().values().flatten().for_each(|event| report.count(event));
+        report.requests.insert("answered on a second try with MESH ONCE", self.repeats_answered.load(Relaxed));
+        report.faults = nemesis.map(|nemesis| nemesis.counts.into_inner()).unwrap_or_default();
+        report.seconds = self.now().as_secs_f64();
+        Ok(report)
+    }
+
+    async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
+        self.log(format_args!("round {}", round + 1));
+        let loses_disk = nemesis.is_some_and(|nemesis| matches!(nemesis.forecast(round), Weather::DiskLoss(_)));
+        self.tokens_are_safe.store(!loses_disk, Relaxed);
+        self.is_loading.store(true, Relaxed);
+        let start = self.now();
+        let session_count = self.cells.len() * SESSIONS_PER_CELL;
+        let requests_per_turn = session_count as f64 * f64::from(PIPELINE_MAX + 1) / 2.0;
+        let pause = Duration::from_secs_f64(requests_per_turn / f64::from(self.options.rate));
+        let session = |index: usize| {
+            let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
+            let waits_for_copies = index.is_multiple_of(SESSIONS_PER_CELL);
+            Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, waits_for_copies, random).run(pause)
+        };
+        let sessions: JoinSet<_> = (0..session_count).map(session).collect();
+        match nemesis {
+            Some(nemesis) => nemesis.rage(round, start, start + self.options.round).await?,
+            None => sleep(self.options.round).await,
+        }
+        self.is_loading.store(false, Relaxed);
+        sessions.join_all().await;
+        Ok(())
+    }
+
+    async fn check_round(&self, stopped: Time) -> Vec<Breach> {
+        let keys = std::mem::take(&mut *self.touched.lock()).into_iter().collect_vec();
+        self.log(format_args!("all is healed and writes have stopped; checking {} keys", keys.len()));
+        let breaches = self.check_record(&keys);
+        if breaches.is_empty() { self.settle(keys, stopped + self.options.patience).await } else { breaches }
+    }
+
+    pub fn now(&self) -> Time {
+        self.start.elapsed()
+    }
+
+    /// The wall clock is there to match a line with the cells' logs.
+    pub fn log(&self, line: fmt::Arguments<'_>) {
+        let clock = humantime::format_rfc3339_millis(SystemTime::now());
+        eprintln!("{clock} [{:8.3} s] {line}", self.now().as_secs_f64());
+    }
+
+    pub async fn connect(&self, cell: usize) -> Result<Client> {
+        timeout(PATIENCE, Client::connect(&self.cells[cell].address, self.options.password.as_deref())).await?
+    }
+
+    pub fn record(&self, key: Key, event: Event) {
+        self.touched.lock().insert(key);
+        self.history.lock().entry(key).or_default().push(event);
+    }
+
+    /// The key that a lane is filling.
+    pub fn key_in(&self, tag: Tag, lane: usize) -> Key {
+        self.supply.lock().lane(tag, lane).0
+    }
+
+    pub fn next_element(&self, tag: Tag, lane: usize) -> (Key, Element) {
+        let mut supply = self.supply.lock();
+        let (key, next) = supply.lane(tag, lane);
+        *next += 1;
+        (*key, *next - 1)
+    }
+
+    /// Any key of the run so far.
+    pub fn any_key(&self, random: &mut SmallRng) -> Option<Key> {
+        self.supply.lock().keys.choose(random).copied()
+    }
+}
+
+impl Supply {
+    /// A lane's key and its next element. A full key makes way for a new one.
+    fn lane(&mut self, tag: Tag, lane: usize) -> &mut (Key, Element) {
+        if self.lanes.get(&(tag, lane)).is_some_and(|(_, next)| *next == ELEMENTS_MAX) {
+            self.lanes.remove(&(tag, lane));
+        }
+        self.lanes.entry((tag, lane)).or_insert_with(|| {
+            let index = self.keys.len();
+            let key =
+                Key { tag, model: Model::ALL[index % Model::ALL.len()], number: self.first_number + index as u64 };
+            self.keys.push(key);
+            (key, 0)
+        })
+    }
+}

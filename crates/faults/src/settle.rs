@@ -1,0 +1,121 @@
+//! The check after a round: every request of it, and then what every replica stores.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::Client;
+use futures_util::future::try_join_all;
+use itertools::Itertools;
+use tokio::time::sleep;
+
+use crate::checker::{Checker, Promise, Violation};
+use crate::history::{Event, Outcome, Source, Time};
+use crate::keys::{Action, Key};
+use crate::rounds::Suite;
+use crate::session::outcome;
+
+const BATCH_KEYS: usize = 512;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const CONTEXT_EVENTS_MAX: usize = 8;
+
+/// A broken promise, in words.
+pub type Breach = (Promise, String);
+
+impl Suite {
+    /// Checks the requests to `keys`.
+    pub fn check_record(&self, keys: &[Key]) -> Vec<Breach> {
+        let mut history = self.history.lock();
+        let check = |key: &Key| {
+            let events = history.get_mut(key)?;
+            // The sort is stable, so the requests of one pipeline stay in order.
+            events.sort_by_key(|event| event.sent);
+            self.check_key(*key, events).err()
+        };
+        keys.iter().filter_map(check).collect()
+    }
+
+    /// Waits until `deadline` for all replicas of each key to show one legal value, and records that value.
+    pub async fn settle(&self, mut keys: Vec<Key>, deadline: Time) -> Vec<Breach> {
+        loop {
+            let breaches = match self.try_settling(&mut keys).await {
+                Ok(breaches) => breaches,
+                Err(error) => vec![(Promise::ReplicasAgree, format!("{error:#}"))],
+            };
+            if breaches.is_empty() || self.now() > deadline {
+                return breaches;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Leaves in `keys` those that are not right yet.
+    async fn try_settling(&self, keys: &mut Vec<Key>) -> Result<Vec<Breach>> {
+        let mut clients = try_join_all((0..self.cells.len()).map(|cell| self.connect_caught_up(cell))).await?;
+        let (mut unsettled, mut breaches) = (Vec::new(), Vec::new());
+        for batch in keys.chunks(BATCH_KEYS) {
+            let locations = clients[0].locate_all(batch.iter().map(Key::to_string)).await?;
+            let sent = self.now();
+            let reads = clients.iter_mut().zip(&self.cells).map(async |(client, cell)| {
+                let kept = batch.iter().zip(&locations).filter(|(_, location)| location.replicas.contains(&cell.name));
+                let kept = kept.map(|(key, _)| *key).collect_vec();
+                let replies = client.pipeline(&kept.iter().map(|key| key.command(Action::Read)).collect_vec()).await?;
+                let shown = |(key, reply)| (key, (&cell.name, outcome(key, Action::Read, &reply, false)));
+                anyhow::Ok(kept.into_iter().zip(replies).map(shown).collect_vec())
+            });
+            let mut by_key = try_join_all(reads).await?.into_iter().flatten().into_group_map();
+            for key in batch {
+                let replicas: BTreeMap<_, _> =
+                    by_key.remove(key).context("a key has no replica")?.into_iter().collect();
+                let verdict = match replicas.values().all_equal_value() {
+                    Ok(outcome @ Outcome::Read(_)) => {
+                        let (source, action, outcome) = (Source::AllReplicas, Action::Read, outcome.clone());
+                        self.record_if_legal(*key, Event { source, action, sent, answered: self.now(), outcome })
+                    }
+                    _ => {
+                        let views = replicas.iter().map(|(cell, outcome)| format!("{cell} {outcome}")).join(", ");
+                        Err((Promise::ReplicasAgree, format!("{key}: {views}")))
+                    }
+                };
+                if let Err(breach) = verdict {
+                    unsettled.push(*key);
+                    breaches.push(breach);
+                }
+            }
+        }
+        *keys = unsettled;
+        Ok(breaches)
+    }
+
+    async fn connect_caught_up(&self, cell: usize) -> Result<Client> {
+        let mut client = self.connect(cell).await?;
+        ensure!(client.status().await?.caught_up, "{} has not caught up", self.cells[cell].name);
+        client.run("MESH READS LOCAL").await?;
+        Ok(client)
+    }
+
+    fn record_if_legal(&self, key: Key, event: Event) -> Result<(), Breach> {
+        let mut history = self.history.lock();
+        let events = history.entry(key).or_default();
+        events.push(event);
+        self.check_key(key, events).inspect_err(|_| _ = events.pop())
+    }
+
+    fn check_key(&self, key: Key, events: &[Event]) -> Result<(), Breach> {
+        let checker = Checker { key, events, cells: &self.cells, conditions: &self.conditions.lock() };
+        checker.check().map_err(|violation| (violation.promise, self.explain(key, events, &violation)))
+    }
+
+    /// The request at fault, then the earlier ones that bear on it.
+    fn explain(&self, key: Key, events: &[Event], violation: &Violation) -> String {
+        let culprit = &events[violation.event];
+        let bears_on_it = |event: &&Event| match event.action {
+            Action::Add(element) | Action::Remove(element) => violation.elements >> element & 1 == 1,
+            Action::Clear => true,
+            Action::Read => event.source == culprit.source || event.source == Source::AllReplicas,
+        };
+        let earlier = events[..violation.event].iter().filter(bears_on_it).tail(CONTEXT_EVENTS_MAX);
+        let earlier = earlier.map(|event| format!("\n      after {}", event.describe(&self.cells))).join("");
+        format!("{key}: {}: {}{earlier}", culprit.describe(&self.cells), violation.detail)
+    }
+}
