@@ -102,8 +102,10 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
             options.set_enable_blob_files(true);
             options.set_blob_file_size(64 * MIB as u64);
             options.set_blob_compression_type(DBCompressionType::Lz4);
-            options.set_enable_blob_gc(true);
-            options.set_blob_gc_force_threshold(0.5);
+            options.set_blob_gc_force_threshold(0.3);
+            // The sorted files hold only keys here. Small ones make each compaction move few blobs.
+            options.set_target_file_size_base(MIB as u64);
+            options.set_max_bytes_for_level_base(8 * MIB as u64);
         }
     }
     options

@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::{Batch, RowVisitor, Rows, StorageError, Store, Table};
@@ -18,6 +19,7 @@ const ROW_DELETIONS_MAX: usize = 4096;
 pub struct RocksStore {
     database: Arc<DB>,
     read_options: ReadOptions,
+    collects_blobs: AtomicBool,
 }
 
 fn storage_error(error: rocksdb::Error) -> StorageError {
@@ -61,7 +63,11 @@ impl RocksStore {
     /// Opens the store in this folder, or makes an empty one.
     pub fn open(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
         let database = DB::open_cf_descriptors(&options::database(config), folder, options::tables(config));
-        Ok(Self { database: Arc::new(database.map_err(storage_error)?), read_options: ReadOptions::default() })
+        Ok(Self {
+            database: Arc::new(database.map_err(storage_error)?),
+            read_options: ReadOptions::default(),
+            collects_blobs: AtomicBool::new(false),
+        })
     }
 
     /// Flushes, and makes a store with the same content in a folder that does not exist yet.
@@ -85,6 +91,18 @@ impl RocksStore {
             rows.iter().for_each(|row| batch.delete_cf(family, row));
         }
         Ok(())
+    }
+
+    /// Has compactions move blobs out of old files only while much of them is garbage. RocksDB by itself would move
+    /// the oldest quarter in every compaction, garbage or not.
+    fn steer_blob_collection(&self) -> Result<(), StorageError> {
+        let garbage_bytes = self.property(Table::Payloads, "rocksdb.live-blob-file-garbage-size");
+        let collects = garbage_bytes > self.property(Table::Payloads, "rocksdb.live-blob-file-size") / 5 * 2;
+        if self.collects_blobs.swap(collects, Ordering::Relaxed) == collects {
+            return Ok(());
+        }
+        let option = [("enable_blob_garbage_collection", if collects { "true" } else { "false" })];
+        self.database.set_options_cf(family(&self.database, Table::Payloads), &option).map_err(storage_error)
     }
 
     fn property(&self, table: Table, name: impl rocksdb::CStrLike) -> u64 {
@@ -132,7 +150,8 @@ impl Store for RocksStore {
 
     fn flush(&self) -> Result<(), StorageError> {
         let families = Table::ALL.map(|table| family(&self.database, table));
-        self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(storage_error)
+        self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(storage_error)?;
+        self.steer_blob_collection()
     }
 
     fn snapshot(&self) -> Box<dyn Rows> {

@@ -1,10 +1,9 @@
 //! The log's segments as files that are filled with zeros ahead of use, so that a sync changes no metadata.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use cellmesh_replica::{LogDevice, StorageError};
 use parking_lot::Mutex;
@@ -12,8 +11,10 @@ use parking_lot::Mutex;
 const EXTENSION: &str = "segment";
 /// A write of whole pages never has to read one first, and never rewrites a block that is already synced.
 const PAGE_BYTES: usize = 4096;
-/// Zeros are written and synced in pieces of this size, so that no commit waits behind much of them.
-const FILL_BYTES: usize = 1 << 20;
+/// Zeros are written in pieces of this size, so that no commit waits behind much of them.
+const FILL_BYTES: usize = 256 << 10;
+/// The most bytes in one write.
+const PIECE_BYTES: usize = 2 << 20;
 /// Writes are refused below this much free space, or a twentieth of the disk if that is less. It leaves room for
 /// the writes that are under way, and for the store to flush them.
 const RESERVE_BYTES: u64 = 256 << 20;
@@ -22,7 +23,36 @@ const RESERVE_BYTES: u64 = 256 << 20;
 pub struct SegmentFiles {
     folder: PathBuf,
     /// The segment that was last written.
-    open: Mutex<Option<(u64, Arc<File>)>>,
+    open: Mutex<Option<(u64, Writer)>>,
+}
+
+/// A segment that is open for writing, past the page cache where the file system allows it.
+///
+/// The log is read only after a restart, so caching it would cost a copy and push out pages of the store.
+struct Writer {
+    file: File,
+    /// Direct writes must come from memory that starts at a page.
+    buffer: Vec<u8>,
+}
+
+impl Writer {
+    fn open(path: &Path, create: bool) -> io::Result<Self> {
+        let file = OpenOptions::new().write(true).create(create).truncate(create).open(path)?;
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        Ok(Self { file, buffer: Vec::new() })
+    }
+
+    fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        for (index, piece) in bytes.chunks(PIECE_BYTES).enumerate() {
+            self.buffer.resize(self.buffer.len().max(piece.len() + PAGE_BYTES), 0);
+            let start = self.buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+            let aligned = &mut self.buffer[start..start + piece.len()];
+            aligned.copy_from_slice(piece);
+            self.file.write_all_at(aligned, (offset + index * PIECE_BYTES) as u64)?;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -40,23 +70,20 @@ impl SegmentFiles {
         self.folder.join(format!("{segment:012}.{EXTENSION}"))
     }
 
-    fn file(&self, segment: u64) -> io::Result<Arc<File>> {
-        let mut open = self.open.lock();
-        if let Some((_, file)) = open.as_ref().filter(|(number, _)| *number == segment) {
-            return Ok(file.clone());
+    fn with_writer(&self, segment: u64, work: impl FnOnce(&mut Writer) -> io::Result<()>) -> io::Result<()> {
+        match &mut *self.open.lock() {
+            Some((number, writer)) if *number == segment => work(writer),
+            open => work(&mut open.insert((segment, Writer::open(&self.path(segment), false)?)).1),
         }
-        let file = Arc::new(OpenOptions::new().write(true).open(self.path(segment))?);
-        *open = Some((segment, file.clone()));
-        Ok(file)
     }
 
     fn fill(&self, segment: u64, bytes: usize) -> io::Result<()> {
-        let mut file = File::create(self.path(segment))?;
-        let zeros = vec![0; FILL_BYTES];
+        let mut writer = Writer::open(&self.path(segment), true)?;
+        let (zeros, bytes) = (vec![0; FILL_BYTES], bytes.next_multiple_of(PAGE_BYTES));
         for offset in (0..bytes).step_by(FILL_BYTES) {
-            file.write_all(&zeros[..FILL_BYTES.min(bytes - offset)])?;
-            file.sync_data()?;
+            writer.write(offset, &zeros[..FILL_BYTES.min(bytes - offset)])?;
         }
+        writer.file.sync_data()?;
         sync_folder(&self.folder)
     }
 }
@@ -99,11 +126,11 @@ impl LogDevice for SegmentFiles {
     }
 
     fn write(&self, segment: u64, offset: usize, bytes: &[u8]) -> Result<(), StorageError> {
-        Ok(self.file(segment)?.write_all_at(bytes, offset as u64)?)
+        Ok(self.with_writer(segment, |writer| writer.write(offset, bytes))?)
     }
 
     fn sync(&self, segment: u64) -> Result<(), StorageError> {
-        Ok(self.file(segment)?.sync_data()?)
+        Ok(self.with_writer(segment, |writer| writer.file.sync_data())?)
     }
 
     fn has_room(&self) -> bool {

@@ -142,14 +142,14 @@ impl Merge<'_> {
     fn merge_piece(&self, span: Span, deltas: &[KeyDelta]) -> Result<Lsn, Refusal> {
         let (replica, cache) = (self.replica, &self.replica.cache);
         let absent_in = self.read_ahead(deltas).map_err(|error| replica.health.read_failed(error))?;
-        let mut locked = cache.lock(deltas.iter().map(|delta| delta.position));
+        let mut locked = cache.lock_many(deltas.iter().map(|delta| delta.position));
         let stop_on_panic = StopOnPanic(&replica.health);
         replica.health.check_not_stopped()?;
-        let epoch = locked.any().map_or(0, |shard| shard.epoch);
         let mut entries = Vec::with_capacity(deltas.len());
         let mut keys = Vec::with_capacity(deltas.len());
         for (delta, absent_in) in deltas.iter().zip(absent_in) {
-            let taken = locked.shard(delta.position).take(cache, delta.position, &delta.key, absent_in);
+            let shard = locked.shard(delta.position);
+            let (epoch, taken) = (shard.ledger.epoch, shard.take(cache, delta.position, &delta.key, absent_in));
             let mut entry = taken.map_err(|error| replica.health.read_failed(error))?;
             let touched =
                 self.merge_key(&mut entry, epoch, &span, delta).map_err(|error| replica.health.read_failed(error))?;
@@ -172,7 +172,7 @@ impl Merge<'_> {
         drop(knowledge);
         for mut entry in entries {
             entry.lsn = appended.lsn;
-            locked.shard(entry.position).put_back(cache, entry);
+            locked.shard(entry.position).put_back(entry);
         }
         drop((stop_on_panic, locked));
         Ok(appended.lsn)
@@ -187,10 +187,9 @@ impl Merge<'_> {
         let mut absent_in: Vec<_> = self.walk(deltas)?.into_iter().map(|absent| absent.then_some(stored)).collect();
         absent_in.resize(deltas.len(), None);
         for (delta, _) in deltas.iter().zip(&absent_in).filter(|(_, absent_in)| absent_in.is_none()) {
-            let mut locked = cache.lock([delta.position]);
-            let shard = locked.shard(delta.position);
-            let entry = shard.take(cache, delta.position, &delta.key, None)?;
-            shard.put_back(cache, entry);
+            let mut shard = cache.lock(delta.position);
+            let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
+            ledger.account(entry);
         }
         Ok(absent_in)
     }

@@ -23,6 +23,7 @@ mod history;
 mod log;
 pub mod memory;
 mod notes;
+mod open_key;
 mod publish;
 mod recover;
 mod replica;

@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Dot, KeyDelta, Knowledge, Position, Span, Unit, Vector};
+use cellmesh_crdt::{Border, Dot, KeyDelta, Knowledge, Position, RING, Span, Unit, Vector};
 use itertools::Itertools;
 
 use crate::history::History;
-use crate::log::entry::{Entry, Head};
+use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::tail::Commit;
-use crate::{Event, Origin, Positions, Record, Refusal, Replica, StorageError};
+use crate::{Event, Origin, Record, Refusal, Replica, StorageError};
 
 /// Local writes to one map range that will share a record.
 struct Writes {
-    last: Position,
+    last: u64,
     dot: Dot,
     keys: Vec<KeyDelta>,
 }
@@ -27,7 +27,7 @@ pub(crate) struct Publisher {
     /// Whether history is left empty, because no link will read it.
     discards_history: bool,
     /// By the first position of their range.
-    writes: BTreeMap<Position, Writes>,
+    writes: BTreeMap<u64, Writes>,
     records: Vec<Record>,
     /// The history position of the first of `records`.
     position: u64,
@@ -69,7 +69,7 @@ impl Publisher {
                     self.record(&span, &Origin::Drop, Vec::new(), |_| Vector::default());
                 }
                 Head::Cut => {
-                    self.end_writes(&cellmesh_crdt::RING);
+                    self.end_writes(&RING);
                     self.sealed = self.records.len();
                     self.at_cut = (Arc::new(self.knowledge.clone()), self.position + self.sealed as u64);
                 }
@@ -79,25 +79,26 @@ impl Publisher {
     }
 
     /// The deltas that a write with this dot to this range joins.
-    fn writes_to(&mut self, range: Positions, dot: Dot) -> &mut Vec<KeyDelta> {
-        let (first, last) = (*range.start(), *range.end());
+    fn writes_to(&mut self, range: WrittenRange, dot: Dot) -> &mut Vec<KeyDelta> {
+        let WrittenRange { first, last } = range;
         if self.writes.get(&first).is_none_or(|writes| writes.last != last || writes.dot.actor != dot.actor) {
-            self.end_writes(&Border::around(range));
+            self.end_writes(&range.span());
         }
         let writes = self.writes.entry(first).or_insert_with(|| Writes { last, dot, keys: Vec::new() });
         writes.dot = dot;
         &mut writes.keys
     }
 
-    /// Makes records of the gathered writes that may overlap the span, so that they come before its next change.
+    /// Makes records of the gathered writes that overlap the span, so that they come before its next change.
     fn end_writes(&mut self, span: &Span) {
         let Some(start) = span.start.position() else { return };
-        let end = span.end.position().unwrap_or(Position(u64::MAX));
-        let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start);
-        let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(*first) < span.end);
+        let end = span.end.position().map_or(u64::MAX, |end| end.0);
+        let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start.0);
+        let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(Position(*first)) < span.end);
         for first in overlapping.collect_vec() {
             let Writes { last, dot, keys } = self.writes.remove(&first).expect("it was just found");
-            self.record(&Border::around(first..=last), &Origin::Local, coalesce(keys), |before| before.with(dot));
+            let span = WrittenRange { first, last }.span();
+            self.record(&span, &Origin::Local, coalesce(keys), |before| before.with(dot));
         }
     }
 
@@ -170,7 +171,7 @@ impl Replica {
         for commit in &mut commits {
             publisher.read(commit).expect("the block was encoded by this process");
         }
-        publisher.end_writes(&cellmesh_crdt::RING);
+        publisher.end_writes(&RING);
         let records = take(&mut publisher.records).into_iter().map(History::sized).collect_vec();
         (publisher.position, publisher.sealed) = (publisher.position + records.len() as u64, 0);
         let knowledge = (!records.is_empty()).then(|| Arc::new(publisher.knowledge.clone()));

@@ -1,5 +1,6 @@
 //! Opening a replica: the store as it was last flushed, and the log from there on.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,7 +8,7 @@ use std::sync::atomic::Ordering;
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Span, Vector, probe};
 
 use crate::log::block;
-use crate::log::entry::{Entry, Head};
+use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::segments::{Segment, Segments};
 use crate::store::meta::Meta;
 use crate::{Config, LogDevice, Lsn, Refusal, Replica, StorageError, Store};
@@ -27,7 +28,7 @@ impl Replica {
         let lsn = meta.lsn;
         let mut replica = Self::assemble(config, store, segments, meta, actor);
 
-        let mut replay = Replay { replica: &replica, lsn, rises: Default::default() };
+        let mut replay = Replay { replica: &replica, lsn, rises: BTreeMap::new() };
         for (number, bytes) in listed {
             replay.segment(number, bytes)?;
         }
@@ -51,7 +52,7 @@ struct Replay<'a> {
     /// The place of the last entry that the replica has.
     lsn: Lsn,
     /// The last write of each actor to each range, where the knowledge does not show it yet.
-    rises: std::collections::BTreeMap<(u64, u64, Actor), u64>,
+    rises: BTreeMap<(WrittenRange, Actor), u64>,
 }
 
 impl Replay<'_> {
@@ -91,7 +92,7 @@ impl Replay<'_> {
         match entry.head {
             Head::Write { actor, ranges, notes } => {
                 keys.try_for_each(|delta| self.apply(&RING, &delta?))?;
-                self.rises.extend(ranges.iter().map(|range| ((range.start().0, range.end().0, actor), entry.sequence)));
+                self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
                     replica.notes.lock().record(notes, self.lsn);
                 }
@@ -115,19 +116,18 @@ impl Replay<'_> {
 
     fn apply(&self, span: &Span, delta: &KeyDelta) -> Result<(), StorageError> {
         let cache = &self.replica.cache;
-        let mut locked = cache.lock([delta.position]);
-        let shard = locked.shard(delta.position);
-        let mut entry = shard.take(cache, delta.position, &delta.key, None)?;
-        entry.apply(&cache.backing, shard.epoch, span, delta)?;
-        self.replica.tail.lock().dirty_bytes += shard.put_back(cache, entry);
+        let mut shard = cache.lock(delta.position);
+        let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
+        entry.apply(&cache.backing, ledger.epoch, span, delta)?;
+        ledger.account(entry);
+        self.replica.tail.lock().dirty_bytes += take(&mut entry.dirtied_bytes);
         Ok(())
     }
 
     fn raise_knowledge(&mut self) {
         let mut knowledge = self.replica.knowledge.lock();
-        for ((first, last, actor), sequence) in take(&mut self.rises) {
-            let span = Border::around(cellmesh_crdt::Position(first)..=cellmesh_crdt::Position(last));
-            knowledge.raise(&span, &Vector::from_iter([Dot { actor, sequence }]));
+        for ((range, actor), sequence) in take(&mut self.rises) {
+            knowledge.raise(&range.span(), &Vector::from_iter([Dot { actor, sequence }]));
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans};
+use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::{Backing, Cache};
@@ -24,13 +25,13 @@ use crate::{Config, Event, Lsn, Refusal, Store};
 /// One cell's data. All methods may be called from any thread.
 pub struct Replica {
     pub(crate) config: Config,
-    pub(crate) cache: Cache,
+    pub(crate) cache: CachePadded<Cache>,
     pub(crate) span_lock: SpanLock,
     pub(crate) accepted: RwLock<Spans>,
     /// The knowledge at the end of the log, but for the tail's rises: use [`Replica::lock_knowledge`].
     pub(crate) knowledge: Mutex<Knowledge>,
     pub(crate) notes: Mutex<UnstoredNotes>,
-    pub(crate) tail: Mutex<Tail>,
+    pub(crate) tail: CachePadded<Mutex<Tail>>,
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) segments: Segments,
     pub(crate) synced: AtomicU64,
@@ -69,13 +70,13 @@ impl Replica {
             units_cached_by_scan_max: config.units_cached_by_scan_max,
         };
         Self {
-            cache: Cache::new(&config, backing, &Arc::new(Layout::new(actor))),
+            cache: Cache::new(&config, backing, &Arc::new(Layout::new(actor))).into(),
             config,
             span_lock: SpanLock::default(),
             accepted: RwLock::default(),
             knowledge: Mutex::new(knowledge),
             notes: Mutex::default(),
-            tail: Mutex::new(Tail::new(actor, lsn)),
+            tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),
             segments,
             synced: AtomicU64::new(lsn.0),

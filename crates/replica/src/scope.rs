@@ -7,7 +7,7 @@ use parking_lot::MutexGuard;
 
 use crate::cache::Epoch;
 use crate::cache::shard::Shard;
-use crate::log::entry::Head;
+use crate::log::entry::{Head, WrittenRange};
 use crate::log::tail::Rises;
 use crate::{Lsn, Note, Positions, Refusal, Replica};
 
@@ -25,7 +25,7 @@ pub(crate) struct Layout {
 pub(crate) struct Served {
     pub actor: Actor,
     pub index: usize,
-    pub positions: Positions,
+    pub range: WrittenRange,
     pub round: u64,
 }
 
@@ -37,7 +37,8 @@ impl Layout {
     pub fn served(&self, position: Position) -> Option<Served> {
         let index = self.served.partition_point(|(range, _)| *range.end() < position);
         let (range, round) = self.served.get(index).filter(|(range, _)| range.contains(&position))?;
-        Some(Served { actor: self.actor, index, positions: range.clone(), round: *round })
+        let range = WrittenRange { first: range.start().0, last: range.end().0 };
+        Some(Served { actor: self.actor, index, range, round: *round })
     }
 
     /// Whether the store's rows at this position are left over from before a drop.
@@ -55,10 +56,10 @@ fn meets(range: &Positions, span: &Span) -> bool {
 }
 
 fn change_layout(shards: &mut [MutexGuard<Shard>], change: impl FnOnce(&mut Layout)) {
-    let mut layout = Layout::clone(&shards[0].layout);
+    let mut layout = Layout::clone(&shards[0].ledger.layout);
     change(&mut layout);
     let layout = Arc::new(layout);
-    shards.iter_mut().for_each(|shard| shard.layout = layout.clone());
+    shards.iter_mut().for_each(|shard| shard.ledger.layout = layout.clone());
 }
 
 impl Replica {
@@ -111,8 +112,8 @@ impl Replica {
     pub fn raise_own_entry(&self) -> Result<(), Refusal> {
         self.health()?;
         // Any one shard keeps the layout from changing.
-        let mut locked = self.cache.lock([Position(0)]);
-        let layout = &locked.shard(Position(0)).layout;
+        let shard = self.cache.lock(Position(0));
+        let layout = &shard.ledger.layout;
         let served: Spans = layout.served.iter().map(|(range, _)| Border::around(range.clone())).collect();
         let dot = self.last_dot();
         let (mut knowledge, _) = self.lock_knowledge();
@@ -145,7 +146,7 @@ impl Replica {
     /// round is extended after a report has named this one.
     pub(crate) fn hear_of_round(&self, span: &Span, round: u64) {
         let is_news = |layout: &Layout| layout.rounds_over(span).any(|known| known < round);
-        if round > 0 && is_news(&self.cache.lock([Position(0)]).shard(Position(0)).layout) {
+        if round > 0 && is_news(&self.cache.lock(Position(0)).ledger.layout) {
             change_layout(&mut self.cache.lock_all(), |layout| {
                 let within = layout.served.iter_mut().filter(|(range, _)| meets(range, span));
                 within.for_each(|(_, known)| *known = round.max(*known));
@@ -161,7 +162,7 @@ impl Replica {
         let span = Border::around(positions.clone());
         let _merges_paused = self.span_lock.lock(&span);
         let mut shards = self.cache.lock_all();
-        assert!(shards[0].layout.rounds_over(&span).next().is_none(), "a served range is dropped");
+        assert!(shards[0].ledger.layout.rounds_over(&span).next().is_none(), "a served range is dropped");
         self.forget(&mut shards, &positions);
         let (mut knowledge, _) = self.lock_knowledge();
         knowledge.set(span, Vector::default());
@@ -173,7 +174,7 @@ impl Replica {
 
     /// Takes a range's keys out of the cache, and hides its rows until the next batch has deleted them.
     pub(crate) fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
-        let (epoch, stored) = (shards[0].epoch, self.cache.stored_epoch());
+        let (epoch, stored) = (shards[0].ledger.epoch, self.cache.stored_epoch());
         change_layout(shards, |layout| {
             layout.dropped.retain(|(_, deleted_in)| *deleted_in > stored);
             layout.dropped.push((positions.clone(), epoch));

@@ -7,6 +7,7 @@ use cellmesh_crdt::{Border, Knowledge};
 use parking_lot::MutexGuard;
 
 use crate::log::entry::Head;
+use crate::log::tail::Tail;
 use crate::snapshot::Stored;
 use crate::store::meta::{self, Meta};
 use crate::store::{Batch, Table, row_key};
@@ -39,16 +40,13 @@ impl Replica {
     }
 
     /// Ends the epoch and encodes it, unless nothing was logged in it. `place` says where in the log it ends.
-    pub(crate) fn cut(
-        &self,
-        place: impl FnOnce(MutexGuard<crate::log::tail::Tail>) -> Lsn,
-    ) -> Result<Option<Cut>, Refusal> {
+    pub(crate) fn cut(&self, place: impl FnOnce(MutexGuard<Tail>) -> Lsn) -> Result<Option<Cut>, Refusal> {
         if self.tail.lock().is_cut() {
             return Ok(None);
         }
         let mut shards = self.cache.lock_all();
         self.health.check_not_stopped()?;
-        let (epoch, layout) = (shards[0].epoch, shards[0].layout.clone());
+        let (epoch, layout) = (shards[0].ledger.epoch, shards[0].ledger.layout.clone());
         shards.iter_mut().for_each(|shard| shard.cut());
         // With these two held as well, nothing else can be logged.
         let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());

@@ -24,7 +24,9 @@ const NOW: Now = Now { uptime: Duration::ZERO, unix_ms: 1 << 40 };
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [folder, case, numbers @ ..] = &arguments[..] else { bail!("usage: engine FOLDER CASE [THREADS] [KEYS] [SECONDS]") };
+    let [folder, case, numbers @ ..] = &arguments[..] else {
+        bail!("usage: engine FOLDER CASE [THREADS] [KEYS] [SECONDS]")
+    };
     let number = |index: usize, default| numbers.get(index).map_or(Ok(default), |text| text.parse::<u64>());
     let (threads, keys, duration) = (number(0, 3)?, number(1, 1_000_000)?, Duration::from_secs(number(2, 10)?));
 
@@ -69,7 +71,8 @@ fn until_taken<T>(mut attempt: impl FnMut() -> Result<T, Refusal>) -> Result<T, 
 fn commands(storage: &Storage, case: &str, keys: u64, seed: u64, duration: Duration) -> Result<u64> {
     let mut random = SmallRng::seed_from_u64(seed);
     let (name, bytes) = case.split_once('-').unwrap_or((case, "16"));
-    let (value, command) = (text(&mut random, bytes.parse()?), Command::find(name.as_bytes()).context("no such command")?);
+    let (value, command) =
+        (text(&mut random, bytes.parse()?), Command::find(name.as_bytes()).context("no such command")?);
     let access = if command.is_write { Access::Write } else { Access::Read };
     let (started, mut done, mut last_window) = (Instant::now(), 0, Lsn::default());
     while started.elapsed() < duration {
@@ -98,7 +101,8 @@ fn commands(storage: &Storage, case: &str, keys: u64, seed: u64, duration: Durat
 fn merge(storage: &Storage, count: u64, bytes: usize) -> Result<(u64, Duration)> {
     let mut random = SmallRng::seed_from_u64(0);
     let (actor, payload) = (Actor::from_random(rand::random()), text(&mut random, bytes));
-    let mut keys: Vec<_> = (1..=count).map(|index| format!("{actor:?}:{index}")).map(|key| (Position::of(key.as_bytes()), key)).collect();
+    let mut keys: Vec<_> =
+        (1..=count).map(|index| format!("{actor:?}:{index}")).map(|key| (Position::of(key.as_bytes()), key)).collect();
     keys.sort_unstable();
     let upto = Vector::from_iter([Dot { actor, sequence: count }]);
     let (started, mut start, mut lsn) = (Instant::now(), RING.start.clone(), Lsn::default());

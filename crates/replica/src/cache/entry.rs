@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Border, KeyDelta, Memo, Part, Position, Span, Unit, probe};
 
 use super::overlay::{Overlay, Owner};
+use super::shard::Usage;
 use super::{Backing, Epoch};
 use crate::store::row::{Content, Fingerprints, Head, Units};
 use crate::store::{Batch, Table, row_key};
@@ -44,7 +45,7 @@ pub(crate) struct Entry {
     unit_bytes: usize,
     /// How much more the next batch holds because of the changes since this was last reset.
     pub dirtied_bytes: usize,
-    pub usage: super::shard::Usage,
+    pub usage: Usage,
 }
 
 impl Entry {
@@ -62,23 +63,23 @@ impl Entry {
             payloads: Fingerprints::default(),
             unit_bytes: 0,
             dirtied_bytes: 0,
-            usage: super::shard::Usage::default(),
+            usage: Usage::default(),
         }
     }
 
-    pub fn load(backing: &Backing, position: Position, key: &[u8]) -> Result<Self, StorageError> {
-        let mut entry = Self::absent(position, key);
-        let row = row_key::head(position, key);
-        let Some(value) = backing.store.get(Table::Items, &row)? else { return Ok(entry) };
+    /// Reads what the store has of a key that was taken for absent.
+    pub fn load(&mut self, backing: &Backing) -> Result<(), StorageError> {
+        let row = row_key::head(self.position, &self.key);
+        let Some(value) = backing.store.get(Table::Items, &row)? else { return Ok(()) };
         match backing.codec.decode_head(&value)? {
             Head::Whole(decoded) => {
                 let (units, payloads) = decoded.complete(&*backing.store, &row)?;
-                entry.unit_bytes = units.iter().map(weight).sum();
-                (entry.body, entry.payloads) = (Body::Whole(units), payloads);
+                self.unit_bytes = units.iter().map(weight).sum();
+                (self.body, self.payloads) = (Body::Whole(units), payloads);
             }
-            Head::Split { units } => entry.body = Body::Split(Box::new(Overlay::over_store(units))),
+            Head::Split { units } => self.body = Body::Split(Box::new(Overlay::over_store(units))),
         }
-        Ok(entry)
+        Ok(())
     }
 
     pub fn memory_bytes(&self) -> usize {

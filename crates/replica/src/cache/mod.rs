@@ -8,12 +8,14 @@ pub(crate) mod entry;
 mod overlay;
 pub(crate) mod shard;
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
 use cellmesh_crdt::Position;
+use crossbeam_utils::CachePadded;
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
-use smallvec::SmallVec;
 
 use self::entry::Entry;
 use self::shard::Shard;
@@ -44,10 +46,10 @@ pub(crate) struct Backing {
 
 pub(crate) struct Cache {
     pub backing: Backing,
-    shards: Box<[Mutex<Shard>]>,
+    shards: Box<[CachePadded<Mutex<Shard>>]>,
     budget_bytes: usize,
     report_bytes: usize,
-    bytes: AtomicUsize,
+    bytes: CachePadded<AtomicUsize>,
     stored_epoch: AtomicU64,
     second: AtomicU32,
 }
@@ -57,10 +59,10 @@ impl Cache {
         let count = config.shards.next_power_of_two();
         Self {
             backing,
-            shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone()))).collect(),
+            shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
             budget_bytes: config.cache_bytes,
             report_bytes: config.cache_bytes / count / 32,
-            bytes: AtomicUsize::new(0),
+            bytes: CachePadded::default(),
             stored_epoch: AtomicU64::new(0),
             second: AtomicU32::new(0),
         }
@@ -102,12 +104,16 @@ impl Cache {
         position.0 as usize & (self.shards.len() - 1)
     }
 
+    /// Locks one position's shard.
+    pub fn lock(&self, position: Position) -> LockedShard<'_> {
+        LockedShard { cache: self, shard: self.shards[self.index(position)].lock() }
+    }
+
     /// Locks the shards of these positions.
-    pub fn lock(&self, positions: impl IntoIterator<Item = Position>) -> Locked<'_> {
-        let mut indexes: SmallVec<[usize; 4]> = positions.into_iter().map(|position| self.index(position)).collect();
-        indexes.sort_unstable();
-        indexes.dedup();
-        Locked { cache: self, shards: indexes.into_iter().map(|index| (index, self.shards[index].lock())).collect() }
+    pub fn lock_many(&self, positions: impl Iterator<Item = Position>) -> LockedShards<'_> {
+        let indexes = positions.map(|position| self.index(position)).sorted_unstable().dedup();
+        let lock = |index: usize| (index, LockedShard { cache: self, shard: self.shards[index].lock() });
+        LockedShards { cache: self, shards: indexes.map(lock).collect() }
     }
 
     /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
@@ -164,31 +170,44 @@ impl Cache {
     }
 }
 
-/// Some locked shards.
-pub(crate) struct Locked<'a> {
+/// A locked shard. Unlocking it evicts a little, if the cache is over its budget.
+pub(crate) struct LockedShard<'a> {
     cache: &'a Cache,
-    shards: SmallVec<[(usize, MutexGuard<'a, Shard>); 1]>,
+    shard: MutexGuard<'a, Shard>,
 }
 
-impl Locked<'_> {
+impl Deref for LockedShard<'_> {
+    type Target = Shard;
+
+    fn deref(&self) -> &Shard {
+        &self.shard
+    }
+}
+
+impl DerefMut for LockedShard<'_> {
+    fn deref_mut(&mut self) -> &mut Shard {
+        &mut self.shard
+    }
+}
+
+impl Drop for LockedShard<'_> {
+    fn drop(&mut self) {
+        self.shard.report(self.cache);
+        if self.cache.is_over_budget() {
+            self.shard.evict(self.cache, BUCKETS_PER_USE);
+        }
+    }
+}
+
+/// Locked shards with their indexes, in order.
+pub(crate) struct LockedShards<'a> {
+    cache: &'a Cache,
+    shards: Vec<(usize, LockedShard<'a>)>,
+}
+
+impl LockedShards<'_> {
     pub fn shard(&mut self, position: Position) -> &mut Shard {
         let found = self.shards.binary_search_by_key(&self.cache.index(position), |(index, _)| *index);
         &mut self.shards[found.expect("the key's shard is locked")].1
-    }
-
-    /// Any of the shards, for what they all have in common.
-    pub fn any(&self) -> Option<&Shard> {
-        self.shards.first().map(|(_, shard)| &**shard)
-    }
-}
-
-impl Drop for Locked<'_> {
-    fn drop(&mut self) {
-        for (_, mut shard) in self.shards.drain(..) {
-            shard.report(self.cache);
-            if self.cache.is_over_budget() {
-                shard.evict(self.cache, BUCKETS_PER_USE);
-            }
-        }
     }
 }

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Position, probe};
-use hashbrown::HashTable;
+use hashbrown::{HashTable, hash_table};
 
 use super::entry::Entry;
 use super::{Backing, Cache, Epoch};
@@ -29,21 +29,47 @@ pub(crate) struct Usage {
     reused: bool,
 }
 
-#[repr(align(128))]
-pub(crate) struct Shard {
-    entries: HashTable<Box<Entry>>,
+/// What a shard keeps beside its entries.
+pub(crate) struct Ledger {
     /// The epoch that changes belong to now. It is the same in all shards.
     pub epoch: Epoch,
     /// What is served. It is the same in all shards, and kept in each so that a key's lock guards it.
     pub layout: Arc<Layout>,
+    bytes: usize,
+    reported_bytes: usize,
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
     cut: Vec<Position>,
     /// The rows of the epoch before, as far as they are encoded.
     batch: Batch,
-    bytes: usize,
-    reported_bytes: usize,
+}
+
+impl Ledger {
+    /// Takes note of what was done to an entry. It must be called before the shard is unlocked.
+    pub fn account(&mut self, entry: &mut Entry) {
+        if entry.unwritten && entry.usage.listed_in != self.epoch {
+            entry.usage.listed_in = self.epoch;
+            self.changed.push(entry.position);
+        }
+        let bytes = entry.memory_bytes();
+        if bytes != entry.usage.charged_bytes {
+            self.bytes = self.bytes + bytes - entry.usage.charged_bytes;
+            entry.usage.charged_bytes = bytes;
+        }
+    }
+
+    /// A key that changed before the cut is encoded before anything else can change it.
+    fn write_if_cut(&mut self, entry: &mut Entry, backing: &Backing) {
+        if entry.unwritten && entry.changed_in < self.epoch {
+            entry.write(backing, &mut self.batch);
+        }
+    }
+}
+
+pub(crate) struct Shard {
+    entries: HashTable<Box<Entry>>,
+    pub ledger: Ledger,
     hand: usize,
 }
 
@@ -55,22 +81,48 @@ fn hash(position: Position) -> u64 {
 
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
-        Self {
-            entries: HashTable::new(),
-            epoch: 1,
-            layout,
-            changed: Vec::new(),
-            cut: Vec::new(),
-            batch: Batch::default(),
-            bytes: 0,
-            reported_bytes: 0,
-            hand: 0,
-        }
+        let (changed, cut, batch) = Default::default();
+        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, changed, cut, batch };
+        Self { entries: HashTable::new(), ledger, hand: 0 }
     }
 
-    /// Takes a key out, ready to be changed. The caller must [`Shard::put_back`] before it unlocks the shard.
+    /// A key, ready to be changed, and the ledger to account for it in.
     ///
     /// `absent_in` is a stored epoch in which the store is known to have lacked the key.
+    pub fn open(
+        &mut self,
+        cache: &Cache,
+        position: Position,
+        key: &[u8],
+        absent_in: Option<Epoch>,
+    ) -> Result<(&mut Entry, &mut Ledger), StorageError> {
+        let is_it = |entry: &Entry| entry.position == position && *entry.key == *key;
+        let entry = match self.entries.entry(hash(position), |entry| is_it(entry), |entry| hash(entry.position)) {
+            hash_table::Entry::Occupied(occupied) => {
+                let entry = occupied.into_mut();
+                // A read of a hot key writes nothing, so that processors can share its memory.
+                if !entry.usage.reused {
+                    entry.usage.reused = true;
+                }
+                self.ledger.write_if_cut(entry, &cache.backing);
+                entry
+            }
+            hash_table::Entry::Vacant(vacant) => {
+                let stored = cache.stored_epoch();
+                let mut entry = Box::new(Entry::absent(position, key));
+                if absent_in != Some(stored) && !self.ledger.layout.hides(position, stored) {
+                    entry.load(&cache.backing)?;
+                }
+                vacant.insert(entry).into_mut()
+            }
+        };
+        if entry.is_split() {
+            entry.usage.used_at_second = cache.second();
+        }
+        Ok((entry, &mut self.ledger))
+    }
+
+    /// Takes a key out, so that it can be used beside others of this shard. It must be [`Shard::put_back`].
     pub fn take(
         &mut self,
         cache: &Cache,
@@ -78,37 +130,22 @@ impl Shard {
         key: &[u8],
         absent_in: Option<Epoch>,
     ) -> Result<Box<Entry>, StorageError> {
-        let found = self.entries.find_entry(hash(position), |entry| entry.position == position && *entry.key == *key);
-        let Ok(found) = found else {
-            let stored = cache.stored_epoch();
-            let absent = absent_in == Some(stored) || self.layout.hides(position, stored);
-            let entry = if absent { Entry::absent(position, key) } else { Entry::load(&cache.backing, position, key)? };
-            return Ok(Box::new(entry));
-        };
-        let mut entry = found.remove().0;
-        entry.usage.reused = true;
-        write_if_cut(&mut entry, self.epoch, &cache.backing, &mut self.batch);
-        Ok(entry)
+        let opened = std::ptr::from_ref(self.open(cache, position, key, absent_in)?.0);
+        let found = self.entries.find_entry(hash(position), |entry| std::ptr::eq(&**entry, opened));
+        Ok(found.ok().expect("the key was just opened").remove().0)
     }
 
-    /// Returns how much the entry's changes add to the next batch.
-    pub fn put_back(&mut self, cache: &Cache, mut entry: Box<Entry>) -> usize {
-        if entry.unwritten && entry.usage.listed_in != self.epoch {
-            entry.usage.listed_in = self.epoch;
-            self.changed.push(entry.position);
-        }
-        entry.usage.used_at_second = cache.second();
-        recharge(&mut entry, &mut self.bytes);
-        let dirtied_bytes = take(&mut entry.dirtied_bytes);
+    pub fn put_back(&mut self, mut entry: Box<Entry>) {
+        self.ledger.account(&mut entry);
         self.entries.insert_unique(hash(entry.position), entry, |entry| hash(entry.position));
-        dirtied_bytes
     }
 
     /// Brings the cache's total up to date, once this shard's share of it is noticeably off.
     pub fn report(&mut self, cache: &Cache) {
-        if self.bytes.abs_diff(self.reported_bytes) > cache.report_bytes {
-            cache.adjust_bytes(self.reported_bytes, self.bytes);
-            self.reported_bytes = self.bytes;
+        let Ledger { bytes, reported_bytes, .. } = &mut self.ledger;
+        if bytes.abs_diff(*reported_bytes) > cache.report_bytes {
+            cache.adjust_bytes(*reported_bytes, *bytes);
+            *reported_bytes = *bytes;
         }
     }
 
@@ -127,10 +164,10 @@ impl Shard {
             let reused = take(&mut entry.usage.reused);
             if !reused && !costly && entry.changed_in <= stored {
                 probe!("a key is evicted");
-                self.bytes -= bucket.remove().0.usage.charged_bytes;
+                self.ledger.bytes -= bucket.remove().0.usage.charged_bytes;
             } else if !reused || entry.usage.charged_bytes > cache.budget_bytes / 8 {
                 entry.shed(stored);
-                recharge(entry, &mut self.bytes);
+                self.ledger.account(entry);
             }
         }
         self.report(cache);
@@ -139,50 +176,38 @@ impl Shard {
     /// Forgets every key in the range, changed or not.
     pub fn forget(&mut self, backing: &Backing, positions: &Positions) {
         for mut entry in self.entries.extract_if(|entry| positions.contains(&entry.position)) {
-            write_if_cut(&mut entry, self.epoch, backing, &mut self.batch);
-            self.bytes -= entry.usage.charged_bytes;
+            self.ledger.write_if_cut(&mut entry, backing);
+            self.ledger.bytes -= entry.usage.charged_bytes;
         }
     }
 
     /// Ends the epoch.
     pub fn cut(&mut self) {
-        self.epoch += 1;
-        self.cut = take(&mut self.changed);
+        self.ledger.epoch += 1;
+        self.ledger.cut = take(&mut self.ledger.changed);
     }
 
     /// Encodes some of the keys that changed before the cut. Once there are none left, it returns all their rows.
     pub fn write_cut(&mut self, backing: &Backing, keys: std::ops::Range<usize>) -> Option<Batch> {
-        for &position in self.cut.iter().take(keys.end).skip(keys.start) {
+        for index in keys.start..keys.end.min(self.ledger.cut.len()) {
+            let position = self.ledger.cut[index];
             for entry in self.entries.iter_hash_mut(hash(position)).filter(|entry| entry.position == position) {
-                write_if_cut(entry, self.epoch, backing, &mut self.batch);
+                self.ledger.write_if_cut(entry, backing);
             }
         }
-        (keys.end >= self.cut.len()).then(|| take(&mut self.batch))
+        (keys.end >= self.ledger.cut.len()).then(|| take(&mut self.ledger.batch))
     }
 
     /// Notes that the store has the epoch before the cut.
     pub fn cut_is_stored(&mut self) {
-        self.cut = Vec::new();
+        self.ledger.cut = Vec::new();
     }
 
     /// The keys in the range that the store may not have as they are now. Some may come twice.
     pub fn unstored<'a>(&'a self, positions: &'a Positions) -> impl Iterator<Item = &'a Entry> {
-        let listed = self.changed.iter().chain(&self.cut).filter(|position| positions.contains(position));
+        let listed = self.ledger.changed.iter().chain(&self.ledger.cut).filter(|position| positions.contains(position));
         listed.flat_map(|&position| {
             self.entries.iter_hash(hash(position)).map(|entry| &**entry).filter(move |entry| entry.position == position)
         })
     }
-}
-
-/// A key that changed before the cut is encoded before anything else can change it.
-fn write_if_cut(entry: &mut Entry, epoch: Epoch, backing: &Backing, batch: &mut Batch) {
-    if entry.unwritten && entry.changed_in < epoch {
-        entry.write(backing, batch);
-    }
-}
-
-fn recharge(entry: &mut Entry, shard_bytes: &mut usize) {
-    let bytes = entry.memory_bytes();
-    *shard_bytes = *shard_bytes + bytes - entry.usage.charged_bytes;
-    entry.usage.charged_bytes = bytes;
 }

@@ -1,16 +1,31 @@
 //! What the log says. Each entry is a head, followed by the state after the change of every touched item.
 
-use cellmesh_crdt::{Actor, Dot, KeyDelta, Span, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Position, Span, Vector};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::store::{put, take};
 use crate::{Note, Positions, StorageError};
 
+/// A map range in a write's head. Positions are random, so a fixed width is shorter and faster than a varint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct WrittenRange {
+    #[serde(with = "postcard::fixint::le")]
+    pub first: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub last: u64,
+}
+
+impl WrittenRange {
+    pub fn span(self) -> Span {
+        Border::around(Position(self.first)..=Position(self.last))
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Head {
     /// A local write. It has one range for each of its keys, over which it raises its actor's entry.
-    Write { actor: Actor, ranges: SmallVec<[Positions; 1]>, notes: Vec<Note> },
+    Write { actor: Actor, ranges: SmallVec<[WrittenRange; 1]>, notes: Vec<Note> },
     /// A piece of an accepted frame, with the entries by which it raises the knowledge.
     Merge { span: Span, gain: Vector },
     /// A rise in knowledge that touches no item.

@@ -91,9 +91,37 @@ pub trait Store: Rows {
     fn approximate_bytes(&self, table: Table, keys: Range<&[u8]>) -> u64;
 }
 
+/// Where postcard writes to. Most writes are numbers of a few bytes, for which a call of `memcpy` costs most.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [] => {}
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 /// Appends one value to a stored record.
+#[inline]
 pub(crate) fn put(output: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, output).expect("writing to memory cannot fail");
+    postcard::serialize_with_flavor(value, Appender(output)).expect("writing to memory cannot fail");
 }
 
 /// Reads one value off the front of a stored record.

@@ -1,0 +1,142 @@
+//! One locked key as a command sees it, and the record of what the command did to it.
+
+use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
+
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version};
+use smallvec::{SmallVec, smallvec};
+
+use crate::cache::Epoch;
+use crate::cache::entry::Entry;
+use crate::scope::Served;
+use crate::store::put;
+use crate::{Lsn, Replica, StorageError};
+
+pub(crate) struct OpenKey<'a> {
+    replica: &'a Replica,
+    pub entry: &'a mut Entry,
+    pub served: Served,
+    epoch: Epoch,
+    clock_ms: u64,
+    /// The unit and part of each item that was changed.
+    touched: SmallVec<[(Blob, Blob); 1]>,
+    cleared: bool,
+}
+
+impl<'a> OpenKey<'a> {
+    pub fn new(replica: &'a Replica, entry: &'a mut Entry, served: Served, epoch: Epoch, now: Now) -> Self {
+        Self { replica, entry, served, epoch, clock_ms: now.unix_ms, touched: SmallVec::new(), cleared: false }
+    }
+
+    pub fn is_changed(&self) -> bool {
+        self.cleared || !self.touched.is_empty()
+    }
+
+    /// Changes one item's versions.
+    fn change(&mut self, unit: &[u8], part: &[u8], change: impl FnOnce(&mut Unit)) {
+        let changed = self.entry.change(&self.replica.cache.backing, self.epoch, unit, |unit| {
+            change(unit);
+            self.touched.push((unit.name.clone(), part.into()));
+        });
+        or_stop(self.replica, changed);
+    }
+
+    /// Appends the state of every touched item, exactly as a [`KeyDelta`](cellmesh_crdt::KeyDelta) is encoded.
+    pub fn encode_delta(&mut self, body: &mut Vec<u8>) {
+        if self.touched.len() > 1 {
+            self.touched.sort_unstable();
+            self.touched.dedup();
+        }
+        let units = self.touched.chunk_by(|left, right| left.0 == right.0);
+        put(body, &(self.entry.position, &self.entry.key, self.cleared, units.clone().count()));
+        for items in units {
+            put(body, &(&items[0].0, items.len()));
+            let state = self.entry.changed_unit(&items[0].0);
+            for (_, part) in items {
+                put(body, &(part, state.as_ref().map_or(&[][..], |state| state.versions(part))));
+            }
+        }
+    }
+
+    /// Numbers the pending dots.
+    pub fn stamp(&mut self, dot: Dot, lsn: Lsn) {
+        self.entry.lsn = lsn;
+        for (unit, part) in &self.touched {
+            if let Some(unit) = self.entry.changed_unit(unit)
+                && let Ok(index) = unit.find(part)
+            {
+                let versions = unit.parts[index].versions.iter_mut();
+                versions.filter(|version| version.dot.is_pending()).for_each(|version| version.dot = dot);
+            }
+        }
+    }
+}
+
+/// A command cannot be told that a read failed. It runs on, and its outcome is thrown away.
+fn or_stop<T>(replica: &Replica, result: Result<T, StorageError>) -> Option<T> {
+    result.map_err(|error| replica.health.read_failed(error)).ok()
+}
+
+impl Key for OpenKey<'_> {
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, name)).flatten()
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        or_stop(self.replica, self.entry.scan(&self.replica.cache.backing, from, visit));
+    }
+
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        let version = Version { dot: Dot::pending(self.served.actor), time_ms, payload };
+        self.change(unit, part, |unit| match unit.find(part) {
+            Ok(index) => match &mut unit.parts[index].versions[..] {
+                [only] => *only = version,
+                _ => unit.parts[index].versions = smallvec![version],
+            },
+            Err(index) => unit.parts.insert(index, Part { name: part.into(), versions: smallvec![version] }),
+        });
+    }
+
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        let versions = self.unit(unit).map_or(&[][..], |unit| unit.versions(part));
+        if !versions.iter().all(keep) {
+            let versions = versions.iter().filter(|version| keep(version)).cloned().collect();
+            self.change(unit, part, |unit| unit.set(Part { name: part.into(), versions }));
+        }
+    }
+
+    fn clear(&mut self) {
+        self.entry.clear(self.epoch);
+        self.touched.clear();
+        self.cleared = true;
+    }
+
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        &mut self.entry.memo
+    }
+
+    fn actor(&self) -> Actor {
+        self.served.actor
+    }
+
+    fn round(&mut self) -> u64 {
+        self.served.round
+    }
+
+    fn seen(&mut self) -> Vector {
+        self.replica.lock_knowledge().0.least(&Border::around_key(self.entry.position, &self.entry.key))
+    }
+
+    fn hybrid_time_ms(&mut self) -> u64 {
+        self.clock_ms.max(self.replica.adopted_time_ms.load(Ordering::Relaxed) + 1)
+    }
+
+    fn clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
+        let count = self.replica.fresh_names.fetch_add(1, Ordering::Relaxed);
+        (u128::from(self.served.actor.0) << 64 | u128::from(count)).to_be_bytes()
+    }
+}
