@@ -58,9 +58,10 @@ impl MemoryDisk {
         Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), actor)
     }
 
-    /// Another disk with the same content.
+    /// Another disk with the same content. What the store has not flushed is in its process, and not on the disk.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        let state = self.0.lock().clone();
+        Self(Arc::new(Mutex::new(State { tables: state.flushed.clone(), ..state })))
     }
 
     /// Starts or ends a fault.

@@ -1,0 +1,160 @@
+//! What crosses a link, in bytes and in simulated time.
+
+use std::time::Duration;
+
+use cellmesh_sync::Pace;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::net::{Net, tag};
+use crate::oracle::Change;
+
+pub const NO_HISTORY: usize = 20_000;
+pub const LONG_HISTORY: usize = 64 << 20;
+
+/// Writes values that do not compress, and returns their bytes.
+pub fn fill(net: &mut Net, cell: usize, prefix: &str, keys: usize, value_bytes: usize) -> usize {
+    let mut random = StdRng::seed_from_u64(net.cells[cell].replica.appended().0 << 8 | cell as u64);
+    for index in 0..keys {
+        net.set(cell, &format!("{prefix}:{index}"), &Vec::from_iter((0..value_bytes).map(|_| random.random::<u8>())));
+    }
+    keys * value_bytes
+}
+
+#[test]
+fn a_backlog_keeps_a_long_slow_link_full() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = Net::new(2, history_bytes);
+        fill(&mut net, 0, "old", 2000, 10);
+        net.connect(0, 1);
+        net.catch_up();
+        net.cut(0, 1);
+        let floor_bytes = fill(&mut net, 0, "new", 1500, 5000);
+        (0..2000).step_by(7).for_each(|index| net.write(0, &format!("old:{index}"), Change::Clear));
+        (net.delay, net.bytes_per_second, net.config.pace) = (Duration::from_millis(300), 250_000, Pace::FIELD);
+        net.take_bytes();
+        net.connect(0, 1);
+        let took = net.catch_up();
+        assert!(took < Duration::from_secs(33), "a floor of 30 s took {took:?}");
+        assert!(net.take_bytes() < floor_bytes * 102 / 100);
+    }
+}
+
+#[test]
+fn a_sweep_costs_what_changed_and_not_what_is_held() {
+    let mut net = Net::new(2, NO_HISTORY);
+    fill(&mut net, 0, "key", 30_000, 8);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    let floor_bytes = fill(&mut net, 0, "key", 200, 100);
+    (1000..1030).for_each(|index| net.write(0, &format!("key:{index}"), Change::Clear));
+    net.take_bytes();
+    net.connect(0, 1);
+    net.catch_up();
+    assert!(net.counters(0, 1).chunks_sent > 0);
+    assert!(net.take_bytes() < floor_bytes + 30_000 / 4);
+}
+
+#[test]
+fn a_hot_key_costs_bytes_for_each_window() {
+    let bytes_with = |writes_per_tick: u64| {
+        let mut net = Net::new(2, LONG_HISTORY);
+        net.config.pace = Pace::FIELD;
+        net.connect(0, 1);
+        for tick in 0..400 {
+            (0..writes_per_tick).for_each(|write| net.set(0, "hot", &(tick * 100 + write).to_le_bytes()));
+            net.tick();
+        }
+        net.catch_up();
+        net.take_bytes()
+    };
+    let (slow, fast) = (bytes_with(1), bytes_with(50));
+    assert!(slow < 2000 && fast < slow * 11 / 10, "{slow} and {fast} bytes");
+}
+
+#[test]
+fn nothing_is_echoed_and_chunks_stream_on() {
+    let mut net = Net::new(3, LONG_HISTORY);
+    let floor_bytes = fill(&mut net, 0, "key", 2000, 2000);
+    net.connect(1, 2);
+    net.connect(0, 1);
+    let took = net.catch_up();
+    assert!(took < Duration::from_millis(4600), "two hops of 4 s each took {took:?}");
+    assert!(net.carried[&(1, 2)] < floor_bytes * 102 / 100);
+    assert!(net.carried[&(1, 0)] + net.carried[&(2, 1)] < 2000);
+}
+
+#[test]
+fn a_new_home_sends_nothing_that_the_peer_has() {
+    let mut net = Net::new(3, LONG_HISTORY);
+    fill(&mut net, 0, "key", 500, 2000);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    net.set(0, "one more", b"value");
+    net.connect(0, 2);
+    net.catch_up();
+    net.take_bytes();
+    net.connect(1, 2);
+    net.catch_up();
+    assert!(net.take_bytes() < 1500);
+}
+
+#[test]
+fn a_new_cell_is_sent_only_live_data() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    fill(&mut net, 0, "key", 1000, 500);
+    (1..1000).for_each(|index| net.write(0, &format!("key:{index}"), Change::Clear));
+    net.connect(0, 1);
+    net.catch_up();
+    assert!(net.take_bytes() < 1000);
+}
+
+#[test]
+fn a_change_to_one_member_ships_only_that_member() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    (0..5000).for_each(|member| net.write(0, "set", Change::Put(member, 0, Default::default())));
+    net.connect(0, 1);
+    net.catch_up();
+    net.take_bytes();
+    net.write(0, "set", Change::Remove(77, 0));
+    net.catch_up();
+    net.write(0, "set", Change::Clear);
+    net.catch_up();
+    assert!(net.take_bytes() < 200);
+}
+
+#[test]
+fn a_backlog_crosses_in_order_of_priority() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = Net::new(2, history_bytes);
+        ["{low}", "{mid}", "{high}"].into_iter().for_each(|key| net.set(0, key, b"start"));
+        net.connect(0, 1);
+        net.catch_up();
+        net.cut(0, 1);
+        ["{low}", "{mid}", "{high}"].into_iter().for_each(|prefix| _ = fill(&mut net, 0, prefix, 500, 2000));
+        net.connect(0, 1);
+        net.link(0, 1).set_priorities(&[(tag("low"), -1), (tag("high"), 5)]);
+        let mut arrived = Vec::new();
+        while arrived.len() < 3 {
+            net.tick();
+            let [sent, got] = [0, 1].map(|cell| net.cells[cell].replica.published().knowledge);
+            let done = |name: &&str| !arrived.contains(name) && got.covers_all(&sent.within(&tag(name)));
+            arrived.extend(Vec::from_iter(["low", "mid", "high"].into_iter().filter(done)));
+        }
+        assert_eq!(arrived, ["high", "mid", "low"]);
+    }
+}
+
+#[test]
+fn a_rate_limit_holds_and_the_time_left_is_told() {
+    let mut net = Net::new(2, NO_HISTORY);
+    fill(&mut net, 0, "key", 1000, 2000);
+    net.connect(0, 1);
+    net.link(0, 1).set_rate_limit(Some(100_000));
+    net.run(Duration::from_secs(10));
+    assert!((950_000..1_050_000).contains(&net.carried[&(0, 1)]));
+    let left = net.ends[&(1, 0)].link.status(&net.cells[1].replica).incoming;
+    assert!((900_000..1_200_000).contains(&left.bytes) && (9_000..12_000).contains(&left.milliseconds), "{left:?}");
+}

@@ -1,0 +1,7 @@
+//! Real replicas on memory disks, joined by links on a simulated clock.
+
+mod costs;
+mod faults;
+mod net;
+mod oracle;
+mod recovery;

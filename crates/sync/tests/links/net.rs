@@ -1,0 +1,217 @@
+//! A few cells and the wires between them. A half is polled only when its last step asked for it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Actor, Border, CellId, Now, Position, RING, Span, Spans};
+use cellmesh_replica::Replica;
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sync::{Budget, Config, Counters, Half, Lane, Link, Path, Step};
+
+use crate::oracle::{Change, Oracle};
+
+pub const TICK: Duration = Duration::from_millis(5);
+
+pub struct Cell {
+    pub disk: MemoryDisk,
+    pub replica: Replica,
+    budget: Arc<Budget>,
+}
+
+/// One end of a link, and what it has sent that has not arrived.
+pub struct End {
+    pub link: Link,
+    /// What the sending and the receiving half wait for.
+    waits: [Step; 2],
+    history_seen: u64,
+    /// Each lane's messages, with their times of arrival.
+    lanes: [VecDeque<(Duration, Bytes)>; 2],
+    /// When the wire will have carried all the batches so far.
+    free_at: Duration,
+}
+
+impl End {
+    pub fn wake(&mut self) {
+        self.waits.iter_mut().for_each(|wait| wait.again = Some(Duration::ZERO));
+    }
+}
+
+pub struct Net {
+    pub cells: Vec<Cell>,
+    pub ends: BTreeMap<(usize, usize), End>,
+    pub oracle: Oracle,
+    pub now: Duration,
+    pub config: Config,
+    pub delay: Duration,
+    pub bytes_per_second: u64,
+    /// The bytes that have arrived, by sender and receiver.
+    pub carried: BTreeMap<(usize, usize), usize>,
+    replica_config: cellmesh_replica::Config,
+    actors: u64,
+}
+
+pub fn everything() -> Spans {
+    Spans::from_iter([RING.clone()])
+}
+
+pub fn tag(tag: &str) -> Span {
+    Border::around(Position::of_tag(tag.as_bytes()))
+}
+
+impl Net {
+    pub fn new(cells: usize, history_bytes: usize) -> Self {
+        Self::with(cells, cellmesh_replica::Config { history_bytes, shards: 4, ..Default::default() })
+    }
+
+    pub fn with(cells: usize, replica_config: cellmesh_replica::Config) -> Self {
+        let mut net = Self {
+            cells: Vec::new(),
+            ends: BTreeMap::new(),
+            oracle: Oracle::default(),
+            now: Duration::ZERO,
+            config: Config::default(),
+            delay: 2 * TICK,
+            bytes_per_second: 1_000_000,
+            carried: BTreeMap::new(),
+            replica_config,
+            actors: 0,
+        };
+        net.cells = (0..cells).map(|_| net.open(MemoryDisk::default())).collect();
+        net
+    }
+
+    fn open(&mut self, disk: MemoryDisk) -> Cell {
+        self.actors += 1;
+        let replica = disk.open(self.replica_config.clone(), Actor(self.actors)).expect("the disk opens");
+        replica.set_served(vec![Position(0)..=Position(u64::MAX / 2), Position(u64::MAX / 2 + 1)..=Position(u64::MAX)]);
+        replica.set_accepted(everything());
+        Cell { disk, replica, budget: Budget::new(64 << 20) }
+    }
+
+    /// Starts a cell again on this disk. Its links end.
+    pub fn restart(&mut self, cell: usize, disk: MemoryDisk) {
+        self.ends.retain(|(from, to), _| *from != cell && *to != cell);
+        self.cells[cell] = self.open(disk);
+    }
+
+    pub fn connect(&mut self, left: usize, right: usize) {
+        for (from, to) in [(left, right), (right, left)] {
+            let peer = CellId::from(format!("cell-{to}").as_str());
+            let link = Link::new(&peer, self.config.clone(), &self.cells[from].budget);
+            let (waits, lanes) = Default::default();
+            self.ends.insert((from, to), End { link, waits, history_seen: 0, lanes, free_at: self.now });
+            self.link(from, to).set_spans(everything());
+        }
+    }
+
+    pub fn cut(&mut self, left: usize, right: usize) {
+        self.ends.retain(|pair, _| *pair != (left, right) && *pair != (right, left));
+    }
+
+    /// One end of a link, to change it.
+    pub fn link(&mut self, from: usize, to: usize) -> &Link {
+        let end = self.ends.get_mut(&(from, to)).expect("the cells are linked");
+        end.wake();
+        &end.link
+    }
+
+    pub fn counters(&self, from: usize, to: usize) -> Counters {
+        self.ends[&(from, to)].link.status(&self.cells[from].replica).counters
+    }
+
+    pub fn clock(&self) -> Now {
+        Now { uptime: self.now, unix_ms: 1_800_000_000_000 + self.now.as_millis() as u64 }
+    }
+
+    /// Makes a saved write.
+    pub fn write(&mut self, cell: usize, key: &str, change: Change) {
+        self.oracle.write(&self.cells[cell].replica, self.clock(), key, change);
+    }
+
+    pub fn set(&mut self, cell: usize, key: &str, value: &[u8]) {
+        self.write(cell, key, Change::Put(0, 0, value.into()));
+    }
+
+    pub fn tick(&mut self) {
+        self.now += TICK;
+        self.cells.iter().for_each(|cell| drop(cell.replica.settle()));
+        for (from, to) in Vec::from_iter(self.ends.keys().copied()) {
+            self.deliver(from, to);
+            [Half::Send, Half::Receive].into_iter().for_each(|half| self.poll(from, to, half));
+        }
+    }
+
+    fn deliver(&mut self, from: usize, to: usize) {
+        let lanes = &mut self.ends.get_mut(&(from, to)).expect("it is listed").lanes;
+        let arrived = |lane: &mut VecDeque<(Duration, Bytes)>| {
+            Vec::from_iter(lane.drain(..lane.partition_point(|(at, _)| *at <= self.now)))
+        };
+        for (_, message) in Vec::from_iter(lanes.iter_mut().flat_map(arrived)) {
+            *self.carried.entry((from, to)).or_default() += message.len();
+            let end = self.ends.get_mut(&(to, from)).expect("a link has two ends");
+            let half = end.link.handle_message(&message).expect("the message is good");
+            end.waits[half as usize].again = Some(Duration::ZERO);
+        }
+    }
+
+    fn poll(&mut self, from: usize, to: usize, half: Half) {
+        let (clock, replica, rate) = (self.clock(), &self.cells[from].replica, self.bytes_per_second as f64);
+        let end = self.ends.get_mut(&(from, to)).expect("it is listed");
+        let (wait, history) = (&end.waits[half as usize], replica.published().history.end);
+        let due = wait.again.is_some_and(|again| again <= self.now)
+            || (wait.on_history && history != end.history_seen)
+            || wait.on_synced.is_some_and(|lsn| lsn <= replica.synced());
+        if !due {
+            return;
+        }
+        let queued_bytes = (end.free_at.saturating_sub(self.now).as_secs_f64() * rate) as usize;
+        let path = Path { round_trip: 2 * self.delay, bytes_per_second: self.bytes_per_second, queued_bytes };
+        let polled = match half {
+            Half::Send => end.link.poll_send(replica, path, clock).inspect(|_| end.history_seen = history),
+            Half::Receive => end.link.poll_receive(replica, clock),
+        };
+        let mut step = polled.expect("the link goes on");
+        for (lane, message) in step.messages.drain(..) {
+            let mut leaves_at = self.now;
+            if lane == Lane::Bulk {
+                end.free_at = end.free_at.max(self.now) + Duration::from_secs_f64(message.len() as f64 / rate);
+                leaves_at = end.free_at;
+            }
+            end.lanes[lane as usize].push_back((leaves_at + self.delay, message));
+        }
+        end.waits[half as usize] = step;
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.tick();
+        }
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.ends.iter().all(|((from, _), end)| end.link.status(&self.cells[*from].replica).caught_up)
+    }
+
+    /// Runs until every link has caught up, and checks every cell. Returns the time that it took.
+    pub fn catch_up(&mut self) -> Duration {
+        let started = self.now;
+        while !self.is_caught_up() {
+            assert!(self.now < started + Duration::from_secs(600), "the links never caught up");
+            self.tick();
+        }
+        self.check();
+        self.now - started
+    }
+
+    pub fn check(&self) {
+        self.cells.iter().for_each(|cell| self.oracle.check(&cell.replica));
+    }
+
+    /// The bytes carried since the last call, over all wires.
+    pub fn take_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.carried).values().sum()
+    }
+}

@@ -1,0 +1,83 @@
+//! What a replica must hold, given only what it claims to know: each version that it has seen written, unless it
+//! has seen a write that replaced it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Border, Dot, Key, Now, Position, RING, Unit};
+use cellmesh_replica::{Access, Replica};
+
+/// A write to one key. Units and parts are named by number.
+pub enum Change {
+    Put(u32, u8, Blob),
+    Remove(u32, u8),
+    Clear,
+}
+
+/// A version: its key, unit, part and dot.
+type Name = (Blob, Blob, Blob, Dot);
+
+#[derive(Default)]
+pub struct Oracle {
+    /// Each version's payload, and the writes that removed it.
+    versions: BTreeMap<Name, (Blob, Vec<Dot>)>,
+}
+
+fn names(key: &Blob, unit: &Unit) -> Vec<(Name, Blob)> {
+    let versions = unit.parts.iter().flat_map(|part| part.versions.iter().map(move |version| (part, version)));
+    versions
+        .map(|(part, it)| ((key.clone(), unit.name.clone(), part.name.clone(), it.dot), it.payload.clone()))
+        .collect()
+}
+
+impl Oracle {
+    pub fn write(&mut self, replica: &Replica, now: Now, key: &str, change: Change) {
+        let key = Blob::from(key);
+        let command = |open: &mut dyn Key| {
+            let mut seen = Vec::new();
+            match &change {
+                Change::Put(unit, part, _) | Change::Remove(unit, part) => {
+                    seen = open.unit(&unit.to_be_bytes()).map_or(Vec::new(), |unit| names(&key, unit));
+                    seen.retain(|(name, _)| *name.2 == [*part]);
+                }
+                Change::Clear => open.scan(&[], &mut |unit| {
+                    seen.extend(names(&key, unit));
+                    ControlFlow::Continue(())
+                }),
+            }
+            let time_ms = open.hybrid_time_ms();
+            match &change {
+                Change::Put(unit, part, payload) => open.put(&unit.to_be_bytes(), &[*part], time_ms, payload.clone()),
+                Change::Remove(unit, part) => open.remove(&unit.to_be_bytes(), &[*part]),
+                Change::Clear => open.clear(),
+            }
+            seen
+        };
+        let done =
+            replica.execute(&[&key], Access::Write, now, |keys, _| command(keys[0])).expect("the write is taken");
+        replica.settle().expect("the write is saved");
+        let Some(dot) = done.dot else { return };
+        for (name, _) in done.value {
+            self.versions.get_mut(&name).expect("every version was written").1.push(dot);
+        }
+        if let Change::Put(unit, part, payload) = change {
+            self.versions.insert((key, unit.to_be_bytes().into(), [part].into(), dot), (payload, Vec::new()));
+        }
+    }
+
+    pub fn check(&self, replica: &Replica) {
+        replica.settle().expect("the log is written");
+        let (snapshot, mut held) = (replica.snapshot(&RING).expect("the store reads"), BTreeMap::new());
+        let scanned = snapshot.scan(&RING, |stored| {
+            held.extend(names(&stored.key, &snapshot.load(&stored, |_| true).expect("the store reads")));
+            ControlFlow::Continue(())
+        });
+        scanned.expect("the store reads");
+        for (name @ (key, unit, _, dot), (payload, removers)) in &self.versions {
+            let known = snapshot.knowledge().at(&Border::at(Position::of(key), key, unit));
+            let live = known.has(*dot) && !removers.iter().any(|remover| known.has(*remover));
+            assert_eq!(held.remove(name).as_ref(), live.then_some(payload), "{name:?} with knowledge {known:?}");
+        }
+        assert!(held.is_empty(), "versions that nobody wrote: {held:?}");
+    }
+}

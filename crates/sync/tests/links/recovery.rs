@@ -1,0 +1,105 @@
+//! Links that are cut, and peers that forget.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Actor, Position, Spans};
+use cellmesh_replica::memory::Fault;
+
+use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
+use crate::net::{Net, everything};
+use crate::oracle::Change;
+
+#[test]
+fn a_catch_up_that_is_cut_again_and_again_never_starts_over() {
+    let mut net = Net::new(2, NO_HISTORY);
+    (net.delay, net.bytes_per_second) = (Duration::from_millis(300), 250_000);
+    let mut floor_bytes = fill(&mut net, 0, "key", 3000, 4000);
+    let goal = net.cells[0].replica.published().knowledge;
+    for cut in 0.. {
+        assert!(cut < 8, "a floor of 48 s outlasted 80 s of link");
+        net.connect(0, 1);
+        for second in 0..10 {
+            floor_bytes += fill(&mut net, 0, &format!("more-{cut}-{second}"), 10, 4000);
+            net.run(Duration::from_secs(1));
+        }
+        if net.cells[1].replica.published().knowledge.covers_all(&goal) {
+            break;
+        }
+    }
+    net.catch_up();
+    assert!(net.take_bytes() < floor_bytes * 105 / 100);
+}
+
+#[test]
+fn a_value_larger_than_a_batch_and_the_credit_syncs() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    (net.config.share_bytes_min, net.config.share_bytes_max, net.bytes_per_second) = (100_000, 100_000, 50_000);
+    net.connect(0, 1);
+    net.catch_up();
+    fill(&mut net, 0, "huge", 2, 6_000_000);
+    assert!(net.catch_up() > Duration::from_secs(240));
+}
+
+#[test]
+fn a_restored_peer_gets_its_own_writes_back() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.set(1, "before", b"1");
+    net.connect(0, 1);
+    net.catch_up();
+    let backup = net.cells[1].disk.copy();
+    net.set(1, "after", b"2");
+    net.write(1, "before", Change::Clear);
+    net.catch_up();
+    net.restart(1, backup);
+    net.connect(0, 1);
+    net.catch_up();
+    assert_eq!(net.counters(0, 1).frames_rejected, 0);
+}
+
+/// Empties a cell's copy while its links stay up.
+fn drop_all(net: &Net, cell: usize) {
+    let (replica, ring) = (&net.cells[cell].replica, Position(0)..=Position(u64::MAX));
+    replica.set_served(Vec::new());
+    replica.drop_range(ring, Vec::new()).expect("the range is dropped");
+    replica.renew_actor(Actor(99));
+}
+
+#[test]
+fn a_span_that_is_dropped_and_held_again_is_refilled() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    fill(&mut net, 1, "key", 50, 10);
+    net.connect(0, 1);
+    net.catch_up();
+    net.link(1, 0).set_spans(Spans::new());
+    drop_all(&net, 1);
+    net.link(1, 0).set_spans(everything());
+    net.catch_up();
+    assert!(!net.cells[1].replica.published().knowledge.least(&crate::net::tag("any")).is_empty());
+}
+
+#[test]
+fn a_rejected_frame_is_made_good() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    fill(&mut net, 0, "key", 50, 10);
+    net.connect(0, 1);
+    net.catch_up();
+    drop_all(&net, 1);
+    fill(&mut net, 0, "more", 50, 10);
+    net.catch_up();
+    assert!(net.counters(0, 1).frames_rejected > 0);
+}
+
+#[test]
+fn nothing_is_confirmed_while_the_disk_is_full() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cells[1].disk.set_fault(Fault::Full);
+    assert!(net.cells[1].replica.prepare_log().is_err());
+    net.set(0, "key", b"value");
+    net.run(Duration::from_secs(5));
+    assert_eq!(net.link(0, 1).confirmed(), Default::default());
+    net.cells[1].disk.set_fault(Fault::None);
+    net.cells[1].replica.prepare_log().expect("there is room again");
+    net.catch_up();
+}
