@@ -2,6 +2,7 @@
 
 use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::{panic, process, thread};
@@ -36,6 +37,9 @@ pub struct Arguments {
     /// Stop when standard input ends, so that the cell cannot outlive the program that started it
     #[arg(long)]
     stop_with_stdin: bool,
+    /// Serve ranges that lost data to a damaged disk as they are, when no other replica can refill them
+    #[arg(long)]
+    accept_data_loss: bool,
 }
 
 pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
@@ -49,7 +53,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     raise_open_file_limit()?;
 
     let threads = arguments.threads.map_or_else(thread::available_parallelism, Ok)?.get();
-    let options = Options { folder: CellFolder::new(arguments.dir), threads, memory_bytes: arguments.memory.as_u64() };
+    let options = Options {
+        folder: CellFolder::new(arguments.dir),
+        threads,
+        memory_bytes: arguments.memory.as_u64(),
+        accept_data_loss: arguments.accept_data_loss,
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
     // A thread may still wait on standard input or a name server.
@@ -68,6 +77,7 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
             _ = terminate.recv() => break "SIGTERM",
             _ = interrupt.recv() => break "SIGINT",
             _ = &mut stdin_ended, if stop_with_stdin => break "end of standard input",
+            flagged = cell.found_damage() => return flagged.and_then(|()| start_again()),
             _ = hangup.recv() => match cell.reload_credentials() {
                 Ok(()) => tracing::info!("loaded the key and certificate again"),
                 Err(error) => tracing::error!(%error, "keeping the old key and certificate"),
@@ -78,6 +88,14 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     cell.stop().await?;
     tracing::info!("stopped");
     Ok(())
+}
+
+/// Replaces this process by a fresh one with the same id and arguments, so that no supervisor is needed.
+fn start_again() -> Result<()> {
+    tracing::error!("starting again to repair damaged data");
+    // Consent to the loss that was known does not cover this one.
+    let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
+    Err(process::Command::new(std::env::current_exe()?).args(arguments).exec()).context("cannot start again")
 }
 
 fn start_logging(arguments: &Arguments) -> Result<()> {

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::{Batch, RowVisitor, Rows, StorageError, Store, Table};
+use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{ColumnFamily, DB, ErrorKind, FlushOptions, ReadOptions, Snapshot, WriteBatch, WriteOptions, properties};
 
@@ -16,10 +17,12 @@ use crate::options::{self, StoreConfig};
 const ROW_DELETIONS_MAX: usize = 4096;
 
 /// A replica's store.
-pub struct RocksStore {
+pub(crate) struct RocksStore {
     database: Arc<DB>,
     read_options: ReadOptions,
     collects_blobs: AtomicBool,
+    /// The ranges that were emptied in bulk and not yet compacted.
+    cleared: Mutex<Vec<(Table, Range<Vec<u8>>)>>,
 }
 
 fn storage_error(error: rocksdb::Error) -> StorageError {
@@ -63,11 +66,32 @@ impl RocksStore {
     /// Opens the store in this folder, or makes an empty one.
     pub fn open(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
         let database = DB::open_cf_descriptors(&options::database(config), folder, options::tables(config));
-        Ok(Self {
-            database: Arc::new(database.map_err(storage_error)?),
+        Ok(Self::over(database.map_err(storage_error)?))
+    }
+
+    /// Opens a damaged store, to read what still can be.
+    pub fn open_damaged(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
+        let mut options = options::database(config);
+        options.set_paranoid_checks(false);
+        let database = DB::open_cf_descriptors_read_only(&options, folder, options::tables(config), false);
+        Ok(Self::over(database.map_err(|error| StorageError::Damaged(error.into_string()))?))
+    }
+
+    fn over(database: DB) -> Self {
+        Self {
+            database: Arc::new(database),
             read_options: ReadOptions::default(),
             collects_blobs: AtomicBool::new(false),
-        })
+            cleared: Mutex::default(),
+        }
+    }
+
+    /// Compacts the ranges that were emptied in bulk, so that their space comes back. It blocks.
+    pub fn reclaim(&self) {
+        let cleared = std::mem::take(&mut *self.cleared.lock());
+        for (table, keys) in cleared {
+            self.database.compact_range_cf(family(&self.database, table), Some(keys.start), Some(keys.end));
+        }
     }
 
     /// Flushes, and makes a store with the same content in a folder that does not exist yet.
@@ -87,6 +111,7 @@ impl RocksStore {
         })?;
         if rows.len() > ROW_DELETIONS_MAX {
             batch.delete_range_cf(family, keys.start, keys.end);
+            self.cleared.lock().push((table, keys.start.to_vec()..keys.end.to_vec()));
         } else {
             rows.iter().for_each(|row| batch.delete_cf(family, row));
         }

@@ -20,7 +20,7 @@ const PIECE_BYTES: usize = 2 << 20;
 const RESERVE_BYTES: u64 = 256 << 20;
 
 /// A replica's log device.
-pub struct SegmentFiles {
+pub(crate) struct SegmentFiles {
     folder: PathBuf,
     /// The segment that was last written.
     open: Mutex<Option<(u64, Writer)>>,

@@ -77,8 +77,9 @@ impl Mesh {
         entries.filter(|(_, member)| member.status != Status::Leaving).collect()
     }
 
+    /// A range that damage took data from must be vouched for again, like one that is joined.
     fn is_filled(&self, range: &Range) -> bool {
-        self.notebook.state.filled.contains_key(&range.span().start)
+        self.notebook.state.filled.contains_key(&range.span().start) && !self.replica.damaged().overlaps(&range.span())
     }
 
     fn may_serve(&self, range: &Range) -> bool {
@@ -184,6 +185,8 @@ impl Mesh {
             self.handovers.dropped.clear();
         }
         self.notebook.state.filled.insert(range.span(), own.since);
+        // If this cannot be logged the range stays damaged, and is asked about again.
+        let _ = self.replica.mark_refilled(&range.span());
         self.catch_up.checked.insert(range.span());
     }
 

@@ -53,8 +53,11 @@ struct State {
 pub struct MemoryDisk(Arc<Mutex<State>>);
 
 impl MemoryDisk {
-    /// Opens a replica on this disk. Any earlier one must no longer be used.
+    /// Opens a replica on this disk. Any earlier one must no longer be used, and loses its unflushed rows.
     pub fn open(&self, config: Config, actor: Actor) -> Result<Replica, StorageError> {
+        let mut state = self.0.lock();
+        state.tables = state.flushed.clone();
+        drop(state);
         Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), actor)
     }
 
@@ -85,6 +88,15 @@ impl MemoryDisk {
                     overwrite(&mut segment.durable, offset + index * SECTOR_BYTES, sector);
                 }
             }
+        }
+    }
+
+    /// Flips one bit of the log. `offset` counts through the written bytes of all segments, and wraps around.
+    pub fn damage_log(&self, offset: usize) {
+        let segments = &mut self.0.lock().segments;
+        let mut bytes: Vec<_> = segments.values_mut().flat_map(|segment| &mut segment.durable).collect();
+        if let Some(index) = offset.checked_rem(bytes.len()) {
+            *bytes[index] ^= 1;
         }
     }
 

@@ -58,7 +58,7 @@ impl UnstoredNotes {
     }
 }
 
-fn row_key(name: &[u8]) -> Vec<u8> {
+pub(crate) fn row_key(name: &[u8]) -> Vec<u8> {
     [&[ROW_PREFIX], name].concat()
 }
 

@@ -11,7 +11,7 @@ use crate::log::block;
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::segments::{Segment, Segments};
 use crate::store::meta::Meta;
-use crate::{Config, LogDevice, Lsn, Refusal, Replica, StorageError, Store};
+use crate::{Config, LogDevice, Lsn, Refusal, Replica, StorageError, Store, mark_all_damaged};
 
 impl Replica {
     /// Opens what a disk holds. Every start needs a new random actor. Nothing is served or accepted at first.
@@ -28,14 +28,10 @@ impl Replica {
         let lsn = meta.lsn;
         let mut replica = Self::assemble(config, store, segments, meta, actor);
 
-        let mut replay = Replay { replica: &replica, lsn, rises: BTreeMap::new() };
-        for (number, bytes) in listed {
-            replay.segment(number, bytes)?;
-        }
-        replay.raise_knowledge();
+        let mut replay = Replay { replica: &replica, lsn, rises: BTreeMap::new(), unneeded: Vec::new() };
+        replay.run(listed)?;
         let lsn = replay.lsn;
 
-        replica.is_new = lsn == Lsn::default();
         replica.synced.store(lsn.0, Ordering::Release);
         replica.tail.get_mut().resume_after(lsn);
         let knowledge = replica.knowledge.get_mut().clone();
@@ -43,7 +39,16 @@ impl Replica {
         // Position 0 stands for the store as it was opened, which history does not reach back to.
         (published.knowledge, published.history, published.lsn) = (Arc::new(knowledge.clone()), 1..1, lsn);
         replica.publisher.get_mut().resume(knowledge, 1);
+        replica.recall_damage().map_err(cause)?;
         Ok(replica)
+    }
+}
+
+/// Before a replica is open, nothing but its disk can make it refuse.
+fn cause(refusal: Refusal) -> StorageError {
+    match refusal {
+        Refusal::Stopped(error) => error,
+        _ => StorageError::Full,
     }
 }
 
@@ -53,19 +58,31 @@ struct Replay<'a> {
     lsn: Lsn,
     /// The last write of each actor to each range, where the knowledge does not show it yet.
     rises: BTreeMap<(WrittenRange, Actor), u64>,
+    /// The segments with no entry that the store lacked.
+    unneeded: Vec<Segment>,
 }
 
 impl Replay<'_> {
-    fn segment(&mut self, number: u64, bytes: usize) -> Result<(), StorageError> {
+    fn run(&mut self, segments: Vec<(u64, usize)>) -> Result<(), StorageError> {
+        for (number, bytes) in segments {
+            if !self.segment(number, bytes)? {
+                return self.give_up_the_rest();
+            }
+        }
+        self.raise_knowledge();
+        let Replica { segments, config, .. } = self.replica;
+        self.unneeded.iter().try_for_each(|segment| segments.reuse(*segment, config.log_trim_bytes))
+    }
+
+    /// Returns whether the log is whole so far.
+    fn segment(&mut self, number: u64, bytes: usize) -> Result<bool, StorageError> {
         let segments = &self.replica.segments;
         let before = self.lsn;
         for found in block::find_all(number, &segments.device.read(number)?) {
             let block::Found { first, mut content } = found?;
             if first.0 > self.lsn.0 + 1 {
                 // A block is written only after the one before it is synced, so this is no torn end.
-                let missing =
-                    format!("log entries {} to {} are missing or fail their checksum", self.lsn.0 + 1, first.0 - 1);
-                return Err(StorageError::Damaged(missing));
+                return Ok(false);
             }
             let mut lsn = first;
             while !content.is_empty() {
@@ -78,12 +95,26 @@ impl Replay<'_> {
             }
         }
         if self.lsn == before {
-            return segments.reuse(Segment { number, bytes, last: before }, self.replica.config.log_trim_bytes);
+            self.unneeded.push(Segment { number, bytes, last: before });
+            return Ok(true);
         }
         // What a killed process wrote and never synced has now been seen, so it must outlive a loss of power.
         segments.device.sync(number)?;
         segments.close(Segment { number, bytes, last: self.lsn });
-        self.write_back_if_due()
+        let is_due = self.replica.tail.lock().dirty_bytes > self.replica.config.unwritten_bytes_max;
+        if is_due && segments.device.has_room() {
+            probe!("a replay writes back");
+            self.write_back()?;
+        }
+        Ok(true)
+    }
+
+    /// Ends a replay that met damage. What came before it is a sound earlier state, like an old copy of the disk.
+    fn give_up_the_rest(&mut self) -> Result<(), StorageError> {
+        probe!("the log is damaged");
+        self.write_back()?;
+        mark_all_damaged(&*self.replica.cache.backing.store)?;
+        self.replica.segments.remove_all()
     }
 
     fn entry(&mut self, entry: Entry) -> Result<(), StorageError> {
@@ -131,23 +162,13 @@ impl Replay<'_> {
         }
     }
 
-    /// Keeps a long replay inside the memory budget.
-    fn write_back_if_due(&mut self) -> Result<(), StorageError> {
+    /// Brings the store up to the last entry, with no entry of its own in the log.
+    fn write_back(&mut self) -> Result<(), StorageError> {
         let replica = self.replica;
-        let mut tail = replica.tail.lock();
-        if tail.dirty_bytes <= replica.config.unwritten_bytes_max || !replica.segments.device.has_room() {
-            return Ok(());
-        }
-        probe!("a replay writes back");
-        tail.resume_after(self.lsn);
-        drop(tail);
+        replica.tail.lock().resume_after(self.lsn);
         self.raise_knowledge();
         let knowledge = Arc::new(replica.knowledge.lock().clone());
-        match replica.cut(|tail| tail.lsn()) {
-            Ok(Some(mut cut)) => replica.store_cut(&mut cut, knowledge, 0),
-            Ok(None) => Ok(()),
-            Err(Refusal::Stopped(error)) => Err(error),
-            Err(other) => Err(StorageError::Failed(other.to_string())),
-        }
+        let cut = replica.cut(|tail| tail.lsn()).map_err(cause)?;
+        cut.map_or(Ok(()), |mut cut| replica.store_cut(&mut cut, knowledge, 0))
     }
 }

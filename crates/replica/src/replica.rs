@@ -41,13 +41,13 @@ pub struct Replica {
     /// Held for a whole write-back. It keeps an epoch that found the disk full.
     pub(crate) unstored_cut: Mutex<Option<Cut>>,
     pub(crate) stored: Mutex<Arc<Stored>>,
-    /// Held while the log is trimmed, or kept from being trimmed.
+    /// Held while the log is trimmed.
     pub(crate) trimming: Mutex<()>,
     /// The latest time of another cell's write that was near enough to this cell's clock.
     pub(crate) adopted_time_ms: AtomicU64,
     pub(crate) fresh_names: AtomicU64,
     pub(crate) busy: AtomicBool,
-    pub(crate) is_new: bool,
+    pub(crate) damaged: Mutex<Spans>,
     pub(crate) health: Arc<Health>,
 }
 
@@ -89,7 +89,7 @@ impl Replica {
             adopted_time_ms: AtomicU64::new(0),
             fresh_names: AtomicU64::new(0),
             busy: AtomicBool::new(false),
-            is_new: false,
+            damaged: Mutex::default(),
             health: Arc::default(),
         }
     }
@@ -97,11 +97,6 @@ impl Replica {
     /// Sets the one observer of events. The steps may have work from before, so a driver starts by calling each.
     pub fn observe(&self, observer: impl Fn(Event) + Send + Sync + 'static) {
         assert!(self.health.observer.set(Box::new(observer)).is_ok(), "a replica has one observer");
-    }
-
-    /// Whether the disk held nothing when the replica was opened.
-    pub fn is_new(&self) -> bool {
-        self.is_new
     }
 
     /// The actor that writes now.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit};
 
 use crate::health::Health;
-use crate::store::row::{Apart, Decoded, Head, RowCodec};
+use crate::store::row::{Apart, Decoded, RowCodec};
 use crate::store::{Rows, Table, row_key};
 use crate::{Lsn, Refusal, Replica, StorageError};
 
@@ -92,13 +92,7 @@ pub(crate) fn scan_rows(
 ) -> Result<(), StorageError> {
     let mut visit_row = |row: &[u8], value: &[u8]| {
         let row_key::Parsed { position, key, unit: name } = row_key::parse(row)?;
-        let Decoded { units, apart } = match name {
-            Some(name) => codec.decode_unit(name, value)?,
-            None => match codec.decode_head(value)? {
-                Head::Whole(decoded) => decoded,
-                Head::Split { .. } => Decoded::default(),
-            },
-        };
+        let Decoded { units, apart } = codec.decode(name, value)?;
         let is_within =
             |name: &[u8]| span.start.precedes(position, &key, name) && !span.end.precedes(position, &key, name);
         Ok(units.into_iter().enumerate().filter(|(_, unit)| is_within(&unit.name)).try_for_each(|(index, unit)| {

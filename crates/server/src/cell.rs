@@ -16,6 +16,8 @@ pub struct Options {
     pub threads: usize,
     /// What caches and buffers may take in all.
     pub memory_bytes: u64,
+    /// Whether to serve ranges that damage took data from, without waiting for another replica to refill them.
+    pub accept_data_loss: bool,
 }
 
 /// A running cell. Its tasks live on the tokio runtime that started it, and end with that.
@@ -41,6 +43,9 @@ impl Cell {
         };
 
         let storage = Storage::start(&options.folder.data_path(), options.memory_bytes, options.threads)?;
+        if options.accept_data_loss {
+            storage.replica().mark_refilled(&cellmesh_crdt::RING)?;
+        }
         let clock = Clock::start();
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
         let _mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
@@ -53,6 +58,11 @@ impl Cell {
     /// Uses the folder's present key and certificate for new links. Links that are up stay up.
     pub fn reload_credentials(&self) -> Result<()> {
         Ok(self.network.set_credentials(&self.folder.credentials()?)?)
+    }
+
+    /// Waits until the cell finds its data damaged. It then answers nothing, and its next start repairs the data.
+    pub async fn found_damage(&self) -> Result<()> {
+        self.storage.found_damage().await
     }
 
     /// Writes out what is in memory, so that the next start has no log to replay.

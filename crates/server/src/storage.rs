@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use cellmesh_crdt::Actor;
 use cellmesh_disk::{Disk, StoreConfig};
-use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica};
+use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::watch;
 
@@ -68,11 +68,12 @@ struct Bells {
     spare: Bell,
     /// Rung after each write-back, and when a trim is due.
     trim: Bell,
+    reclaim: Bell,
 }
 
 impl Bells {
-    fn all(&self) -> [&Bell; 6] {
-        [&self.log, &self.publish, &self.changed, &self.write_back_due, &self.spare, &self.trim]
+    fn all(&self) -> [&Bell; 7] {
+        [&self.log, &self.publish, &self.changed, &self.write_back_due, &self.spare, &self.trim, &self.reclaim]
     }
 }
 
@@ -101,9 +102,12 @@ impl Storage {
         let memory_bytes = usize::try_from(memory_bytes)?;
         let config = Config::for_memory(memory_bytes / 2);
         let store_config = StoreConfig { memory_bytes: memory_bytes / 4, background_jobs: (threads / 2).clamp(2, 8) };
-        let opening = || format!("cannot open the data in {}", folder.display());
-        let disk = Disk::open(folder, &store_config).with_context(opening)?;
-        let replica = Arc::new(disk.replica(config, Actor::from_random(rand::random())).with_context(opening)?);
+        let disk = Disk::open(folder, &config, &store_config, Actor::from_random(rand::random()))
+            .with_context(|| format!("cannot open the data in {}", folder.display()))?;
+        let replica = disk.replica().clone();
+        if !replica.damaged().is_empty() {
+            tracing::warn!(spans = ?replica.damaged(), "damage took data here; it is served again once it is refilled");
+        }
         tracing::info!(lsn = replica.synced().0, took = ?started.elapsed(), "opened the data");
 
         let shared = Arc::new(Shared {
@@ -148,6 +152,17 @@ impl Storage {
         drop(self.0.writable.subscribe().wait_for(|()| self.replica().check_writable() != Err(Refusal::Busy)).await);
     }
 
+    /// Waits until damage is found, and then marks the folder so that the next start salvages it.
+    pub async fn found_damage(&self) -> Result<()> {
+        let mut changes = self.0.writable.subscribe();
+        loop {
+            if let Err(Refusal::Stopped(StorageError::Damaged(cause))) = self.replica().health() {
+                return self.0.disk.flag_damage(&cause).context("cannot mark the data as damaged");
+            }
+            changes.changed().await?;
+        }
+    }
+
     /// Changes whenever more of the log is on disk, and when the disk fails.
     pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
         self.0.synced.subscribe()
@@ -167,7 +182,7 @@ impl Storage {
 
     /// Writes a data folder with all that was saved before the call, while the cell goes on. It blocks.
     pub fn checkpoint(&self, folder: &Path) -> Result<()> {
-        Ok(self.0.disk.checkpoint(self.replica(), folder)?)
+        Ok(self.0.disk.checkpoint(folder)?)
     }
 
     /// Ends the threads and flushes the store, so that the next start has no log to replay. It blocks.
@@ -184,12 +199,13 @@ impl Storage {
 type Thread = (&'static str, fn(&Shared) -> Option<()>);
 
 // The loops drop the steps' errors: the replica keeps them as its health, and reports each change of that.
-const THREADS: [Thread; 5] = [
+const THREADS: [Thread; 6] = [
     ("log", Shared::write_log),
     ("publish", Shared::publish),
     ("write-back", Shared::write_back),
     ("log-spares", Shared::prepare_log),
     ("log-trim", Shared::trim_log),
+    ("reclaim", Shared::reclaim),
 ];
 
 impl Shared {
@@ -271,12 +287,21 @@ impl Shared {
             loop {
                 if self.replica.is_trim_due() {
                     let _ = self.replica.trim_log();
+                    self.bells.reclaim.ring();
                 }
                 if !self.bells.trim.wait(Some(QUIET_TIME))? {
                     break;
                 }
             }
             let _ = self.replica.shrink_log();
+            self.bells.reclaim.ring();
+        }
+    }
+
+    fn reclaim(&self) -> Option<()> {
+        loop {
+            self.bells.reclaim.wait(None)?;
+            self.disk.reclaim();
         }
     }
 }

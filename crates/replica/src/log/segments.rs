@@ -132,6 +132,13 @@ impl Segments {
         Ok(())
     }
 
+    /// Deletes every segment. There must be no open one or spare yet.
+    pub fn remove_all(&self) -> Result<(), StorageError> {
+        self.closed.lock().clear();
+        self.closed_bytes.store(0, Ordering::Relaxed);
+        self.device.list()?.into_iter().try_for_each(|(number, _)| self.device.remove(number))
+    }
+
     /// Deletes all spares but the next one, and starts again with small ones.
     pub fn shrink(&self) -> Result<(), StorageError> {
         let mut next = self.next.lock();

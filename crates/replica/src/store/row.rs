@@ -154,6 +154,17 @@ impl RowCodec {
         }
     }
 
+    /// The units in any row. `unit` is the name in its key, or none for a head row.
+    pub fn decode(&self, unit: Option<&[u8]>, value: &[u8]) -> Result<Decoded, StorageError> {
+        match unit {
+            Some(name) => self.decode_unit(name, value),
+            None => match self.decode_head(value)? {
+                Head::Whole(decoded) => Ok(decoded),
+                Head::Split { .. } => Ok(Decoded::default()),
+            },
+        }
+    }
+
     pub fn decode_unit(&self, name: &[u8], mut value: &[u8]) -> Result<Decoded, StorageError> {
         let mut decoded = Decoded::default();
         self.decode_parts(name.into(), &mut value, &mut decoded)?;

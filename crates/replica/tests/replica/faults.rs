@@ -1,9 +1,10 @@
 //! Torn writes, full and failing disks, and damage.
 
-use cellmesh_replica::memory::Fault;
+use cellmesh_crdt::{Actor, Border, Position, RING};
+use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Refusal, StorageError};
 
-use crate::support::Cell;
+use crate::support::{Cell, tiny};
 
 #[test]
 fn a_failed_sync_stops_writes_and_a_torn_block_is_all_or_nothing() {
@@ -61,4 +62,41 @@ fn a_write_that_meets_a_full_disk_is_saved_once_there_is_room() {
     assert!(cell.synced() >= lsn && cell.health().is_ok());
     cell.crash(0, 2);
     assert_eq!(cell.show("k").len(), 1);
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
+    let mut reported = 0;
+    for offset in (0..10 * 512).step_by(7) {
+        let mut cell = Cell::new(1);
+        for index in 0..10 {
+            cell.put(&index.to_string(), "", &"v".repeat(300));
+            cell.write_log().unwrap();
+        }
+        // The cut of a write-back follows the last write, and shows that it was synced.
+        cell.write_back().unwrap();
+        cell.disk.damage_log(offset);
+        for actor in [2, 3] {
+            cell = Cell::open(cell.disk.clone(), tiny(), actor);
+            let kept =
+                (0..10).take_while(|index| cell.show(&index.to_string()) == [format!("={}", "v".repeat(300))]).count();
+            let known = cell.latest(&RING).0.iter().map(|(_, vector)| vector.get(Actor(1))).max();
+            assert_eq!((cell.damaged().is_empty(), known.unwrap_or(0)), (kept == 10, kept as u64), "offset {offset}");
+            assert!(kept == 10 || kept == offset / 512, "{kept} writes are left of damage at {offset}");
+            reported += usize::from(kept < 10);
+        }
+    }
+    assert!(reported > 1000, "only {reported} flips hit a block");
+}
+
+#[test]
+fn a_refilled_span_stays_refilled() {
+    let disk = MemoryDisk::default();
+    cellmesh_replica::mark_all_damaged(&disk).unwrap();
+    let mut cell = Cell::open(disk, tiny(), 1);
+    let middle = Border::before(Position(1 << 63));
+    cell.mark_refilled(&(RING.start.clone()..middle.clone())).unwrap();
+    cell.write_log().unwrap();
+    cell.crash(0, 2);
+    assert_eq!(Vec::from_iter(cell.damaged()), [middle..Border::End]);
 }

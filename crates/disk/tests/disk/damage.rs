@@ -1,0 +1,90 @@
+//! Flipped bits in the store's files are found, never served, and cost little besides the data that they hit.
+
+use std::fs;
+use std::path::Path;
+
+use cellmesh_crdt::{Border, Position, RING, Spans};
+use cellmesh_replica::{Refusal, Replica, StorageError};
+use tempfile::TempDir;
+
+use crate::support::{copy, files, key, open, read, value, write};
+
+const STORED: u32 = 5000;
+const KEYS: u32 = 5500;
+
+/// A killed cell's folder, with most keys in the store and the rest only in the log.
+fn killed_folder() -> TempDir {
+    let (folder, killed) = (tempfile::tempdir().expect("a folder"), tempfile::tempdir().expect("a folder"));
+    let disk = open(folder.path(), 1);
+    write(disk.replica(), 0..STORED);
+    disk.replica().prepare_log().expect("a spare is made");
+    write(disk.replica(), 0..STORED);
+    disk.replica().trim_log().expect("the log is trimmed");
+    write(disk.replica(), STORED..KEYS);
+    copy(folder.path(), killed.path());
+    killed
+}
+
+/// Flips a bit in the largest file whose name has this in it, at a share of its length.
+fn flip(folder: &Path, name: &str, percent: usize) {
+    let named = files(&folder.join("store")).into_iter().filter(|file| file.to_string_lossy().contains(name));
+    let file = named.max_by_key(|file| file.metadata().expect("it has a size").len()).expect("there is such a file");
+    let mut bytes = fs::read(&file).expect("the file is read");
+    let index = (bytes.len() - 1) * percent / 100;
+    bytes[index] ^= 1;
+    fs::write(file, bytes).expect("the file is written");
+}
+
+/// Reads every key as a cell would, starting again once it finds damage. Returns how many keys are lost.
+fn lost_keys(folder: &Path) -> usize {
+    let mut disk = open(folder, 2);
+    let is_whole =
+        |replica: &Replica, index| !replica.damaged().contains(&Border::before(Position::of(key(index).as_bytes())));
+    let refusal = (0..KEYS)
+        .filter(|index| is_whole(disk.replica(), *index))
+        .find_map(|index| read(disk.replica(), index).inspect(|found| assert_eq!(*found, Some(value(index)))).err());
+    if let Some(refusal) = refusal {
+        let Refusal::Stopped(StorageError::Damaged(cause)) = refusal else { panic!("{refusal}") };
+        assert!(disk.replica().snapshot(&RING).is_err(), "damage could spread");
+        disk.flag_damage(&cause).expect("the flag is written");
+        drop(disk);
+        disk = open(folder, 3);
+    }
+    let known = disk.replica().latest(&RING).0;
+    let is_lost = |&index: &u32| {
+        let is_known = !known.at(&Border::before(Position::of(key(index).as_bytes()))).is_empty();
+        let found = read(disk.replica(), index).expect("a salvaged store reads");
+        assert_eq!(found, is_known.then(|| value(index)), "knowledge must be forgotten with the data");
+        assert!(is_known || !is_whole(disk.replica(), index), "a lost key would be served");
+        !is_known
+    };
+    (0..KEYS).filter(is_lost).count()
+}
+
+#[test]
+fn a_damaged_block_costs_only_the_keys_around_it() {
+    for percent in [0, 30, 60] {
+        let folder = killed_folder();
+        flip(folder.path(), ".sst", percent);
+        let lost = lost_keys(folder.path());
+        assert!((1..100).contains(&lost), "{lost} keys are lost");
+    }
+}
+
+#[test]
+fn a_damaged_payload_costs_one_key() {
+    let folder = killed_folder();
+    flip(folder.path(), ".blob", 50);
+    assert_eq!(lost_keys(folder.path()), 1);
+}
+
+#[test]
+fn a_store_that_cannot_be_opened_is_set_aside_and_nothing_is_served() {
+    for (name, percent) in [("MANIFEST", 10), (".sst", 100)] {
+        let folder = killed_folder();
+        flip(folder.path(), name, percent);
+        assert_eq!(lost_keys(folder.path()), KEYS as usize);
+        assert_eq!(open(folder.path(), 4).replica().damaged(), Spans::from_iter([RING.clone()]));
+        assert!(folder.path().join("store.damaged").is_dir());
+    }
+}

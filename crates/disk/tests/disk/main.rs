@@ -1,0 +1,5 @@
+//! A replica on real files.
+
+mod damage;
+mod reopen;
+mod support;
