@@ -93,3 +93,12 @@ impl Client {
         }
     }
 }
+
+impl cellmesh_transfer::Connection for Client {
+    fn pipeline(&mut self, requests: &[cellmesh_transfer::Request]) -> Result<Vec<Reply>> {
+        let mut bytes = Vec::new();
+        requests.iter().for_each(|request| write_request(request, &mut bytes));
+        self.stream.write_all(&bytes).context("the cell closed the connection")?;
+        requests.iter().map(|_| self.read_reply()).collect()
+    }
+}

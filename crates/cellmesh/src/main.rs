@@ -6,6 +6,7 @@ mod client;
 mod provision;
 mod serve;
 mod table;
+mod transfer;
 mod up;
 
 use std::process::ExitCode;
@@ -40,6 +41,10 @@ enum Command {
     Split(admin::SplitArguments),
     /// Move a slot from one core cell to another
     Move(admin::MoveArguments),
+    /// Load a CSV or JSON Lines file
+    Import(transfer::Arguments<cellmesh_transfer::ImportOptions>),
+    /// Write keys to a CSV or JSON Lines file
+    Export(transfer::Arguments<cellmesh_transfer::ExportOptions>),
     /// Give cells a new key and certificate
     Renew(provision::RenewArguments),
     /// Print a completion script for a shell
@@ -60,6 +65,8 @@ fn main() -> ExitCode {
         Command::Slots(arguments) => admin::slots(&arguments),
         Command::Split(arguments) => admin::split(&arguments),
         Command::Move(arguments) => admin::move_slot(&arguments),
+        Command::Import(arguments) => transfer::import(&arguments),
+        Command::Export(arguments) => transfer::export(&arguments),
         Command::Renew(arguments) => provision::renew(&arguments),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "cellmesh", &mut std::io::stdout());

@@ -5,10 +5,12 @@
 
 use cellmesh_crdt::Blob;
 use cellmesh_resp::{Reply, format_double};
+use smallvec::smallvec;
 
 use super::members;
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::command::Command;
+use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
@@ -18,6 +20,7 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::read("hscan", -3, |entry, args| scan(entry, args, Kind::Hash)),
     Command::read("sscan", -3, |entry, args| scan(entry, args, Kind::Set)),
     Command::read("zscan", -3, |entry, args| scan(entry, args, Kind::Ranked)),
+    Command::read("edge.scan", -3, |entry, args| scan(entry, args, Kind::Graph)),
 ];
 
 /// As in Redis, a collection this small comes in one page whatever the count.
@@ -37,15 +40,31 @@ fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
         _ => (members::all(entry, kind), 0),
     };
     let mut found = Vec::new();
-    for member in page.into_iter().filter(|member| options.pattern.is_none_or(|glob| glob_matches(glob, member))) {
-        let value = options.has_values.then(|| match members::value_of(entry, kind, &member) {
-            Reply::Double(score) => Reply::bulk(format_double(score)),
-            text => text,
-        });
-        found.push(member.into());
-        found.extend(value);
+    for member in page {
+        let mut item = describe(entry, kind, member, options.has_values).peekable();
+        let name = item.peek().and_then(Reply::as_bytes).unwrap_or_default();
+        if options.pattern.is_none_or(|pattern| glob_matches(pattern, name)) {
+            found.extend(item);
+        }
     }
     Ok(Reply::Array(vec![Reply::bulk(next_cursor.to_string()), Reply::Array(found)]))
+}
+
+/// A member and its value, or an edge's start, end, weight and JSON. Scans give numbers as text.
+fn describe(entry: &mut Entry, kind: Kind, member: Blob, has_value: bool) -> smallvec::IntoIter<[Reply; 4]> {
+    let number = |float| Reply::bulk(format_double(float));
+    let item = match kind {
+        Kind::Graph => entry.read(&kind.unit_name(&member), |unit, _| {
+            let (ends, edge) = (edge::ends(unit)?, Edge::read(unit)?);
+            Some(smallvec![ends.from.into(), ends.to.into(), number(edge.weight), edge.json.map(Reply::bulk).into()])
+        }),
+        _ if !has_value => Some(smallvec![member.into()]),
+        _ => Some(match members::value_of(entry, kind, &member) {
+            Reply::Double(score) => smallvec![member.into(), number(score)],
+            text => smallvec![member.into(), text],
+        }),
+    };
+    item.unwrap_or_default().into_iter()
 }
 
 fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize) -> (Vec<Blob>, u64) {

@@ -1,6 +1,6 @@
 //! The stored form of deadlines, and which writes they cover.
 
-use cellmesh_crdt::{Actor, Blob, Dot, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Dot, Unit, Vector, Version};
 use smallvec::SmallVec;
 
 use crate::payload;
@@ -71,6 +71,10 @@ impl Coverage {
     pub(crate) fn has(&self, dot: Dot) -> bool {
         let has = |stretch: &Stretch| (stretch.first_sequence..=stretch.last.sequence).contains(&dot.sequence);
         self.stretches.iter().any(|stretch| stretch.last.actor == dot.actor && has(stretch))
+    }
+
+    pub(super) fn is_set_within(&self, seen: &Vector) -> bool {
+        self.deadlines.iter().all(|deadline| deadline.is_pending() || seen.has(*deadline))
     }
 
     /// The name and payload of the claim that puts the actor's present write under these deadlines, unless it is

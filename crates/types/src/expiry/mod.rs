@@ -65,10 +65,12 @@ pub(crate) fn claim(key: &mut dyn Key, coverage: &Coverage) {
 /// set for, and the key has no time to live.
 pub(crate) fn covers_anything(key: &mut dyn Key, coverage: &Coverage) -> bool {
     let closings = key.closings();
-    scan_prefix(key, b"", |unit| {
+    let has_covered_unit = scan_prefix(key, b"", |unit| {
         let is_covered = value::is_visible(unit, &closings) && covers_some_of(unit, coverage, &closings);
         if is_covered { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-    })
+    });
+    // A frame may have been cut inside the key, with what the deadlines cover still to come.
+    has_covered_unit || !coverage.is_set_within(&key.seen())
 }
 
 fn covers_some_of(unit: &Unit, coverage: &Coverage, closings: &[Closing]) -> bool {

@@ -13,7 +13,8 @@ fn edges_are_listed_from_both_ends_in_byte_order() {
         r#"a: EDGE.ADD g a bc 2.5 {"km":4} = 1; a: EDGE.ADD g ab c 1 = 1; a: EDGE.ADD g a c 3 = 1; a: EDGE.COUNT g = 3;
         a: EDGE.GET g a bc = [2.5, {"km":4}]; a: EDGE.GET g bc a = nil; a: EDGE.OUT g a = [[bc, 2.5], [c, 3]];
         a: EDGE.IN g c = [[a, 3], [ab, 1]]; a: EDGE.ADD g a c 4 = 0; a: EDGE.DEL g ab c = 1; a: EDGE.DEL g ab c = 0;
-        a: EDGE.IN g c = [[a, 4]]; a: TYPE g = graph; a: RENAME g h; a: EDGE.GET h a bc = [2.5, {"km":4}]"#,
+        a: EDGE.IN g c = [[a, 4]]; a: EDGE.SCAN g 0 MATCH a = [0, [a, bc, 2.5, {"km":4}, a, c, 4, nil]];
+        a: TYPE g = graph; a: RENAME g h; a: EDGE.GET h a bc = [2.5, {"km":4}]"#,
     );
 }
 

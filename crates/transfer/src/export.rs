@@ -1,0 +1,156 @@
+//! `cellmesh export`: walks the keys, and each collection a page at a time.
+
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use cellmesh_resp::Reply;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use itertools::Itertools;
+use tempfile::NamedTempFile;
+
+use crate::Format;
+use crate::connection::{self, Connection, Request, request};
+use crate::row::{COLUMNS, Kind, Row};
+
+const KEYS_PER_PAGE: &[u8] = b"200";
+const MEMBERS_PER_PAGE: &[u8] = b"1000";
+const FIRST_CURSOR: &[u8] = b"0";
+
+/// Without it, Excel reads UTF-8 as the local code page.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
+
+/// What to export, and where to.
+#[derive(clap::Args)]
+pub struct ExportOptions {
+    /// The file to write. It appears, or is replaced, only once it is complete
+    file: PathBuf,
+    /// The file's format [default: by its name]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// Only the keys that match this glob pattern
+    #[arg(long = "match", value_name = "PATTERN", default_value = "*")]
+    pattern: String,
+}
+
+/// Writes the keys to a file, and returns how many rows that took.
+pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Result<u64> {
+    let (path, format) = (&options.file, Format::choose(options.format, &options.file)?);
+    if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
+        bail!("{} is not a regular file", path.display());
+    }
+    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    let file = NamedTempFile::new_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
+    let style = ProgressStyle::with_template("{spinner} exported {human_pos} rows in {elapsed}")?;
+    let progress = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
+
+    let mut output = BufWriter::new(file.as_file());
+    match format {
+        Format::Jsonl => walk(connection, &options.pattern, &progress, &mut |row| {
+            serde_json::to_writer(&mut output, &row.to_json()?)?;
+            Ok(writeln!(output)?)
+        })?,
+        Format::Csv => {
+            output.write_all(BYTE_ORDER_MARK.as_bytes())?;
+            // Quoting every cell keeps it whole in a spreadsheet that splits at semicolons.
+            let mut table = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(&mut output);
+            table.write_record(COLUMNS)?;
+            walk(connection, &options.pattern, &progress, &mut |row| Ok(table.write_record(row.to_csv())?))?;
+            table.flush()?;
+        }
+    }
+    output.into_inner().map_err(|error| error.into_error())?.sync_all()?;
+    file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(progress.position())
+}
+
+type Output<'a> = &'a mut dyn FnMut(Row) -> Result<()>;
+
+fn walk(connection: &mut dyn Connection, pattern: &str, progress: &ProgressBar, output: Output) -> Result<()> {
+    let mut counted = |row: Row| {
+        progress.inc(1);
+        output(row)
+    };
+    let mut cursor = Some(FIRST_CURSOR.to_vec());
+    while let Some(from) = cursor {
+        let scan = request(&[b"SCAN", &from, b"MATCH", pattern.as_bytes(), b"COUNT", KEYS_PER_PAGE]);
+        let reply = ask(connection, &[scan])?.remove(0);
+        let (next, keys) = page(&reply)?;
+        export_keys(connection, &keys.iter().filter_map(Reply::as_bytes).collect_vec(), &mut counted)?;
+        cursor = next;
+    }
+    Ok(())
+}
+
+fn export_keys(connection: &mut dyn Connection, keys: &[&[u8]], output: Output) -> Result<()> {
+    let questions = keys.iter().flat_map(|key| [request(&[b"TYPE", key]), request(&[b"PEXPIRETIME", key])]);
+    let answers = ask(connection, &questions.collect_vec())?;
+    // A key that has gone since the scan has no type.
+    let blank_rows = keys.iter().zip(answers.iter().tuples()).filter_map(|(key, (kind, deadline))| {
+        let kind = Kind::parse(str::from_utf8(kind.as_bytes()?).ok()?)?;
+        let expires_at_ms = deadline.as_integer().filter(|deadline| *deadline >= 0);
+        Some(Row { key, kind, member: None, to: None, score: None, value: None, expires_at_ms })
+    });
+    let blank_rows = blank_rows.collect_vec();
+    let first_pages = ask(connection, &blank_rows.iter().map(|row| read(row, FIRST_CURSOR)).collect_vec())?;
+    for (blank, mut reply) in blank_rows.into_iter().zip(first_pages) {
+        while let Some(cursor) = write_rows(blank, &reply, output)? {
+            reply = ask(connection, &[read(&blank, &cursor)])?.remove(0);
+        }
+    }
+    Ok(())
+}
+
+fn read(row: &Row, cursor: &[u8]) -> Request {
+    let scan = |command: &[u8]| request(&[command, row.key, cursor, b"COUNT", MEMBERS_PER_PAGE]);
+    match row.kind {
+        Kind::String => request(&[b"GET", row.key]),
+        Kind::Json => request(&[b"JSON.GET", row.key]),
+        Kind::Hash => scan(b"HSCAN"),
+        Kind::Set => scan(b"SSCAN"),
+        Kind::Zset => scan(b"ZSCAN"),
+        Kind::Graph => scan(b"EDGE.SCAN"),
+    }
+}
+
+/// Writes the rows in a reply to [`read`], and returns the cursor of the next page if there is one.
+fn write_rows<'a>(blank: Row<'a>, reply: &'a Reply, output: Output) -> Result<Option<Vec<u8>>> {
+    let width = match blank.kind {
+        Kind::String | Kind::Json => {
+            return reply.as_bytes().map_or(Ok(()), |value| output(Row { value: Some(value), ..blank })).map(|()| None);
+        }
+        Kind::Set => 1,
+        Kind::Hash | Kind::Zset => 2,
+        Kind::Graph => 4,
+    };
+    let (next, items) = page(reply)?;
+    for item in items.chunks_exact(width) {
+        let cell = |index: usize| item[index].as_bytes();
+        let row = Row { member: cell(0), ..blank };
+        output(match blank.kind {
+            Kind::Hash => Row { value: cell(1), ..row },
+            Kind::Zset => Row { score: cell(1), ..row },
+            Kind::Graph => Row { to: cell(1), score: cell(2), value: cell(3), ..row },
+            _ => row,
+        })?;
+    }
+    Ok(next)
+}
+
+/// The next cursor, unless the scan is over, and what was found.
+fn page(reply: &Reply) -> Result<(Option<Vec<u8>>, &[Reply])> {
+    let Some([Reply::Bulk(cursor), Reply::Array(items)]) = reply.as_list() else { bail!("a scan replied {reply:?}") };
+    Ok(((**cursor != *FIRST_CURSOR).then(|| cursor.to_vec()), items))
+}
+
+/// Any error ends the export, because a file with keys missing would pass for a whole one.
+fn ask(connection: &mut dyn Connection, requests: &[Request]) -> Result<Vec<Reply>> {
+    let replies = connection::send(connection, requests)?;
+    for (request, reply) in requests.iter().zip(&replies) {
+        if let Reply::Error(text) = reply {
+            let command = request.iter().take(2).map(|word| String::from_utf8_lossy(word)).join(" ");
+            bail!("nothing was exported, because {command} failed: {text}");
+        }
+    }
+    Ok(replies)
+}

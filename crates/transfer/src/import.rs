@@ -1,0 +1,116 @@
+//! `cellmesh import`: checks the whole file, and only then writes it.
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellmesh_resp::Reply;
+use encoding_rs::Encoding;
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+use crate::connection::{self, Connection, Request};
+use crate::table::{Numbers, TableOptions};
+use crate::{Format, records, row};
+
+const BATCH_REQUESTS_MAX: usize = 2_000;
+const BATCH_BYTES_MAX: usize = 4 << 20;
+
+/// What to import, and how to read it.
+#[derive(clap::Args)]
+pub struct ImportOptions {
+    /// A file that `cellmesh export` wrote, or with --key-column a table of your own
+    file: PathBuf,
+    /// The file's format [default: by its name]
+    #[arg(long, value_enum)]
+    format: Option<Format>,
+    /// The file's text encoding, such as windows-1252 [default: by its byte-order mark, or else UTF-8]
+    #[arg(long, value_parser = encoding_by_label)]
+    encoding: Option<&'static Encoding>,
+    /// Put this before every key, such as "{east}:shipment:"
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+    #[command(flatten)]
+    table: TableOptions,
+    #[command(flatten)]
+    numbers: Numbers,
+}
+
+fn encoding_by_label(label: &str) -> Result<&'static Encoding, &'static str> {
+    Encoding::for_label_no_replacement(label.as_bytes()).ok_or("no encoding has this name")
+}
+
+/// Writes a file's rows, and returns how many there were.
+pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<u64> {
+    let name = options.file.display();
+    options.read("checking", |_, _| Ok(())).with_context(|| format!("nothing of {name} was imported"))?;
+    let mut batch = Batch::default();
+    let written = options.read("importing", |line, request| {
+        batch.add(line, request);
+        if batch.is_full() { batch.send(connection) } else { Ok(()) }
+    });
+    let written = written.and_then(|row_count| batch.send(connection).map(|()| row_count));
+    written.with_context(|| format!("only a part of {name} was imported, and it is safe to import it again"))
+}
+
+impl ImportOptions {
+    /// Gives `take` each command with its line, and returns the number of rows.
+    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Request) -> Result<()>) -> Result<u64> {
+        let format = Format::choose(self.format, &self.file)?;
+        let file = File::open(&self.file)?;
+        let metadata = file.metadata()?;
+        ensure!(metadata.is_file(), "it is not a regular file, and an import reads its file twice");
+        let style = ProgressStyle::with_template("{msg} {wide_bar} {bytes}/{total_bytes}, {eta} left")?;
+        let progress = ProgressBar::new(metadata.len()).with_style(style).with_message(step);
+        let text = DecodeReaderBytesBuilder::new()
+            .encoding(self.encoding)
+            .bom_override(true)
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(progress.with_finish(ProgressFinish::AndClear).wrap_read(file));
+
+        let key_column = self.table.key_column.as_ref();
+        let own_columns = key_column.into_iter().chain(&self.table.numbers).map(String::as_str);
+        let columns: Vec<_> = if key_column.is_some() { own_columns.collect() } else { row::REQUIRED_COLUMNS.into() };
+        let mut row_count = 0;
+        records::read(text, format, &columns, |record| {
+            row_count += 1;
+            let requests = match key_column {
+                Some(column) => self.table.request(&record, column, &self.prefix, self.numbers).map(|one| vec![one]),
+                None => row::requests(&record, &self.prefix, self.numbers),
+            };
+            let requests = requests.with_context(|| format!("line {}", record.line))?;
+            requests.into_iter().try_for_each(|request| take(record.line, request))
+        })?;
+        Ok(row_count)
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    requests: Vec<Request>,
+    lines: Vec<u64>,
+    bytes: usize,
+}
+
+impl Batch {
+    fn add(&mut self, line: u64, request: Request) {
+        self.bytes += request.iter().map(Vec::len).sum::<usize>();
+        self.requests.push(request);
+        self.lines.push(line);
+    }
+
+    fn is_full(&self) -> bool {
+        self.requests.len() >= BATCH_REQUESTS_MAX || self.bytes >= BATCH_BYTES_MAX
+    }
+
+    fn send(&mut self, connection: &mut dyn Connection) -> Result<()> {
+        let Self { requests, lines, .. } = std::mem::take(self);
+        for (line, reply) in lines.into_iter().zip(connection::send(connection, &requests)?) {
+            if let Reply::Error(text) = reply {
+                bail!("line {line}: {text}");
+            }
+        }
+        Ok(())
+    }
+}

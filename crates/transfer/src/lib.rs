@@ -1,0 +1,38 @@
+//! Import and export of CSV and JSON Lines, through a cell's client port.
+//!
+//! An import only assigns, so running it again, or sending a command twice, doubles nothing.
+
+mod connection;
+mod export;
+mod import;
+mod records;
+mod row;
+mod spreadsheet;
+mod table;
+
+use std::path::Path;
+
+use anyhow::{Result, bail};
+
+pub use connection::{Connection, Request};
+pub use export::{ExportOptions, export};
+pub use import::{ImportOptions, import};
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    Csv,
+    Jsonl,
+}
+
+impl Format {
+    fn choose(given: Option<Self>, path: &Path) -> Result<Self> {
+        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        match (given, extension.to_str()) {
+            (Some(format), _) => Ok(format),
+            (None, Some("csv" | "tsv")) => Ok(Self::Csv),
+            (None, Some("jsonl" | "ndjson")) => Ok(Self::Jsonl),
+            (None, Some("xlsx" | "xls" | "ods")) => bail!("{} is a workbook; only CSV is supported", path.display()),
+            _ => bail!("the name {} does not tell the format; give --format csv or --format jsonl", path.display()),
+        }
+    }
+}

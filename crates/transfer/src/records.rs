@@ -1,0 +1,152 @@
+//! Reading a file as records with named cells, in the ways that spreadsheets and other programs save it.
+
+use std::io::{BufRead, BufReader, Read};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indexmap::IndexMap;
+use itertools::Itertools;
+use serde_json::value::RawValue;
+
+use crate::Format;
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+
+/// How far into a file the header may be, below a title and notes.
+const PREAMBLE_BYTES_MAX: u64 = 64 << 10;
+
+const NOT_UTF8: &str = "the text is not UTF-8; save it as UTF-8, or give --encoding, such as --encoding windows-1252";
+
+/// One cell's contents.
+pub(crate) enum Cell {
+    /// From CSV. It is never empty, because an empty cell is left out.
+    Text(String),
+    /// From JSON Lines.
+    Json(Box<RawValue>),
+}
+
+impl Cell {
+    /// A JSON string gives its text, and any other JSON its spelling.
+    pub(crate) fn text(&self) -> Result<String> {
+        match self {
+            Self::Text(text) => Ok(text.clone()),
+            Self::Json(json) if json.get().starts_with('"') => Ok(serde_json::from_str(json.get())?),
+            Self::Json(json) => Ok(json.get().to_owned()),
+        }
+    }
+}
+
+/// One row of a table, or one line of JSON.
+pub(crate) struct Record {
+    pub(crate) line: u64,
+    pub(crate) cells: IndexMap<String, Cell>,
+    /// Semicolons and tabs are how spreadsheets save where a point may group thousands.
+    pub(crate) is_point_ambiguous: bool,
+}
+
+impl Record {
+    /// The cell in a column whose name is given in any case, unless it is empty or `null`.
+    pub(crate) fn get(&self, column: &str) -> Option<&Cell> {
+        let cell =
+            self.cells.get(column).or_else(|| Some(self.cells.iter().find(|(name, _)| is_named(name, column))?.1));
+        cell.filter(|cell| !matches!(cell, Cell::Json(json) if json.get() == "null"))
+    }
+}
+
+pub(crate) fn is_named(name: &str, column: &str) -> bool {
+    name.trim().eq_ignore_ascii_case(column)
+}
+
+/// Gives `take` each record of UTF-8 text. A CSV file's header is the first row that has all of `columns`.
+pub(crate) fn read(
+    text: impl Read,
+    format: Format,
+    columns: &[&str],
+    take: impl FnMut(Record) -> Result<()>,
+) -> Result<()> {
+    match format {
+        Format::Csv => read_csv(text, columns, take),
+        Format::Jsonl => read_json_lines(text, take),
+    }
+}
+
+fn read_json_lines(text: impl Read, mut take: impl FnMut(Record) -> Result<()>) -> Result<()> {
+    for (line, bytes) in (1..).zip(BufReader::new(text).split(b'\n')) {
+        let text = String::from_utf8(bytes?).map_err(|_| anyhow!("line {line}: {NOT_UTF8}"))?;
+        if text.trim().is_empty() {
+            continue;
+        }
+        let cells: IndexMap<String, Box<RawValue>> = serde_json::from_str(&text).with_context(|| {
+            format!("line {line}: each line must hold one whole JSON object, and this one does not")
+        })?;
+        let cells = cells.into_iter().map(|(name, json)| (name, Cell::Json(json))).collect();
+        take(Record { line, cells, is_point_ambiguous: false })?;
+    }
+    Ok(())
+}
+
+fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) -> Result<()>) -> Result<()> {
+    let mut preamble = Vec::new();
+    text.by_ref().take(PREAMBLE_BYTES_MAX).read_to_end(&mut preamble)?;
+    let (delimiter, header_index) = find_header(&preamble, columns)?;
+    // A last row of our own comes back whole only if no quote was left open.
+    const END_MARK: &str = "\0end";
+    let ending = format!("\n{END_MARK}");
+    let mut rows = rows(preamble.chain(text).chain(ending.as_bytes()), delimiter).skip(header_index);
+    let (_, header) = rows.next().context("the file has no header")??;
+    let header = header.iter().map(|name| name.trim().to_owned()).collect_vec();
+    if let Some(name) = header.iter().filter(|name| !name.is_empty()).duplicates().next() {
+        bail!("the header has two columns named {name:?}");
+    }
+    for row in rows {
+        let (line, row) = row?;
+        if row.iter().eq([END_MARK]) {
+            return Ok(());
+        }
+        ensure!(!row.as_slice().ends_with(END_MARK), "line {line}: a quote is opened and never closed");
+        if row.iter().all(|cell| cell.trim().is_empty()) || row.iter().map(str::trim).eq(&header) {
+            continue;
+        }
+        let mut cells = IndexMap::new();
+        for (index, cell) in row.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+            let name = header.get(index).filter(|name| !name.is_empty());
+            let name =
+                name.with_context(|| format!("line {line}: {cell:?} is in column {}, which has no name", index + 1))?;
+            cells.insert(name.clone(), Cell::Text(cell.to_owned()));
+        }
+        take(Record { line, cells, is_point_ambiguous: delimiter != b',' })?;
+    }
+    bail!("a quote in the header is opened and never closed")
+}
+
+fn reader<R: Read>(text: R, delimiter: u8) -> csv::Reader<R> {
+    csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text)
+}
+
+/// Each row with the line that it starts on.
+fn rows(text: impl Read, delimiter: u8) -> impl Iterator<Item = Result<(u64, csv::StringRecord)>> {
+    reader(text, delimiter).into_byte_records().map(|row| {
+        let row = row?;
+        let line = row.position().map_or(0, |start| start.line().max(start.record() + 1));
+        Ok((line, csv::StringRecord::from_byte_record(row).map_err(|_| anyhow!("line {line}: {NOT_UTF8}"))?))
+    })
+}
+
+/// The delimiter that gives the earliest header, and that row's index.
+fn find_header(preamble: &[u8], columns: &[&str]) -> Result<(u8, usize)> {
+    let is_header = |row: csv::ByteRecord| {
+        columns.iter().all(|column| row.iter().any(|name| is_named(&String::from_utf8_lossy(name), column)))
+    };
+    let header_index =
+        |delimiter| reader(preamble, delimiter).into_byte_records().position(|row| row.is_ok_and(is_header));
+    let found = DELIMITERS.into_iter().filter_map(|delimiter| Some((delimiter, header_index(delimiter)?)));
+    found.min_by_key(|(_, index)| *index).with_context(|| match preamble {
+        [] => "the file is empty".to_owned(),
+        _ if preamble.contains(&0) => {
+            "the file is not UTF-8 text; save it as CSV in UTF-8, or give --encoding".to_owned()
+        }
+        _ => format!(
+            "no header row has {}; to import a table of your own, name the column of its keys with --key-column",
+            columns.iter().map(|column| format!("a column {column:?}")).join(" and ")
+        ),
+    })
+}

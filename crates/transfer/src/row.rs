@@ -1,0 +1,182 @@
+//! The form that an export has: one row for each string, document, field, member or edge.
+
+use anyhow::{Context, Result, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use crate::connection::{Request, request};
+use crate::records::{Cell, Record, is_named};
+use crate::spreadsheet;
+use crate::table::Numbers;
+
+pub(crate) const COLUMNS: [&str; 8] = ["key", "type", "member", "to", "score", "value", "expires_at_ms", "encoding"];
+
+/// The columns that every file in this form has.
+pub(crate) const REQUIRED_COLUMNS: [&str; 2] = ["key", "type"];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Kind {
+    String,
+    Json,
+    Hash,
+    Set,
+    Zset,
+    Graph,
+}
+
+impl Kind {
+    /// Reads a row's type, or what `TYPE` replies.
+    pub(crate) fn parse(name: &str) -> Option<Self> {
+        let all = [Self::String, Self::Json, Self::Hash, Self::Set, Self::Zset, Self::Graph];
+        all.into_iter().find(|kind| is_named(name, kind.name())).or((name == "ReJSON-RL").then_some(Self::Json))
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Json => "json",
+            Self::Hash => "hash",
+            Self::Set => "set",
+            Self::Zset => "zset",
+            Self::Graph => "graph",
+        }
+    }
+
+    /// The columns that it uses beside the key, the type, the expiry and the encoding.
+    fn columns(self) -> &'static [&'static str] {
+        match self {
+            Self::String | Self::Json => &["value"],
+            Self::Hash => &["member", "value"],
+            Self::Set => &["member"],
+            Self::Zset => &["member", "score"],
+            Self::Graph => &["member", "to", "score", "value"],
+        }
+    }
+}
+
+/// A row on its way out.
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) kind: Kind,
+    /// A field, a member, or where an edge starts.
+    pub(crate) member: Option<&'a [u8]>,
+    pub(crate) to: Option<&'a [u8]>,
+    pub(crate) score: Option<&'a [u8]>,
+    pub(crate) value: Option<&'a [u8]>,
+    pub(crate) expires_at_ms: Option<i64>,
+}
+
+impl Row<'_> {
+    /// One for each of [`COLUMNS`]. If any bytes of the row are not text, all that could be are in base64.
+    fn cells(&self) -> [Option<String>; COLUMNS.len()] {
+        let is_text = |bytes: &[u8]| str::from_utf8(bytes).is_ok() && !bytes.contains(&0);
+        let is_encoded = ![Some(self.key), self.member, self.to, self.value].into_iter().flatten().all(is_text);
+        let plain = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
+        let text = |bytes: &[u8]| if is_encoded { BASE64.encode(bytes) } else { plain(bytes) };
+        [
+            Some(text(self.key)),
+            Some(self.kind.name().to_owned()),
+            self.member.map(text),
+            self.to.map(text),
+            self.score.map(plain),
+            self.value.map(text),
+            self.expires_at_ms.map(|time_ms| time_ms.to_string()),
+            is_encoded.then(|| "base64".to_owned()),
+        ]
+    }
+
+    pub(crate) fn to_csv(self) -> [String; COLUMNS.len()] {
+        self.cells().map(|cell| spreadsheet::guard(&cell.unwrap_or_default()).into_owned())
+    }
+
+    /// Documents and finite numbers are written as JSON, and all else as strings.
+    pub(crate) fn to_json(self) -> Result<impl Serialize> {
+        let cells = self.cells();
+        let is_document = self.kind == Kind::Json && cells.last() == Some(&None);
+        let mut object = indexmap::IndexMap::new();
+        for (column, cell) in COLUMNS.into_iter().zip(cells).filter_map(|(column, cell)| Some((column, cell?))) {
+            let is_number = matches!(column, "score" | "expires_at_ms") && !cell.ends_with("inf");
+            let is_json = is_number || (is_document && column == "value");
+            object.insert(
+                column,
+                if is_json { RawValue::from_string(cell)? } else { serde_json::value::to_raw_value(&cell)? },
+            );
+        }
+        Ok(object)
+    }
+}
+
+/// The commands that put a row on its way in into the store.
+pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Vec<Request>> {
+    let type_name = text(record, "type")?.context("it has no type (for a table of your own, give --key-column)")?;
+    let kind = Kind::parse(&type_name)
+        .with_context(|| format!("the type {type_name:?} is none of string, json, hash, set, zset and graph"))?;
+    let used = || kind.columns().iter().chain(&["key", "type", "expires_at_ms", "encoding"]);
+    if let Some(name) =
+        record.cells.keys().find(|name| record.get(name).is_some() && !used().any(|used| is_named(name, used)))
+    {
+        bail!("a row of type {} has no use for a value in the column {name:?}", kind.name());
+    }
+    let is_encoded = match text(record, "encoding")?.as_deref() {
+        None => false,
+        Some("base64") => true,
+        Some(other) => bail!("the encoding {other:?} is not base64"),
+    };
+    let bytes = |column| -> Result<Vec<u8>> {
+        let text = text(record, column)?.unwrap_or_default();
+        if is_encoded {
+            BASE64.decode(text).with_context(|| format!("its {column} is not base64"))
+        } else {
+            Ok(text.into())
+        }
+    };
+    let score = || -> Result<String> {
+        let score = text(record, "score")?.context("it has no score")?;
+        if matches!(score.trim(), "inf" | "+inf" | "-inf") {
+            Ok(score.trim().to_owned())
+        } else {
+            numbers.read(&score, record)
+        }
+    };
+
+    let (key, member, value) = ([key_prefix.as_bytes(), &bytes("key")?].concat(), bytes("member")?, bytes("value")?);
+    ensure!(!key.is_empty() || matches!(record.get("key"), Some(Cell::Json(_))), "it has no key");
+    let write = match (kind, record.cells.get("value")) {
+        (Kind::String, _) => request(&[b"SET", &key, &value]),
+        (Kind::Json, Some(Cell::Json(json))) if !is_encoded => {
+            request(&[b"JSON.SET", &key, b"$", json.get().as_bytes()])
+        }
+        (Kind::Json, _) => request(&[b"JSON.SET", &key, b"$", checked_json(&value)?]),
+        (Kind::Hash, _) => request(&[b"HSET", &key, &member, &value]),
+        (Kind::Set, _) => request(&[b"SADD", &key, &member]),
+        (Kind::Zset, _) => request(&[b"ZADD", &key, score()?.as_bytes(), &member]),
+        (Kind::Graph, _) => {
+            let weight = score()?;
+            ensure!(!weight.starts_with('-'), "an edge's score must not be negative");
+            let mut add = request(&[b"EDGE.ADD", &key, &member, &bytes("to")?, weight.as_bytes()]);
+            if !value.is_empty() {
+                add.push(checked_json(&value)?.to_vec());
+            }
+            add
+        }
+    };
+    let Some(deadline) = text(record, "expires_at_ms")? else { return Ok(vec![write]) };
+    let deadline_ms: u64 =
+        deadline.trim().parse().with_context(|| format!("{deadline:?} is not milliseconds since 1970"))?;
+    Ok(vec![write, request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()])])
+}
+
+fn text(record: &Record, column: &str) -> Result<Option<String>> {
+    match record.get(column) {
+        Some(Cell::Text(text)) => Ok(Some(spreadsheet::unguard(text).to_owned())),
+        cell => cell.map(Cell::text).transpose(),
+    }
+}
+
+fn checked_json(text: &[u8]) -> Result<&[u8]> {
+    serde_json::from_slice::<&RawValue>(text).context("its value is not JSON")?;
+    Ok(text)
+}

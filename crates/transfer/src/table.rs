@@ -1,0 +1,127 @@
+//! A table of the user's own, whose rows each become one document or hash.
+
+use anyhow::{Context, Result, bail, ensure};
+use indexmap::IndexMap;
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::connection::{Request, request};
+use crate::records::{Cell, Record, is_named};
+
+#[derive(clap::Args)]
+pub(crate) struct TableOptions {
+    /// Import a table of your own: each row becomes one key, named by this column
+    #[arg(long, value_name = "NAME")]
+    pub(crate) key_column: Option<String>,
+    /// What each row of your own table becomes
+    #[arg(long = "as", value_enum, default_value = "json", requires = "key_column")]
+    shape: Shape,
+    /// The columns of your own table that hold numbers. All others stay text, exactly as they are written
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "key_column")]
+    pub(crate) numbers: Vec<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Shape {
+    Json,
+    Hash,
+}
+
+impl TableOptions {
+    pub(crate) fn request(&self, record: &Record, column: &str, key_prefix: &str, numbers: Numbers) -> Result<Request> {
+        let name = record.get(column).map(Cell::text).transpose()?.filter(|name| !name.trim().is_empty());
+        let name = name.with_context(|| format!("it has nothing in the column {column:?}, so it has no key"))?;
+        let key = format!("{key_prefix}{}", name.trim());
+        let mut cells = IndexMap::new();
+        for (name, cell) in &record.cells {
+            let json = match cell {
+                _ if self.numbers.iter().any(|column| is_named(name, column)) && record.get(name).is_some() => {
+                    RawValue::from_string(numbers.read(&cell.text()?, record)?)?
+                }
+                Cell::Text(text) => to_raw_value(text)?,
+                Cell::Json(json) => json.clone(),
+            };
+            cells.insert(name, json);
+        }
+        match self.shape {
+            Shape::Json => Ok(request(&[b"JSON.SET", key.as_bytes(), b"$", &serde_json::to_vec(&cells)?])),
+            Shape::Hash => cells.into_iter().try_fold(request(&[b"HSET", key.as_bytes()]), |mut set, (name, json)| {
+                set.extend([name.clone().into_bytes(), Cell::Json(json).text()?.into_bytes()]);
+                Ok(set)
+            }),
+        }
+    }
+}
+
+/// How numbers are written in a file.
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct Numbers {
+    /// What comes before a number's fraction. With it, marks that group thousands are understood too
+    #[arg(long, value_enum, value_name = "MARK")]
+    decimal_mark: Option<Mark>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Mark {
+    Point,
+    Comma,
+}
+
+impl Numbers {
+    /// The number in JSON's spelling. One that could be read in two ways is refused.
+    pub(crate) fn read(self, cell: &str, record: &Record) -> Result<String> {
+        const ADVICE: &str = "give --decimal-mark point or --decimal-mark comma";
+        let text = cell.trim();
+        let (sign, digits) =
+            text.strip_prefix(['-', '−']).map_or(("", text.trim_start_matches('+')), |rest| ("-", rest));
+        let number = match self.decimal_mark {
+            Some(Mark::Point) => ungroup(digits, '.', ','),
+            Some(Mark::Comma) => ungroup(digits, ',', '.'),
+            None if digits.contains(',') || (record.is_point_ambiguous && is_grouped(digits, '.')) => {
+                bail!("the number {cell:?} can be read in two ways; {ADVICE}")
+            }
+            None => digits.to_owned(),
+        };
+        let number = format!("{sign}{number}");
+        ensure!(serde_json::from_str::<f64>(&number).is_ok(), "{cell:?} is not a plain number");
+        Ok(number)
+    }
+}
+
+fn ungroup(digits: &str, decimal_mark: char, group_mark: char) -> String {
+    let (whole, fraction) = digits.split_at(digits.find(decimal_mark).unwrap_or(digits.len()));
+    let mark = [group_mark, ' ', '\u{a0}', '\u{202f}', '\''].into_iter().find(|mark| is_grouped(whole, *mark));
+    // Marks that group nothing become commas, which no number has.
+    let whole = mark.map_or_else(|| whole.replace(group_mark, ","), |mark| whole.replace(mark, ""));
+    whole + &fraction.replace(decimal_mark, ".")
+}
+
+/// Whether the mark parts the digits into thousands, as in `12,500`.
+fn is_grouped(digits: &str, mark: char) -> bool {
+    let Some((first, rest)) = digits.split_once(mark) else { return false };
+    (1..=3).contains(&first.len()) && !first.starts_with('0') && rest.split(mark).all(|group| group.len() == 3)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_read_only_if_it_has_one_reading() {
+        let record = Record { line: 1, cells: IndexMap::new(), is_point_ambiguous: true };
+        let read = |decimal_mark, cell| Numbers { decimal_mark }.read(cell, &record).ok();
+        for (mark, cell, expected) in [
+            (None, " -12.5 ", Some("-12.5")),
+            (None, "0.125", Some("0.125")),
+            (None, "1.234", None),
+            (None, "1,5", None),
+            (None, "12 kg", None),
+            (Some(Mark::Point), "1,234.5", Some("1234.5")),
+            (Some(Mark::Point), "1,5", None),
+            (Some(Mark::Comma), "1.234", Some("1234")),
+            (Some(Mark::Comma), "−1\u{a0}234,5", Some("-1234.5")),
+            (Some(Mark::Comma), "1.5", None),
+        ] {
+            assert_eq!(read(mark, cell).as_deref(), expected, "{cell}");
+        }
+    }
+}
