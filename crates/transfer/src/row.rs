@@ -89,7 +89,7 @@ impl Row<'_> {
     }
 
     pub(crate) fn to_csv(self) -> [String; COLUMNS.len()] {
-        self.cells().map(|cell| spreadsheet::guard(&cell.unwrap_or_default()).into_owned())
+        self.cells().map(|cell| cell.map_or_else(String::new, |cell| spreadsheet::guard(&cell).into_owned()))
     }
 
     /// Documents and finite numbers are written as JSON, and all else as strings.
@@ -143,7 +143,7 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
     };
 
     let (key, member, value) = ([key_prefix.as_bytes(), &bytes("key")?].concat(), bytes("member")?, bytes("value")?);
-    ensure!(!key.is_empty() || matches!(record.get("key"), Some(Cell::Json(_))), "it has no key");
+    ensure!(record.get("key").is_some(), "it has no key");
     let write = match (kind, record.cells.get("value")) {
         (Kind::String, _) => request(&[b"SET", &key, &value]),
         (Kind::Json, Some(Cell::Json(json))) if !is_encoded => {

@@ -10,7 +10,7 @@ const PLAIN_DIGITS_MAX: usize = 11;
 /// Puts an apostrophe before a cell that a spreadsheet would not leave alone.
 pub(crate) fn guard(cell: &str) -> Cow<'_, str> {
     let is_plain_number = cell.len() <= PLAIN_DIGITS_MAX && cell.parse::<u64>().is_ok_and(|n| n.to_string() == cell);
-    let starts_safely = cell.chars().next().is_none_or(|first| first.is_alphabetic() || "{[".contains(first));
+    let starts_safely = cell.chars().next().is_some_and(|first| first.is_alphabetic() || "{[".contains(first));
     let is_safe = is_plain_number || (starts_safely && !is_truth_value(cell) && !may_be_date(cell));
     if is_safe { cell.into() } else { format!("{GUARD}{cell}").into() }
 }
@@ -38,11 +38,11 @@ mod tests {
     #[test]
     fn only_cells_at_risk_are_guarded_and_all_come_back() {
         for cell in
-            ["=1+1", "+1", "-1", "@a", "\t=1", " =1", "007", "1.5", "1e5", "123456789012", "TRUE", "SEPT2", "'a"]
+            ["", "=1+1", "+1", "-1", "@a", "\t=1", " =1", "007", "1.5", "1e5", "123456789012", "TRUE", "SEPT2", "'a"]
         {
             assert_eq!((&*guard(cell), unguard(&guard(cell))), (&*format!("'{cell}"), cell));
         }
-        for cell in ["", "0", "42", "rice", "{east}:stock", "März", "market"] {
+        for cell in ["0", "42", "rice", "{east}:stock", "März", "market"] {
             assert_eq!(guard(cell), cell);
         }
     }

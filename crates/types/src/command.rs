@@ -86,6 +86,20 @@ impl Command {
         BY_NAME.get(&*arguments::keyword(name)).copied()
     }
 
+    /// The category of its type in Redis' access rules, such as `hash`, or `keyspace` if it takes any type.
+    pub fn group(&self) -> &'static str {
+        let is_in = |family: &[Self]| family.iter().any(|command| command.name == self.name);
+        match self.name.as_bytes() {
+            name if name.starts_with(b"json.") => "json",
+            name if name.starts_with(b"edge.") => "graph",
+            [b'h', ..] => "hash",
+            [b'z', ..] => "sortedset",
+            _ if commands::KEYSPACE_FAMILIES.iter().copied().any(is_in) => "keyspace",
+            _ if commands::STRING_FAMILIES.iter().copied().any(is_in) => "string",
+            _ => "set",
+        }
+    }
+
     /// Checks the number of arguments, the name included, and gives the error reply if it is wrong.
     pub fn check_arity(&self, argument_count: usize) -> Result<(), Reply> {
         let wanted = self.arity.unsigned_abs() as usize;

@@ -6,6 +6,7 @@
 mod arguments;
 mod command;
 mod commands;
+mod copy;
 mod edge;
 mod entry;
 mod expiry;
@@ -24,6 +25,7 @@ pub mod testing;
 mod value;
 
 pub use command::{Command, KeyNames};
+pub use copy::KeyCopy;
 pub use expiry::{EXPIRY_UNIT, deadline_ms, delete_expired};
 pub use glob::glob_matches;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};

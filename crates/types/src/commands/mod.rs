@@ -15,6 +15,10 @@ mod strings;
 
 use crate::Command;
 
+pub(crate) const KEYSPACE_FAMILIES: &[&[Command]] = &[keys::COMMANDS, lifetimes::COMMANDS];
+
+pub(crate) const STRING_FAMILIES: &[&[Command]] = &[counters::COMMANDS, strings::COMMANDS];
+
 pub(crate) const FAMILIES: &[&[Command]] = &[
     counters::COMMANDS,
     graphs::COMMANDS,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellmesh_types::testing::{cells, show};
+use cellmesh_types::{Command, KeyCopy};
 use itertools::Itertools;
 
 use crate::script::play;
@@ -67,4 +68,23 @@ fn random_members_reach_every_member_and_pops_never_repeat() {
     assert_eq!(cell.call(&[b"SRANDMEMBER", b"k", b"-9"]).as_list().unwrap().len(), 9);
     assert_eq!((0..5).map(|_| cell.run("SPOP k")).sorted().join(""), "abcde");
     assert_eq!(cell.run("SPOP k"), "nil");
+}
+
+#[test]
+fn a_read_runs_on_copies_from_different_cells() {
+    let [mut a, mut b, _] = play("a: SADD s m n; b: SADD t n o; b: SADD u n; b: EXPIRE u 1; wait 2");
+    let copies = vec![a.with_key("s", KeyCopy::of), b.with_key("t", KeyCopy::of), b.with_key("u", KeyCopy::of)];
+    let run = |line: &str, copies| {
+        let args = line.split(' ').map(str::as_bytes).collect_vec();
+        show(&Command::find(args[0]).unwrap().run_on_copies(&args, copies))
+    };
+    assert_eq!(run("SINTER s t", copies[..2].to_vec()), "[n]");
+    assert_eq!(run("SINTER s t u", copies), "[]");
+}
+
+#[test]
+fn commands_are_grouped_by_type() {
+    let groups = ["set", "incr", "hincrby", "spop", "zscan", "ttl", "del", "json.get", "edge.scan"]
+        .map(|name| Command::find(name.as_bytes()).unwrap().group());
+    assert_eq!(groups, ["string", "string", "hash", "set", "sortedset", "keyspace", "keyspace", "json", "graph"]);
 }
