@@ -47,6 +47,11 @@ impl Position {
         Self(start_of(*slots.start()))..=Self(start_of(*slots.end()) | ((1 << SLOT_SHIFT) - 1))
     }
 
+    /// The Redis hash slot that this position lies in.
+    pub fn hash_slot(self) -> u16 {
+        (self.0 >> SLOT_SHIFT) as u16
+    }
+
     /// The positions of all keys that share this one's hash tag.
     pub fn tag_range(self) -> RangeInclusive<Self> {
         Self(self.0 & !KEY_MASK)..=Self(self.0 | KEY_MASK)

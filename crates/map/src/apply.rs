@@ -1,7 +1,10 @@
 //! Applies one change to the map. The result depends on nothing else, so every voter gets the same.
 
-use crate::{Cell, Change, Map, Refusal, Version};
-use cellmesh_crdt::{CellId, Tier};
+use std::sync::Arc;
+
+use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
+
+use crate::{Cell, Change, Map, Refusal, Step, Version};
 
 /// How many tokens the map remembers. A proposal is retried for seconds, and these take minutes to make.
 const TOKENS_MAX: usize = 1024;
@@ -24,7 +27,20 @@ impl Map {
         match change {
             Change::Once { token, change } => self.once(*token, change)?,
             Change::Split { slot, at } => self.split(*slot, *at)?,
-            Change::Move { slot, from, to } => self.move_home(*slot, from, to)?,
+            Change::Move { slot, from, to } => {
+                let start = self.move_home(*slot, from, to)?;
+                self.slot_mut(start).moved_by_hand = self.version;
+            }
+            Change::Rebalance(step) => self.rebalance(step)?,
+            Change::Filled(cell) => {
+                self.known_cell(cell)?;
+                self.cell_mut(cell).is_new = false;
+            }
+            Change::Pin(hash_slots) => {
+                for hash_slot in hash_slots {
+                    Arc::make_mut(&mut self.pins).entry(hash_slot % HASH_SLOTS).or_insert(self.version);
+                }
+            }
             Change::Hold(cell, stretch) => self.hold(cell, *stretch)?,
             Change::Release(cell, stretch) => self.release(cell, *stretch)?,
             Change::Drain(cell) => self.drain(cell)?,
@@ -40,6 +56,29 @@ impl Map {
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }
         Ok(())
+    }
+
+    /// A plan is void once the slots or the pins that it saw have changed, so a second copy of it has no effect.
+    fn rebalance(&mut self, step: &Step) -> Result<(), Refusal> {
+        let splits_pinned_tag = |change: &Change| matches!(change, Change::Split { at, .. } if self.is_pinned(at.hash_slot()) && at.tag_range().start() != at);
+        let is_outdated = self.slots().any(|slot| slot.changed > step.version)
+            || self.last_step().is_some_and(|(version, _)| *version > step.version);
+        if !self.is_balancing() || is_outdated || step.changes.iter().any(splits_pinned_tag) {
+            return Ok(());
+        }
+        for change in &step.changes {
+            self.take_step(change)?;
+        }
+        self.policy_mut().last_step = Some((self.version, step.reason.clone()));
+        Ok(())
+    }
+
+    /// Makes one of the balancer's changes, whose moves do not count as an operator's.
+    pub(crate) fn take_step(&mut self, change: &Change) -> Result<(), Refusal> {
+        match change {
+            Change::Move { slot, from, to } => self.move_home(*slot, from, to).map(drop),
+            change => self.edit(change),
+        }
     }
 
     fn once(&mut self, token: u64, change: &Change) -> Result<(), Refusal> {

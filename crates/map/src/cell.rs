@@ -49,6 +49,8 @@ pub enum Standing {
 pub struct Cell {
     /// Its name, tier and addresses.
     pub spec: CellSpec,
+    /// Its place among the cells of its tier, in the order in which they were added.
+    pub number: u32,
     /// Whether it is in service.
     pub standing: Standing,
     /// The one disk that may exchange frames under this name. There is none before the cell's first start.
@@ -57,6 +59,8 @@ pub struct Cell {
     pub announced: Version,
     /// All that it was ever listed for. It may hand over old writes only there.
     pub granted: Spans,
+    /// Whether the balancer has yet to give it its share.
+    pub(crate) is_new: bool,
     pub(crate) changed: Version,
 }
 

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Position, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::{CellSpec, DiskId, SlotId, Stretch, Version};
+use crate::{CellSpec, DiskId, SlotId, Step, Stretch, Version};
 
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +16,8 @@ pub struct Claim {
 
 /// One step from a map to the next.
 ///
-/// A proposal whose answer is lost is sent again. So a cell's own changes are conditional, and those of an operator
-/// or the balancer travel inside [`Change::Once`].
+/// A proposal whose answer is lost is sent again. So the changes of a cell or the balancer are conditional, and those
+/// of an operator travel inside [`Change::Once`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Applies the inner change, unless a recent one had the same token.
@@ -59,6 +59,12 @@ pub enum Change {
     Priority(Stretch, i64),
     /// Switches the balancer on or off.
     Balance(bool),
+    /// The balancer takes a step.
+    Rebalance(Step),
+    /// A new core cell has its share of the slots.
+    Filled(CellId),
+    /// `MULTI` has run on a tag in each of these hash slots.
+    Pin(Vec<u16>),
     /// A cell adds itself, or tells of a new address. If the map has another disk for it, it is listed anew.
     Announce {
         /// The cell, as its own settings describe it.
@@ -84,6 +90,7 @@ impl Change {
         let is_own = match self {
             Self::Announce { spec, .. } => spec.name == *proposer && spec.tier == tier,
             Self::Activate(cell, _) | Self::Remove(cell, _) | Self::Relist(cell, _) => cell == proposer,
+            Self::Pin(_) => true,
             _ => false,
         };
         if is_own || tier == Tier::Core { Ok(()) } else { Err(Refusal::NotAllowed) }

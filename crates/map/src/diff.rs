@@ -24,6 +24,7 @@ pub struct Diff {
     slots: Vec<Arc<Slot>>,
     /// A range that was not rebuilt lists only its changed members, since hundreds of cells may hold it.
     ranges: Vec<Arc<Range>>,
+    pins: Vec<(u16, Version)>,
     tokens: Vec<(u64, Version)>,
 }
 
@@ -57,6 +58,7 @@ impl Diff {
             && self.cells.is_empty()
             && self.slots.is_empty()
             && self.ranges.is_empty()
+            && self.pins.is_empty()
             && self.tokens.is_empty()
     }
 
@@ -83,6 +85,9 @@ impl Diff {
                 }
             }
             map.ranges.insert(range.stretch.start, range);
+        }
+        if !self.pins.is_empty() {
+            Arc::make_mut(&mut map.pins).extend(self.pins.iter().copied());
         }
         let old_version = std::mem::replace(&mut map.version, self.version);
         for (token, version) in self.tokens.iter().filter(|(_, version)| *version > old_version) {
@@ -114,7 +119,7 @@ fn tiles_ring(mut stretches: impl Iterator<Item = Stretch>) -> bool {
 impl Map {
     pub(crate) fn blank(cluster: ClusterId, version: Version, policy: Arc<Policy>) -> Self {
         let (cells, slots, ranges) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        Self { cluster, version, policy, cells, slots, ranges, tokens: VecDeque::new() }
+        Self { cluster, version, policy, cells, slots, ranges, pins: Arc::default(), tokens: VecDeque::new() }
     }
 
     /// What a cell with that version needs to reach this one.
@@ -137,6 +142,7 @@ impl Map {
             cells: self.cells.values().filter(|cell| cell.changed > since).cloned().collect(),
             slots: self.slots.values().filter(|slot| slot.changed > since).cloned().collect(),
             ranges: self.ranges.values().filter(|range| range.changed > since).map(changed_part).collect(),
+            pins: self.pins.iter().map(|(slot, version)| (*slot, *version)).filter(|pin| pin.1 > since).collect(),
             tokens: self.tokens.iter().filter(|(_, version)| *version > since).copied().collect(),
         }
     }

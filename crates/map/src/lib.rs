@@ -4,6 +4,7 @@
 //! This crate knows nothing of data, links or time.
 
 mod apply;
+mod balance;
 mod cell;
 mod change;
 mod diff;
@@ -14,6 +15,7 @@ mod range;
 mod slots;
 mod stretch;
 
+pub use balance::{BalanceConfig, Reason, Report, Step, Survey};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, Member, Range, Status, Stretch};
+use crate::{Cell, Member, Range, Reason, Status, Stretch};
 
 /// Counts the changes to a map. The first map has version 1.
 pub type Version = u64;
@@ -38,6 +38,8 @@ pub struct Slot {
     pub stretch: Stretch,
     /// Its homes once every move has ended. The replica lists of its ranges say how far the moves have come.
     pub homes: Vec<CellId>,
+    /// The version in which an operator last moved it.
+    pub(crate) moved_by_hand: Version,
     pub(crate) changed: Version,
 }
 
@@ -47,6 +49,7 @@ pub(crate) struct Policy {
     pub copies: usize,
     pub voters: Vec<CellId>,
     pub balancing: bool,
+    pub last_step: Option<(Version, Reason)>,
     pub priorities: RangeMap<Border, i64>,
     pub changed: Version,
 }
@@ -62,6 +65,8 @@ pub struct Map {
     pub(crate) slots: BTreeMap<Position, Arc<Slot>>,
     /// By first position. They tile each slot.
     pub(crate) ranges: BTreeMap<Position, Arc<Range>>,
+    /// The hash slots in which `MULTI` has run on some tag, with the versions that noted so.
+    pub(crate) pins: Arc<BTreeMap<u16, Version>>,
     /// The latest tokens of [`Change::Once`](crate::Change::Once), oldest first, with the versions that they made.
     pub(crate) tokens: VecDeque<(u64, Version)>,
 }
@@ -176,8 +181,17 @@ impl Map {
 
     /// Whether one of the slot's homes is not current yet.
     pub fn is_moving(&self, slot: &Slot) -> bool {
-        self.ranges_in(slot.stretch)
-            .any(|range| slot.homes.iter().any(|home| !range.member(home).is_some_and(Member::is_active_home)))
+        slot.homes.iter().any(|home| !self.is_current(slot, home))
+    }
+
+    /// Whether the cell is an active home of all the slot's ranges.
+    pub fn is_current(&self, slot: &Slot, cell: &CellId) -> bool {
+        self.ranges_in(slot.stretch).all(|range| range.member(cell).is_some_and(Member::is_active_home))
+    }
+
+    /// Whether the balancer keeps every tag in this hash slot whole, because `MULTI` has run on one of them.
+    pub fn is_pinned(&self, hash_slot: u16) -> bool {
+        self.pins.contains_key(&hash_slot)
     }
 
     // Every edit goes through one of these, which stamp the entry so that diffs find it.

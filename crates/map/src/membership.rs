@@ -10,6 +10,8 @@ impl Map {
     pub(crate) fn add_cell(&mut self, spec: &CellSpec) {
         let cell = Cell {
             spec: spec.clone(),
+            number: self.cells().filter(|cell| cell.spec.tier == spec.tier).count() as u32,
+            is_new: self.version > 1,
             standing: Standing::Admitted,
             disk: None,
             announced: 0,
@@ -122,7 +124,8 @@ impl Map {
     pub(crate) fn admit(&mut self, name: &CellId) -> Result<(), Refusal> {
         let cell = self.known_cell(name)?.clone();
         if cell.standing != Standing::Admitted {
-            self.cell_mut(name).standing = Standing::Admitted;
+            let admitted = self.cell_mut(name);
+            (admitted.standing, admitted.is_new) = (Standing::Admitted, true);
             self.add_first_holds(&cell.spec);
             self.restore_copies();
             self.restore_voters();

@@ -37,6 +37,7 @@ impl Map {
             copies,
             voters: voters.to_vec(),
             balancing: true,
+            last_step: None,
             priorities: Default::default(),
             changed: version,
         };
@@ -46,7 +47,7 @@ impl Map {
         for index in 0..slot_count {
             let hash_slots = first_hash_slot(index)..=first_hash_slot(index + 1) - 1;
             let stretch = Stretch::from(Position::of_hash_slots(hash_slots));
-            let slot = Slot { id: index as SlotId, stretch, homes: Vec::new(), changed: version };
+            let slot = Slot { id: index as SlotId, stretch, homes: Vec::new(), moved_by_hand: 0, changed: version };
             map.slots.insert(stretch.start, Arc::new(slot));
             map.ranges.insert(stretch.start, Arc::new(Range::new(stretch, version)));
         }

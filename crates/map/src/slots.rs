@@ -27,7 +27,8 @@ impl Map {
         Ok(())
     }
 
-    pub(crate) fn move_home(&mut self, id: SlotId, from: &CellId, to: &CellId) -> Result<(), Refusal> {
+    /// Returns the slot's first position.
+    pub(crate) fn move_home(&mut self, id: SlotId, from: &CellId, to: &CellId) -> Result<Position, Refusal> {
         let slot = self.known_slot(id)?;
         self.known_cell(from)?;
         if !self.cell_of_tier(to, Tier::Core)?.takes_slots() {
@@ -40,8 +41,9 @@ impl Map {
             return Err(Refusal::AlreadyAHome { cell: to.clone(), slot: id });
         }
         let homes = slot.homes.iter().map(|home| if home == from { to } else { home }).cloned().collect();
-        self.set_homes(slot.stretch, homes);
-        Ok(())
+        let stretch = slot.stretch;
+        self.set_homes(stretch, homes);
+        Ok(stretch.start)
     }
 
     /// Gives the slot these homes, and starts the moves that lead there.

@@ -162,11 +162,10 @@ impl Mesh {
         self.tree.hops = (hops <= HOPS_MAX).then_some(hops);
     }
 
-    /// Keeps a link over which the map comes: between all voters, from any other core cell to a
-    /// voter, and from a field cell to a core cell.
+    /// Keeps a link over which the map comes: from a core cell to each voter, and from a field cell to a core cell.
     fn plan_way_to_voters(&mut self, dials: &mut BTreeSet<CellId>) {
         let voters = self.map().map_or(&[][..], |map| map.voters());
-        if voters.contains(self.name()) {
+        if self.is_core() {
             dials.extend(voters.iter().cloned());
         }
         let uplinks = self.uplinks();

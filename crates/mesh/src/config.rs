@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use cellmesh_map::BalanceConfig;
+
 /// The mesh's waits and limits. A cell that is told nothing uses the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -34,6 +36,16 @@ pub struct Config {
     pub retry_pause_max: Duration,
     /// The most proposals that may wait at one cell.
     pub proposals_max: usize,
+    /// How often a core cell measures its load, and the balancer looks at the reports.
+    pub balance_period: Duration,
+    /// For how many looks in a row a cell must be too busy, so that a short burst moves nothing.
+    pub hot_looks_min: u32,
+    /// How long a core cell must be out of reach before the balancer makes its copies anew.
+    pub lost_after: Duration,
+    /// The balancer leaves a slot that an operator moved alone for one to two times this long.
+    pub rest_after_move: Duration,
+    /// The balancer's thresholds.
+    pub balance: BalanceConfig,
 }
 
 impl Default for Config {
@@ -53,6 +65,11 @@ impl Default for Config {
             retry_pause: Duration::from_millis(100),
             retry_pause_max: Duration::from_secs(10),
             proposals_max: 4096,
+            balance_period: Duration::from_secs(3),
+            hot_looks_min: 3,
+            lost_after: Duration::from_secs(600),
+            rest_after_move: Duration::from_secs(600),
+            balance: BalanceConfig::default(),
         }
     }
 }

@@ -4,6 +4,7 @@
 //! moves no data, does no IO and reads no clock.
 
 mod attach;
+mod balancing;
 mod catch_up;
 mod config;
 mod gossip;

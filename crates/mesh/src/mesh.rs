@@ -10,6 +10,7 @@ use cellmesh_replica::Replica;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::attach::Tree;
+use crate::balancing::Balancing;
 use crate::catch_up::CatchUp;
 use crate::handover::Handovers;
 use crate::marks::Marks;
@@ -63,6 +64,7 @@ pub struct Mesh {
     pub(crate) tree: Tree,
     pub(crate) catch_up: CatchUp,
     pub(crate) handovers: Handovers,
+    pub(crate) balancing: Balancing,
     pub(crate) marks: Marks,
     pub(crate) proposals: Proposals,
     /// The map ranges that list this cell.
@@ -92,6 +94,7 @@ impl Mesh {
             tree: Tree::default(),
             catch_up: CatchUp::default(),
             handovers: Handovers::default(),
+            balancing: Balancing::default(),
             marks,
             proposals: Proposals::default(),
             listed: Vec::new(),
@@ -133,6 +136,7 @@ impl Mesh {
         self.catch_up.forget(cell);
         self.handovers.forget(cell);
         self.proposals.forget(cell);
+        self.balancing.forget(cell);
     }
 
     /// An attempt to dial this cell has failed.
@@ -161,6 +165,7 @@ impl Mesh {
             Ok(Message::Tell(answers)) => self.on_tell(from, answers),
             Ok(Message::Cover(goals)) => self.on_cover(from, goals),
             Ok(Message::Covered(claims)) => self.handovers.confirm(from, &claims),
+            Ok(Message::Report(report)) => self.on_report(from, report),
             Ok(Message::Propose(id, change)) => self.on_propose(from, id, change),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
             Err(error) => self.close(from, error.to_string()),
@@ -176,6 +181,7 @@ impl Mesh {
         self.catch_up();
         self.note_handovers();
         self.advance_mark();
+        self.forget_taken_pins();
         // The log takes the notes first, so that no write or frame is on disk without the note that allowed it.
         let is_logged = self.notebook.log(&self.replica).is_ok();
         if !is_logged {
@@ -190,13 +196,14 @@ impl Mesh {
             self.send_marks();
             self.propose_own_change();
         }
+        self.balance();
         self.pursue_proposals();
         self.push_map();
         self.publish();
         std::mem::take(&mut self.effects)
     }
 
-    /// The uptime at which to poll again, if nothing happens before. An idle cell has none.
+    /// The uptime at which to poll again, if nothing happens before. An idle field cell has none.
     pub fn wake_at(&self) -> Option<Duration> {
         self.wake_at
     }

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use cellmesh_crdt::{Knowledge, Spans};
-use cellmesh_map::{Change, Claim, ClusterId, Diff, DiskId, Version};
+use cellmesh_map::{Change, Claim, ClusterId, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
@@ -48,6 +48,8 @@ pub(crate) enum Message {
     Cover(Vec<(Claim, Knowledge)>),
     /// The sender's disk covers that.
     Covered(Vec<Claim>),
+    /// The sender's load, for the balancer, or none once it reports to another voter.
+    Report(Option<Report>),
     /// Have the voters decide this.
     Propose(u64, Change),
     /// What became of that proposal.

@@ -2,7 +2,7 @@
 //!
 //! A note is ordered with the data around it: whatever was logged after it is never on disk without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, Border, CellId, Spans};
@@ -34,6 +34,8 @@ pub(crate) struct State {
     pub dropped_at: Version,
     /// Whether this disk proved to be an old one, and has not caught up yet.
     pub is_behind: bool,
+    /// The hash slots that the map has yet to pin.
+    pub pins: BTreeSet<u16>,
     /// The actors of the latest run.
     pub actors: Vec<Actor>,
     /// How far this disk has come.
@@ -83,6 +85,7 @@ impl Notebook {
             handed: RangeMap::new(),
             dropped_at: 0,
             is_behind: false,
+            pins: BTreeSet::new(),
             actors: Vec::new(),
             progress: 0,
             marks: BTreeMap::new(),

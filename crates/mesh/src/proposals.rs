@@ -40,6 +40,7 @@ pub(crate) enum Origin {
     Caller,
     /// One of this cell's duties, which looks at the map instead.
     Duty,
+    Balancer,
     Peer(CellId, u64),
 }
 
@@ -75,7 +76,7 @@ impl Proposals {
         }
     }
 
-    fn has_open(&self, origin: &Origin) -> bool {
+    pub fn has_open(&self, origin: &Origin) -> bool {
         self.open.values().any(|proposal| proposal.origin == *origin)
     }
 }
@@ -106,7 +107,7 @@ impl Mesh {
     pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {
         let allowed = match &origin {
             Origin::Peer(from, _) => change.authorize(from, self.peers[from].tier),
-            Origin::Caller | Origin::Duty => change.authorize(self.name(), self.identity.spec.tier),
+            _ => change.authorize(self.name(), self.identity.spec.tier),
         };
         let stage = match allowed {
             Ok(()) if self.proposals.open.len() < self.config.proposals_max => Stage::Due(Duration::ZERO),
@@ -127,7 +128,7 @@ impl Mesh {
                 (Some(outcome), Origin::Caller) => self.effects.push(Effect::Outcome(ticket, outcome)),
                 (Some(outcome), Origin::Peer(from, id)) => self.send_after_map(from, &Message::Outcome(*id, outcome)),
                 // The next of the cell's own changes may be waiting for this one.
-                (Some(_), Origin::Duty) => self.wake_by(self.now.uptime),
+                (Some(_), _) => self.wake_by(self.now.uptime),
             }
         }
     }
@@ -198,7 +199,7 @@ impl Mesh {
         if self.next_proposer(0).is_none() || self.proposals.has_open(&Origin::Duty) {
             return;
         }
-        let Some(change) = self.own_change(&map) else { return };
+        let Some(change) = self.own_change(&map).or_else(|| self.pin_change()) else { return };
         let pause = match self.proposals.last_own.clone().filter(|(last, ..)| *last == change) {
             Some((_, again_at, _)) if !self.has_passed(again_at) => return,
             Some((.., pause)) => (pause * 2).min(self.config.retry_pause_max),

@@ -43,8 +43,15 @@ impl View {
     /// The order depends on the map alone, and spreads the forwarding cells evenly over the homes.
     pub fn homes(&self, position: Position) -> Vec<CellId> {
         let Some(map) = &self.map else { return Vec::new() };
-        let mut homes = ranked_homes(map, map.range_at(position), &self.cell);
-        homes.retain(|home| *home != self.cell);
+        let range = map.range_at(position);
+        let Some(own) = map.cell(&self.cell).filter(|own| own.is_core()) else {
+            return ranked_homes(map, range, &self.cell);
+        };
+        // Core cells have links to spare, so they take turns, and each home gets the share that the balancer assumes.
+        let mut homes: Vec<_> = range.active_homes().filter(|home| **home != self.cell).cloned().collect();
+        let turn = (own.number + map.slot_at(position).id) as usize % homes.len().max(1);
+        homes.rotate_left(turn);
+        homes.sort_by_key(|home| !map.cell(home).is_some_and(|home| home.shares_zone(own)));
         homes
     }
 }

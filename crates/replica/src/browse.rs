@@ -89,6 +89,11 @@ impl Replica {
         Ok(info)
     }
 
+    /// A sample of the keys that commands used since the last call, each with the number of uses that it stands for.
+    pub fn take_heat(&self) -> Vec<(Position, u32)> {
+        self.cache.take_heat()
+    }
+
     /// About how many bytes the store holds in a range. The latest writes may be missing.
     pub fn bytes_in(&self, positions: Positions) -> u64 {
         let rows = row_key::span(&Border::around(positions));

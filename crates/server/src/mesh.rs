@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
-use cellmesh_crdt::{CellId, Tier};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, Ticket, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
@@ -39,6 +40,7 @@ enum Input {
     Committed(Arc<Map>),
     Propose(Change, oneshot::Sender<Outcome>),
     Verdict(Ticket, Outcome),
+    Transaction(Position),
 }
 
 /// A cheap handle to the cell's map and routing view.
@@ -46,6 +48,7 @@ enum Input {
 pub struct MeshHandle {
     inputs: mpsc::UnboundedSender<Input>,
     view: watch::Receiver<Arc<View>>,
+    noted_hash_slots: Arc<[AtomicBool]>,
     consensus: Option<Arc<Consensus>>,
 }
 
@@ -93,7 +96,8 @@ impl MeshHandle {
         driver.step(Vec::new());
         let view = driver.view.subscribe();
         tokio::spawn(driver.run(queue));
-        Ok(Self { inputs, view, consensus })
+        let noted_hash_slots = (0..HASH_SLOTS).map(|_| AtomicBool::new(false)).collect();
+        Ok(Self { inputs, view, noted_hash_slots, consensus })
     }
 
     /// The routing view, which changes with the map, the links and what the cell serves.
@@ -106,6 +110,14 @@ impl MeshHandle {
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller)).ok();
         outcome.await.unwrap_or(Err(ProposalError::NoMajority))
+    }
+
+    /// Says that `MULTI` has run here on a key with a hash tag, so that the balancer keeps the tag whole. It is cheap.
+    pub fn note_transaction(&self, position: Position) {
+        let is_noted = &self.noted_hash_slots[usize::from(position.hash_slot())];
+        if !is_noted.load(Ordering::Relaxed) && !is_noted.swap(true, Ordering::Relaxed) {
+            self.inputs.send(Input::Transaction(position)).ok();
+        }
     }
 
     /// This cell's part in Raft, if it is a core cell.
@@ -212,6 +224,7 @@ impl Driver {
                 Input::DialFailed(cell) => self.mesh.handle_dial_failed(&cell),
                 Input::Committed(map) => self.mesh.handle_committed(map),
                 Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
+                Input::Transaction(position) => self.mesh.handle_transaction(position),
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }

@@ -109,6 +109,12 @@ impl Cache {
         LockedShard { cache: self, shard: self.shards[self.index(position)].lock() }
     }
 
+    /// Takes each shard's count of uses, with the position of its last one.
+    pub fn take_heat(&self) -> Vec<(Position, u32)> {
+        let heat = self.shards.iter().map(|shard| std::mem::take(&mut shard.lock().ledger.heat));
+        heat.filter(|(_, uses)| *uses > 0).collect()
+    }
+
     /// Locks the shards of these positions.
     pub fn lock_many(&self, positions: impl Iterator<Item = Position>) -> LockedShards<'_> {
         let indexes = positions.map(|position| self.index(position)).sorted_unstable().dedup();

@@ -37,6 +37,8 @@ pub(crate) struct Ledger {
     pub layout: Arc<Layout>,
     bytes: usize,
     reported_bytes: usize,
+    /// The position of the last command, and the number of commands since that was last taken.
+    pub heat: (Position, u32),
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
@@ -46,6 +48,11 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    /// Counts one command's use of a key.
+    pub fn count_use(&mut self, position: Position) {
+        self.heat = (position, self.heat.1.saturating_add(1));
+    }
+
     /// Takes note of what was done to an entry. It must be called before the shard is unlocked.
     pub fn account(&mut self, entry: &mut Entry) {
         if entry.unwritten && entry.usage.listed_in != self.epoch {
@@ -81,8 +88,8 @@ fn hash(position: Position) -> u64 {
 
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
-        let (changed, cut, batch) = Default::default();
-        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, changed, cut, batch };
+        let (heat, changed, cut, batch) = Default::default();
+        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, heat, changed, cut, batch };
         Self { entries: HashTable::new(), ledger, hand: 0 }
     }
 

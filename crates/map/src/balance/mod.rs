@@ -1,0 +1,153 @@
+//! The balancer: a pure function from the map and the core cells' reports to the next splits and moves.
+//!
+//! It judges each cell by the slots that it is *meant* to keep, and shares a slot's load evenly among its homes. So a
+//! move counts as made once it is planned, and neither a slow move nor a client that favours one cell causes another.
+
+mod heat;
+mod planner;
+mod repair;
+mod size;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use cellmesh_crdt::{CellId, Position};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Map, SlotId, Stretch, Version};
+use planner::Planner;
+
+/// The balancer's thresholds.
+#[derive(Clone, Debug)]
+pub struct BalanceConfig {
+    /// It acts once a cell has this many times the mean load.
+    pub heat_ratio_max: f64,
+    /// It then aims for this many times the mean. The gap between the two keeps noise from causing moves.
+    pub heat_ratio_goal: f64,
+    /// A cell with fewer commands a second is never too busy.
+    pub heat_min: f64,
+    /// It acts once a cell has this many times the mean bytes.
+    pub bytes_ratio_max: f64,
+    /// A smaller excess over the mean is not worth moving.
+    pub excess_bytes_min: u64,
+    /// A larger slot is split.
+    pub slot_bytes_max: u64,
+    /// Slots are never joined again, so load alone splits none beyond this many for each core cell.
+    pub slots_per_cell_max: usize,
+    /// How many slots one cell is filled with at once.
+    pub incoming_max: usize,
+}
+
+impl Default for BalanceConfig {
+    fn default() -> Self {
+        Self {
+            heat_ratio_max: 1.2,
+            heat_ratio_goal: 1.08,
+            heat_min: 300.0,
+            bytes_ratio_max: 1.3,
+            excess_bytes_min: 1 << 30,
+            slot_bytes_max: 16 << 30,
+            slots_per_cell_max: 64,
+            incoming_max: 2,
+        }
+    }
+}
+
+/// What one core cell says of its load.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Samples of the keys that its commands used, each with the number of commands that it stands for.
+    pub heat: Vec<(Position, u32)>,
+    /// The time over which they were counted.
+    pub period_ms: u32,
+    /// The bytes of each slot that it serves.
+    pub sizes: Vec<(Stretch, u64)>,
+    /// Where its largest slot's bytes are halved.
+    pub median: Option<Position>,
+    /// Whether its disk refuses writes.
+    pub is_full: bool,
+}
+
+/// All that the balancer knows besides the map.
+#[derive(Clone, Debug, Default)]
+pub struct Survey {
+    /// The latest report of each core cell in reach. Nothing is moved to or from any other, unless it is lost.
+    pub reports: BTreeMap<CellId, Report>,
+    /// The core cells that have been out of reach for so long that their copies should be made anew.
+    pub lost: BTreeSet<CellId>,
+    /// A slot that an operator moved after this version stays where it was put.
+    pub rested: Version,
+}
+
+/// Why the balancer took a step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// This cell has been out of reach for long.
+    Lost(CellId),
+    /// This cell is new, and has less than its share.
+    New(CellId),
+    /// This cell has this percentage of the mean load.
+    Hot(CellId, u32),
+    /// This cell has this percentage of the mean bytes.
+    Full(CellId, u32),
+    /// This slot is too large to move quickly.
+    Large(SlotId),
+    /// This slot has more copies in one zone than it must.
+    Zone(SlotId),
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Lost(cell) => write!(formatter, "restoring the copies of {cell}, which is out of reach"),
+            Self::New(cell) => write!(formatter, "filling {cell}, which is new"),
+            Self::Hot(cell, percent) => write!(formatter, "cooling {cell}, which had {percent}% of the mean load"),
+            Self::Full(cell, percent) => write!(formatter, "emptying {cell}, which had {percent}% of the mean bytes"),
+            Self::Large(slot) => write!(formatter, "splitting slot {slot}, which is large"),
+            Self::Zone(slot) => write!(formatter, "spreading the copies of slot {slot} over more zones"),
+        }
+    }
+}
+
+/// One step of the balancer, which the map takes whole or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// Why it is taken.
+    pub reason: Reason,
+    /// The map that it was planned on. It has no effect once any slot has changed.
+    pub version: Version,
+    /// Its splits and moves.
+    pub changes: Vec<Change>,
+}
+
+impl Map {
+    /// The balancer's next step, if it has one. Copies come first, then a new cell, then load, then bytes.
+    pub fn plan(&self, survey: &Survey, config: &BalanceConfig) -> Option<Step> {
+        let mut planner = Planner::new(self, survey, config);
+        // A cell that hears only a minority may be the one that is cut off.
+        let has_majority = planner.burdens.len() * 2 > self.cells().filter(|cell| cell.takes_slots()).count();
+        if !self.is_balancing() || !has_majority {
+            return None;
+        }
+        let duties =
+            [repair::replace_lost, size::fill_new, heat::cool, repair::spread_zones, size::split_large, size::level];
+        let reason = duties.into_iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
+        Some(Step { reason, version: self.version, changes: planner.changes })
+    }
+
+    /// The balancer's latest step: the version that it made, and its reason.
+    pub fn last_step(&self) -> Option<&(Version, Reason)> {
+        self.policy.last_step.as_ref()
+    }
+
+    /// What the balancer is doing and why, in a few words.
+    pub fn describe_balancer(&self) -> String {
+        let is_stepping = |version: Version| self.slots().any(|slot| slot.changed == version && self.is_moving(slot));
+        match self.last_step() {
+            _ if !self.is_balancing() => "off".into(),
+            Some((version, reason)) if is_stepping(*version) => reason.to_string(),
+            Some((version, reason)) => format!("idle; its last step, in map version {version}, was {reason}"),
+            None => "idle".into(),
+        }
+    }
+}
