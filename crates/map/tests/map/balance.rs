@@ -1,0 +1,169 @@
+//! The balancer, against loads that follow the slots.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{CellId, Position};
+use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Reason, Report, Slot, Step, Survey};
+
+use crate::{announce, core, finish_moves, formed, slot_count};
+
+const GIB: f64 = (1u64 << 30) as f64;
+
+/// Commands a second on each key, and the bytes of the ring, which are spread evenly.
+struct Load {
+    heat: Vec<(Position, u32)>,
+    bytes: f64,
+}
+
+fn keys(prefix: &str, count: usize, heat: u32) -> Vec<(Position, u32)> {
+    (0..count).map(|index| (Position::of(format!("{prefix}{index}").as_bytes()), heat)).collect()
+}
+
+impl Load {
+    fn survey(&self, map: &Map) -> Survey {
+        let report = |cell: &CellId| {
+            let slots: Vec<&Slot> = map.slots().filter(|slot| slot.homes.contains(cell)).collect();
+            Report {
+                heat: self.heat.iter().filter(|(at, _)| map.slot_at(*at).homes[0] == *cell).copied().collect(),
+                period_ms: 1000,
+                sizes: slots.iter().map(|slot| (slot.stretch, (slot.stretch.share() * self.bytes) as u64)).collect(),
+                median: slots
+                    .iter()
+                    .map(|slot| slot.stretch)
+                    .max_by_key(|at| at.end.0 - at.start.0)
+                    .map(|at| at.middle()),
+                is_full: false,
+            }
+        };
+        let reports = map.cells().map(|cell| (cell.name().clone(), report(cell.name()))).collect();
+        Survey { reports, ..Survey::default() }
+    }
+
+    /// The busiest cell's load over the mean.
+    fn skew(&self, map: &Map) -> f64 {
+        let mut loads: BTreeMap<&CellId, u32> = BTreeMap::new();
+        for (position, heat) in &self.heat {
+            map.slot_at(*position).homes.iter().for_each(|home| *loads.entry(home).or_default() += heat);
+        }
+        f64::from(*loads.values().max().unwrap()) * map.cells().len() as f64 / f64::from(loads.values().sum::<u32>())
+    }
+
+    fn balance(&self, map: &mut Map) -> Vec<Step> {
+        balance(map, |map| self.survey(map))
+    }
+}
+
+/// Takes steps until there are none.
+fn balance(map: &mut Map, survey: impl Fn(&Map) -> Survey) -> Vec<Step> {
+    let mut steps = Vec::new();
+    while let Some(step) = map.plan(&survey(map), &BalanceConfig::default()) {
+        assert!(steps.len() < 60, "it never stops: {step:?}");
+        let change = Change::Rebalance(step.clone());
+        let version = map.apply(&change).unwrap();
+        assert_eq!(map.apply(&change), Ok(version), "a second copy has no effect");
+        finish_moves(map);
+        steps.push(step);
+    }
+    steps
+}
+
+fn move_count(steps: &[Step]) -> usize {
+    steps.iter().flat_map(|step| &step.changes).filter(|change| matches!(change, Change::Move { .. })).count()
+}
+
+#[test]
+fn even_load_moves_nothing() {
+    let load = Load { heat: keys("key", 30_000, 10), bytes: 100.0 * GIB };
+    assert_eq!(load.balance(&mut formed(3, (0..40).map(core))), []);
+}
+
+#[test]
+fn a_hot_tag_is_spread_over_forty_cells_in_a_few_steps() {
+    let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
+    let mut map = formed(3, (0..40).map(core));
+    assert!(load.skew(&map) > 8.0);
+    let steps = load.balance(&mut map);
+    assert!(load.skew(&map) <= 1.2 && steps.len() <= 6, "{} after {} steps", load.skew(&map), steps.len());
+    assert!(matches!(steps[0].reason, Reason::Hot(_, 800..)));
+}
+
+#[test]
+fn a_tag_on_which_multi_has_run_stays_whole() {
+    let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
+    let (mut map, tag) = (formed(3, (0..10).map(core)), Position::of_tag(b"hot"));
+    let planned_before = map.plan(&load.survey(&map), &BalanceConfig::default()).unwrap();
+    map.apply(&Change::Pin(vec![tag.start().hash_slot()])).unwrap();
+    map.apply(&Change::Rebalance(planned_before)).unwrap();
+    load.balance(&mut map);
+    assert_eq!(map.slot_at(*tag.start()).id, map.slot_at(*tag.end()).id);
+}
+
+#[test]
+fn a_single_hot_key_is_left_alone() {
+    let load = Load { heat: [keys("key", 1000, 10), keys("hot", 1, 20_000)].concat(), bytes: GIB };
+    assert_eq!(load.balance(&mut formed(3, (0..10).map(core))), []);
+}
+
+#[test]
+fn a_new_cell_gets_its_share_and_nothing_else_moves() {
+    let load = Load { heat: keys("key", 30_000, 10), bytes: 100.0 * GIB };
+    let mut map = formed(3, (0..40).map(core));
+    announce(&mut map, &core(40), 1);
+    let steps = load.balance(&mut map);
+    assert_eq!((slot_count(&map, "c40"), move_count(&steps)), (11, 11), "its fair share is 11.7 slots");
+}
+
+#[test]
+fn large_slots_are_split() {
+    let mut map = formed(3, (0..3).map(core));
+    let steps = Load { heat: Vec::new(), bytes: 300.0 * GIB }.balance(&mut map);
+    assert_eq!((map.slots().len(), move_count(&steps)), (24, 0));
+}
+
+#[test]
+fn an_operators_moves_rest_before_bytes_are_levelled_again() {
+    let (mut map, load) = (formed(1, (0..4).map(core)), Load { heat: Vec::new(), bytes: 100.0 * GIB });
+    let moves = map.slots().flat_map(|slot| {
+        let (home, slot) = (slot.homes[0].clone(), slot.id);
+        [
+            Change::Move { slot, from: home.clone(), to: "c1".into() },
+            Change::Move { slot, from: "c1".into(), to: "c0".into() },
+        ]
+    });
+    moves.collect::<Vec<_>>().iter().for_each(|change| _ = map.apply(change));
+    finish_moves(&mut map);
+    assert_eq!((load.balance(&mut map).len(), slot_count(&map, "c0")), (0, 16));
+    balance(&mut map, |map| Survey { rested: map.version(), ..load.survey(map) });
+    assert_eq!(slot_count(&map, "c0"), 5);
+}
+
+#[test]
+fn a_dark_cell_is_left_out_until_it_counts_as_lost() {
+    let (mut map, load) = (formed(3, (0..6).map(core)), Load { heat: keys("key", 10_000, 10), bytes: GIB });
+    let without_c0 = |map: &Map, lost: &[CellId]| {
+        let mut survey = Survey { lost: lost.iter().cloned().collect(), ..load.survey(map) };
+        let heat = survey.reports.remove(&"c0".into()).unwrap().heat;
+        survey.reports.get_mut(&"c1".into()).unwrap().heat.extend(heat);
+        survey
+    };
+    assert_eq!(balance(&mut map, |map| without_c0(map, &[])), []);
+    let steps = balance(&mut map, |map| without_c0(map, &["c0".into()]));
+    assert_eq!((slot_count(&map, "c0"), move_count(&steps)), (0, 12));
+}
+
+#[test]
+fn copies_spread_to_a_new_zone() {
+    let zoned = |index, zone: &str| CellSpec { zone: Some(zone.into()), ..core(index) };
+    let mut map = formed(2, (0..3).map(|index| zoned(index, "north")));
+    announce(&mut map, &zoned(3, "south"), 1);
+    Load { heat: Vec::new(), bytes: 100.0 * GIB }.balance(&mut map);
+    assert_eq!(slot_count(&map, "c3"), 12);
+}
+
+#[test]
+fn it_does_nothing_when_it_is_off() {
+    let mut map = formed(3, (0..4).map(core));
+    announce(&mut map, &core(4), 1);
+    map.apply(&Change::Balance(false)).unwrap();
+    assert_eq!(Load { heat: Vec::new(), bytes: GIB }.balance(&mut map), []);
+}

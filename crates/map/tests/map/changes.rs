@@ -1,0 +1,94 @@
+//! What each change does to the replica lists.
+
+use cellmesh_crdt::{Position, Tier};
+use cellmesh_map::{CellSpec, Change, DiskId, Map, Refusal, Status, Stretch};
+use itertools::Itertools;
+
+use crate::{announce, core, endings, finish_moves, formed, ship, slot_count};
+
+fn status(map: &Map, position: Position, cell: &str) -> Option<Status> {
+    map.range_at(position).member(&cell.into()).map(|member| member.status)
+}
+
+#[test]
+fn holds_are_tags_hash_slots_or_everything() {
+    let parse = |what: &str| what.parse::<Stretch>().ok();
+    assert_eq!(parse("0-16383"), parse("*"));
+    assert_eq!(parse("1"), Some(Stretch { start: Position(1 << 50), end: Position((2 << 50) - 1) }));
+    assert!(parse("{east}").unwrap().contains(Position::of(b"x{east}y")));
+    assert_eq!(["", "{}", "east", "{east}x", "5-4", "0-16384", "-1"].map(parse), [None; 7]);
+}
+
+#[test]
+fn the_first_map_is_even_and_spread_over_zones() {
+    let map = formed(3, (0..12).map(|index| CellSpec { zone: Some(format!("z{}", index / 4)), ..core(index) }));
+    let zone = |cell| map.cell(cell).unwrap().spec.zone.clone();
+    assert!(map.slots().all(|slot| slot.homes.iter().map(zone).unique().count() == 3));
+    assert!(map.cells().all(|cell| slot_count(&map, cell.name().as_str()) == 12));
+    assert_eq!((map.voters().len(), map.voters().iter().map(zone).unique().count()), (5, 3));
+}
+
+#[test]
+fn the_last_active_home_never_leaves() {
+    let mut map = formed(1, (0..3).map(core));
+    let from = map.slot(0).unwrap().homes[0].clone();
+    let others = map.cells().map(|cell| cell.name().clone()).filter(|cell| *cell != from).collect_vec();
+    map.apply(&Change::Move { slot: 0, from: from.clone(), to: others[0].clone() }).unwrap();
+    map.apply(&Change::Move { slot: 0, from: others[0].clone(), to: others[1].clone() }).unwrap();
+    let statuses = |map: &Map| [&from, &others[0], &others[1]].map(|cell| status(map, Position(0), cell.as_str()));
+    assert_eq!(statuses(&map), [Status::Active, Status::Leaving, Status::Joining].map(Some));
+    assert!(matches!(map.apply(&Change::Retire(from.clone())), Err(Refusal::LastHome { .. })));
+    finish_moves(&mut map);
+    assert_eq!(statuses(&map), [None, None, Some(Status::Active)]);
+}
+
+#[test]
+fn a_removal_needs_the_list_that_was_confirmed() {
+    let mut map = formed(2, [core(0), core(1), ship()]);
+    let east = ship().holds[0];
+    map.apply(&Change::Release("ship".into(), east)).unwrap();
+    let [removal, _] = endings(&map, &"ship".into());
+    announce(&mut map, &core(1), 2);
+    let version = map.version();
+    assert_eq!((map.apply(&removal), status(&map, east.start, "ship")), (Ok(version), Some(Status::Leaving)));
+
+    let [removal, _] = endings(&map, &"ship".into());
+    map.apply(&Change::Split { slot: map.slot_at(east.start).id, at: east.middle() }).unwrap();
+    map.apply(&removal).unwrap();
+    assert_eq!([east.start, east.end].map(|at| status(&map, at, "ship")), [None, None]);
+}
+
+#[test]
+fn late_copies_of_proposals_change_nothing() {
+    let mut map = formed(2, [core(0), core(1)]);
+    let late = Change::Announce { spec: core(1), disk: DiskId(2), replaces: map.cell(&"c1".into()).unwrap().announced };
+    map.apply(&late).unwrap();
+    let [_, late_activation] = endings(&map, &"c1".into());
+    announce(&mut map, &core(1), 3);
+    let split = Change::Once { token: 5, change: Box::new(Change::Split { slot: 0, at: Position(9) }) };
+    map.apply(&split).unwrap();
+    let before = map.clone();
+    assert!([late, late_activation, split].iter().all(|change| map.apply(change) == Ok(before.version())));
+    assert_eq!(map, before);
+}
+
+#[test]
+fn a_field_cell_cannot_widen_what_it_is_granted() {
+    let mut map = formed(1, [core(0), ship()]);
+    announce(&mut map, &CellSpec { holds: vec![Stretch::RING], zone: Some("sea".into()), ..ship() }, 2);
+    let claims = map.ranges().map(|range| cellmesh_map::Claim { stretch: range.stretch, version: range.list_version });
+    map.apply(&Change::Relist("ship".into(), claims.collect())).unwrap();
+    assert_eq!(map.ranges_of(&"ship".into()).map(|(range, _)| range.stretch).collect_vec(), ship().holds);
+    let as_another = Change::Announce { spec: core(0), disk: DiskId(2), replaces: 0 };
+    assert_eq!(as_another.authorize(&"ship".into(), Tier::Field), Err(Refusal::NotAllowed));
+}
+
+#[test]
+fn copies_and_voters_are_restored_when_cells_come_and_go() {
+    let mut map = formed(3, (0..3).map(core));
+    assert_eq!(map.apply(&Change::Drain("c0".into())), Err(Refusal::TooFewCores(3)));
+    map.apply(&Change::Retire("c0".into())).unwrap();
+    assert!(map.slots().all(|slot| slot.homes.len() == 2));
+    announce(&mut map, &core(3), 1);
+    assert_eq!((slot_count(&map, "c3"), map.voters()), (12, &["c1".into(), "c2".into(), "c3".into()][..]));
+}

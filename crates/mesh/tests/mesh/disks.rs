@@ -1,0 +1,166 @@
+//! Cells that start on an empty, an old or a full disk.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Change;
+use cellmesh_replica::memory::{Fault, MemoryDisk};
+
+use crate::world::{TICK, World, field};
+
+const KEY: &str = "{east}stock";
+const A_WHILE: Duration = Duration::from_secs(30);
+
+fn cluster() -> World {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.run_for(A_WHILE);
+    world
+}
+
+/// Starts the cell on the disk, and checks that it serves at no moment before it has all the writes.
+fn waits_for_the_writes(world: &mut World, cell: &str, disk: MemoryDisk) {
+    world.start_on(cell, disk);
+    world.clogged.insert(cell.into());
+    for _ in 0..A_WHILE.div_duration_f64(TICK) as u32 {
+        world.tick();
+        assert!(!world.serves(cell, KEY), "{cell} answers from a bad disk");
+    }
+    world.clogged.clear();
+    world.run_until(|world| world.serves(cell, KEY));
+    assert_eq!(world.known_writes(cell, KEY), world.saved.len());
+}
+
+#[test]
+fn an_empty_disk_catches_up_before_it_answers() {
+    for cell in ["c0", "c2", "ship"] {
+        let mut world = cluster();
+        world.write("c1", KEY);
+        world.settle();
+        waits_for_the_writes(&mut world, cell, MemoryDisk::default());
+    }
+}
+
+#[test]
+fn an_old_disk_that_had_confirmed_more_catches_up_before_it_answers() {
+    for cell in ["c0", "c2", "ship"] {
+        let mut world = cluster();
+        let backup = world.backup(cell);
+        world.write("c1", KEY);
+        world.run_for(Duration::from_secs(3));
+        ["c0", "c1", "c2"].into_iter().for_each(|peer| world.restart(peer));
+        world.settle();
+        waits_for_the_writes(&mut world, cell, backup);
+    }
+}
+
+#[test]
+fn an_old_disk_is_known_by_its_own_writes_before_any_mark_tells() {
+    let mut world = cluster();
+    world.write("ship", KEY);
+    world.run_for(TICK * 4);
+    let backup = world.backup("ship");
+    world.write("ship", KEY);
+    world.run_for(TICK * 4);
+    waits_for_the_writes(&mut world, "ship", backup);
+}
+
+#[test]
+fn an_old_disk_stays_known_as_old_over_a_restart_in_the_dark() {
+    let mut world = cluster();
+    let backup = world.backup("ship");
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    world.start_on("ship", backup);
+    world.clogged.insert("ship".into());
+    world.run_for(A_WHILE);
+    world.dark.insert("ship".into());
+    world.restart("ship");
+    world.run_for(A_WHILE);
+    assert!(!world.serves("ship", KEY));
+}
+
+#[test]
+fn a_current_disk_serves_at_once_in_the_dark_and_soon_behind_a_backlog() {
+    let mut world = cluster();
+    world.dark.insert("ship".into());
+    world.restart("ship");
+    assert!(world.run_until(|world| world.serves("ship", KEY)) <= TICK * 4);
+
+    world.write("c0", KEY);
+    world.dark.clear();
+    world.clogged.insert("ship".into());
+    world.restart("ship");
+    assert!(world.run_until(|world| world.serves("ship", KEY)) < Duration::from_secs(3));
+}
+
+#[test]
+fn an_old_disk_that_served_in_the_dark_stops_when_it_learns_and_its_writes_merge() {
+    let mut world = cluster();
+    let backup = world.backup("ship");
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    world.dark.insert("ship".into());
+    world.start_on("ship", backup);
+    world.run_until(|world| world.serves("ship", KEY));
+    world.write("ship", KEY);
+    world.clogged.insert("ship".into());
+    world.dark.clear();
+    world.run_until(|world| !world.serves("ship", KEY));
+    world.clogged.clear();
+    world.settle();
+    assert_eq!(world.known_writes("c0", KEY), 2);
+}
+
+#[test]
+fn a_replaced_disk_that_starts_again_delivers_its_unsent_writes() {
+    let mut world = cluster();
+    world.dark.insert("ship".into());
+    world.write("ship", KEY);
+    let (first_disk, unsent) = (world.backup("ship"), std::mem::take(&mut world.saved));
+    world.start_on("ship", MemoryDisk::default());
+    world.dark.clear();
+    world.settle();
+    world.start_on("ship", first_disk);
+    world.saved = unsent;
+    world.settle();
+    assert_eq!(world.known_writes("c0", KEY), 1);
+}
+
+#[test]
+fn an_old_disk_hands_over_again_what_the_map_has_taken_from_it() {
+    let mut world = cluster();
+    let backup = world.backup("ship");
+    world.propose("c0", Change::Release("ship".into(), "{east}".parse().unwrap())).unwrap();
+    world.settle();
+    world.dark.insert("ship".into());
+    world.start_on("ship", backup);
+    world.run_until(|world| world.serves("ship", KEY));
+    world.write("ship", KEY);
+    world.dark.clear();
+    world.settle();
+    assert_eq!(["ship", "c0", "c1", "c2"].map(|cell| world.known_writes(cell, KEY)), [0, 1, 1, 1]);
+}
+
+#[test]
+fn a_slot_that_lost_its_only_home_waits_for_the_operator_and_is_refilled_by_its_holders() {
+    let mut world = World::new(3, 1, &[field("ship", &["{east}"])]);
+    world.write("ship", KEY);
+    world.settle();
+    let home = world.homes(KEY).remove(0);
+    world.start_on(&home, MemoryDisk::default());
+    world.run_for(A_WHILE);
+    assert!(!world.serves(&home, KEY));
+    world.propose("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
+    world.run_until(|world| world.serves(&home, KEY));
+    assert_eq!(world.known_writes(&home, KEY), 1);
+}
+
+#[test]
+fn a_full_disk_serves_again_after_a_restart() {
+    let mut world = cluster();
+    world.disks[&"c0".into()].set_fault(Fault::Full);
+    world.restart("c0");
+    world.run_until(|world| world.serves("c0", KEY));
+    world.restart("c1");
+    assert!(world.run_until(|world| world.serves("c1", KEY)) < Duration::from_secs(1));
+}

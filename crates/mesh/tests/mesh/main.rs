@@ -1,0 +1,7 @@
+//! Runs meshes and real replicas on a made-up clock and network.
+
+mod disks;
+mod moves;
+mod random;
+mod routes;
+mod world;

@@ -1,0 +1,98 @@
+//! Which links a cell keeps, and what they carry.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Now, Tier};
+use cellmesh_map::{CellSpec, Change};
+use cellmesh_mesh::Effect;
+use proptest::prelude::*;
+
+use crate::world::{World, field};
+
+const KEY: &str = "{east}stock";
+const A_WHILE: Duration = Duration::from_secs(15);
+
+#[test]
+fn an_idle_cluster_is_silent() {
+    let mut world = World::new(7, 3, &[field("ship", &["{east}"]), field("truck", &["*"]), field("tent", &[])]);
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    let before = world.message_count;
+    world.run_for(A_WHILE);
+    assert_eq!(world.message_count, before);
+    assert_eq!((world.cell("ship").mesh.wake_at(), world.cell("ship").links.len()), (None, 1));
+}
+
+#[test]
+fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.run_for(A_WHILE);
+    let preferred = world.partners("ship", KEY)[0].to_owned();
+    world.kill(&preferred);
+    world.write("ship", KEY);
+    world.settle();
+    world.cell("ship").mesh.handle_backlog(true);
+    world.restart(&preferred);
+    world.run_for(A_WHILE);
+    assert!(world.partners("ship", KEY).len() == 1 && world.partners("ship", KEY) != [&preferred]);
+    world.cell("ship").mesh.handle_backlog(false);
+    world.run_until(|world| world.partners("ship", KEY) == [&preferred]);
+}
+
+#[test]
+fn homes_stay_connected_whichever_one_link_is_cut() {
+    for (left, right) in [("c0", "c1"), ("c0", "c2"), ("c1", "c2")] {
+        let mut world = World::new(3, 3, &[]);
+        world.cut.insert((left.into(), right.into()));
+        assert!(["c0", "c1", "c2"].into_iter().all(|cell| world.write(cell, KEY)));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_neighbour_relays_writes_and_the_map() {
+    let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"]), truck]);
+    assert_eq!(world.partners("truck", KEY), ["c0"]);
+    world.cut.insert(("truck".into(), "c0".into()));
+    world.write("truck", KEY);
+    world.propose("c0", Change::Balance(false)).unwrap();
+    world.settle();
+    assert_eq!(world.partners("truck", KEY), ["ship"]);
+
+    world.dark.extend(["ship".into(), "truck".into()]);
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    assert_eq!(world.known_writes("truck", KEY), 2);
+    assert!(!world.view("truck").attached && !world.view("ship").attached);
+}
+
+#[test]
+fn a_cell_whose_homes_are_all_gone_asks_other_core_cells() {
+    let mut world = World::new(9, 2, &[field("ship", &["{east}"])]);
+    let old_homes = world.homes(KEY);
+    world.dark.insert("ship".into());
+    world.move_all(KEY);
+    world.settle();
+    old_homes.iter().for_each(|home| world.kill(home));
+    world.write("ship", KEY);
+    world.dark.clear();
+    let took = world.run_until(|world| world.known_writes(&world.homes(KEY)[0], KEY) == 1);
+    assert!(took < Duration::from_secs(1), "{took:?}");
+}
+
+#[test]
+fn bad_control_messages_end_the_link_and_nothing_else() {
+    let world = std::cell::RefCell::new(World::new(2, 2, &[]));
+    let config =
+        ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(4000) };
+    proptest!(config, |(format in prop::sample::select(vec![1u8, 1, 1, 0x81, 9]), body in prop::collection::vec(0u8..14, 0..40))| {
+        let mut world = world.borrow_mut();
+        let (mesh, peer) = (&mut world.cell("c0").mesh, "stranger".into());
+        mesh.handle_link_up(&peer, Tier::Field, Now::default());
+        mesh.handle_message(&peer, &[&[format], &body[..]].concat(), Now::default());
+        let is_closed = mesh.poll(Now::default()).iter().any(|effect| matches!(effect, Effect::Close(..)));
+        prop_assert!(is_closed || format == 1);
+    });
+    assert!(world.borrow().serves("c0", KEY));
+}
