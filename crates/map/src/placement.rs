@@ -84,11 +84,13 @@ impl Map {
             while homes.len() < copies {
                 let rank = |(name, share): &(&CellId, &Share)| {
                     let clashes = self.zone_clashes(&self.cells[*name], &homes);
-                    let as_root = if homes.is_empty() { share.as_root } else { 0 };
-                    (clashes, as_root, share.as_home, xxh3_64_with_seed(name.as_str().as_bytes(), slot.id.into()))
+                    (clashes, share.as_home, xxh3_64_with_seed(name.as_str().as_bytes(), slot.id.into()))
                 };
                 let best = shares.iter().filter(|(name, _)| !homes.contains(name)).min_by_key(rank);
                 homes.push(best.expect("there are at least as many cells as copies").0.clone());
+            }
+            if kept == 0 {
+                homes.sort_by_key(|home| shares[home].as_root);
             }
             if homes != slot.homes {
                 Share::count(&mut shares, slot.stretch, &homes, kept);
@@ -98,17 +100,17 @@ impl Map {
     }
 }
 
-/// How many positions a cell is a home of, and how many as the root of their tree, which relays the most.
+/// How much of the ring a cell is a home of, and how much as the root of their tree, which relays the most.
 #[derive(Default)]
 struct Share {
-    as_home: u128,
-    as_root: u128,
+    as_home: u64,
+    as_root: u64,
 }
 
 impl Share {
     /// Counts the slot for all but the first `counted` of its homes.
     fn count(shares: &mut BTreeMap<CellId, Self>, slot: Stretch, homes: &[CellId], counted: usize) {
-        let width = u128::from(slot.end.0 - slot.start.0) + 1;
+        let width = (slot.end.0 - slot.start.0) / u64::from(HASH_SLOTS) + 1;
         for (place, home) in homes.iter().enumerate().skip(counted) {
             if let Some(share) = shares.get_mut(home) {
                 share.as_home += width;

@@ -242,8 +242,9 @@ impl Mesh {
         }
     }
 
-    /// The map must be on disk by now, so that a home that vouches never forgets the joining.
+    /// A home vouches only once the joining is on its disk, so that it never forgets that.
     pub(crate) fn answer_questions(&mut self) {
+        let saved_version = self.notebook.saved_version(&self.replica);
         let Some(map) = self.own_map() else { return };
         let known = self.replica.published().knowledge;
         let askers = self.peers.iter().filter(|(_, peer)| !peer.questions.is_empty());
@@ -251,7 +252,9 @@ impl Mesh {
             let can_answer = |question: &Question| {
                 let may_tell = |range: &Range| {
                     let is_active_home = range.member(self.name()).is_some_and(Member::is_active_home);
-                    let can_vouch = is_active_home && self.catch_up.serves(range.stretch);
+                    let can_vouch = is_active_home
+                        && saved_version >= question.claim.version
+                        && self.catch_up.serves(range.stretch);
                     range.member(&cell).is_some() && (can_vouch || !question.needs_vouch)
                 };
                 map.version() >= question.claim.version && map.ranges_in(question.claim.stretch).all(may_tell)

@@ -190,9 +190,9 @@ impl Mesh {
         self.open_replica(is_logged);
         self.ask_for_confirmations();
         self.sync_links();
+        self.answer_questions();
+        self.confirm_covers();
         if self.notebook.is_saved(&self.replica) {
-            self.answer_questions();
-            self.confirm_covers();
             self.send_marks();
             self.propose_own_change();
         }

@@ -64,6 +64,9 @@ pub(crate) struct Notebook {
     pub map: Option<Arc<Map>>,
     logged_state: Option<State>,
     logged_version: Version,
+    /// A version that is on disk, and a later one with the record that will put it there.
+    saved_version: Version,
+    saving: (Version, Lsn),
     base_version: Version,
     base_bytes: usize,
     lsn: Lsn,
@@ -92,7 +95,17 @@ impl Notebook {
         });
         let logged_version = map.as_ref().map_or(0, Map::version);
         let map = map.map(Arc::new);
-        Ok(Self { state, map, logged_state, logged_version, base_version: 0, base_bytes: 0, lsn: Lsn::default() })
+        Ok(Self {
+            state,
+            map,
+            logged_state,
+            logged_version,
+            saved_version: logged_version,
+            saving: (logged_version, Lsn::default()),
+            base_version: 0,
+            base_bytes: 0,
+            lsn: Lsn::default(),
+        })
     }
 
     /// The map's version, or 0 while there is none.
@@ -108,6 +121,15 @@ impl Notebook {
     /// Whether a crash now would lose nothing of the state or the map.
     pub fn is_saved(&self, replica: &Replica) -> bool {
         self.is_logged() && replica.synced() >= self.lsn
+    }
+
+    /// A version that a crash would not take the map below. It advances even while changes never pause.
+    pub fn saved_version(&mut self, replica: &Replica) -> Version {
+        let (synced, latest) = (replica.synced(), (self.logged_version, self.lsn));
+        if let Some((version, _)) = [latest, self.saving].into_iter().find(|(_, lsn)| synced >= *lsn) {
+            (self.saved_version, self.saving) = (version, latest);
+        }
+        self.saved_version
     }
 
     /// Logs what has changed.

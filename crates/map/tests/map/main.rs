@@ -1,5 +1,7 @@
 //! Tests of the map through its changes.
 
+#![cfg(test)]
+
 mod balance;
 mod changes;
 mod diffs;

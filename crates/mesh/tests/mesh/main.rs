@@ -1,5 +1,7 @@
 //! Runs meshes and real replicas on a made-up clock and network.
 
+#![cfg(test)]
+
 mod disks;
 mod moves;
 mod random;
