@@ -27,6 +27,8 @@ pub struct Command {
     pub arity: i32,
     /// Whether it may change a key.
     pub is_write: bool,
+    /// Filled in from the table of families.
+    group: &'static str,
     handler: Handler,
 }
 
@@ -59,24 +61,30 @@ pub(crate) enum KeyLayout {
 
 impl Command {
     pub(crate) const fn read(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: false, handler: Handler::One(handler) }
+        Self { name, arity, is_write: false, group: "", handler: Handler::One(handler) }
     }
 
     pub(crate) const fn write(name: &'static str, arity: i32, handler: OneKeyHandler) -> Self {
-        Self { name, arity, is_write: true, handler: Handler::One(handler) }
+        Self { name, arity, is_write: true, group: "", handler: Handler::One(handler) }
     }
 
     pub(crate) const fn read_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: false, handler: Handler::Many(keys, handler) }
+        Self { name, arity, is_write: false, group: "", handler: Handler::Many(keys, handler) }
     }
 
     pub(crate) const fn write_many(name: &'static str, arity: i32, keys: KeyLayout, handler: ManyKeysHandler) -> Self {
-        Self { name, arity, is_write: true, handler: Handler::Many(keys, handler) }
+        Self { name, arity, is_write: true, group: "", handler: Handler::Many(keys, handler) }
     }
 
     /// Every data command.
     pub fn all() -> impl Iterator<Item = &'static Self> {
-        commands::FAMILIES.iter().copied().flatten()
+        static ALL: LazyLock<Vec<Command>> = LazyLock::new(|| {
+            let grouped = |&(group, family): &(_, &'static [Command])| {
+                family.iter().map(move |command| Command { group, ..*command })
+            };
+            commands::FAMILIES.iter().flat_map(grouped).collect()
+        });
+        ALL.iter()
     }
 
     /// The command with this name, in any case.
@@ -88,16 +96,7 @@ impl Command {
 
     /// The category of its type in Redis' access rules, such as `hash`, or `keyspace` if it takes any type.
     pub fn group(&self) -> &'static str {
-        let is_in = |family: &[Self]| family.iter().any(|command| command.name == self.name);
-        match self.name.as_bytes() {
-            name if name.starts_with(b"json.") => "json",
-            name if name.starts_with(b"edge.") => "graph",
-            [b'h', ..] => "hash",
-            [b'z', ..] => "sortedset",
-            _ if commands::KEYSPACE_FAMILIES.iter().copied().any(is_in) => "keyspace",
-            _ if commands::STRING_FAMILIES.iter().copied().any(is_in) => "string",
-            _ => "set",
-        }
+        self.group
     }
 
     /// Checks the number of arguments, the name included, and gives the error reply if it is wrong.

@@ -6,7 +6,6 @@ use itertools::Itertools;
 
 use super::strings::STRING_UNIT;
 use crate::arguments::{Args, integer};
-use crate::command::Command;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index;
@@ -14,41 +13,31 @@ use crate::kind::Kind;
 use crate::number::{self, Amount, LongDouble, WHOLE_UNIT};
 use crate::value::{self, Text};
 
-pub(super) const COMMANDS: &[Command] = &[
-    Command::write("incr", 2, |entry, _| add_to_string(entry, 1)),
-    Command::write("decr", 2, |entry, _| add_to_string(entry, -1)),
-    Command::write("incrby", 3, |entry, args| add_to_string(entry, integer(args[0])?)),
-    Command::write("decrby", 3, subtract_from_string),
-    Command::write("incrbyfloat", 3, add_float_to_string),
-    Command::write("hincrby", 4, add_to_field),
-    Command::write("hincrbyfloat", 4, add_float_to_field),
-];
-
 /// With more parts than this, remembering a counter's value costs less than adding its runs up again.
 const UNCACHED_PARTS_MAX: usize = 4;
 
-fn add_to_string(entry: &mut Entry, step: i64) -> Outcome {
+pub(super) fn add_to_string(entry: &mut Entry, step: i64) -> Outcome {
     entry.expect(Kind::String)?;
     add_integer(entry, STRING_UNIT, step, Failure::NOT_INTEGER)
 }
 
-fn subtract_from_string(entry: &mut Entry, args: Args) -> Outcome {
+pub(super) fn subtract_from_string(entry: &mut Entry, args: Args) -> Outcome {
     add_to_string(entry, integer(args[0])?.checked_neg().ok_or(Failure::new("ERR decrement would overflow"))?)
 }
 
-fn add_to_field(entry: &mut Entry, args: Args) -> Outcome {
+pub(super) fn add_to_field(entry: &mut Entry, args: Args) -> Outcome {
     let step = integer(args[1])?;
     entry.expect(Kind::Hash)?;
     add_integer(entry, &Kind::Hash.unit_name(args[0]), step, Failure::new("ERR hash value is not an integer"))
 }
 
-fn add_float_to_string(entry: &mut Entry, args: Args) -> Outcome {
+pub(super) fn add_float_to_string(entry: &mut Entry, args: Args) -> Outcome {
     entry.expect(Kind::String)?;
     let step = LongDouble::parse(args[0]).ok_or(Failure::NOT_FLOAT)?;
     add_float(entry, STRING_UNIT, step, Failure::NOT_FLOAT)
 }
 
-fn add_float_to_field(entry: &mut Entry, args: Args) -> Outcome {
+pub(super) fn add_float_to_field(entry: &mut Entry, args: Args) -> Outcome {
     let step = LongDouble::parse(args[1]).ok_or(Failure::NOT_FLOAT)?;
     if !step.is_finite() {
         return Err(Failure::new("ERR value is NaN or Infinity"));

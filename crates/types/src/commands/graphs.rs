@@ -4,9 +4,9 @@ use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 use serde::de::IgnoredAny;
 
-use super::members;
+use super::{members, paths, scans};
 use crate::arguments::{self, Args};
-use crate::command::Command;
+use crate::command::{Command, KeyLayout};
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
@@ -20,6 +20,8 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::read("edge.out", 3, |entry, args| outgoing(entry, args[0]).map(neighbours_reply)),
     Command::read("edge.in", 3, |entry, args| incoming(entry, args[0]).map(neighbours_reply)),
     Command::read("edge.count", 2, |entry, _| members::count(entry, Kind::Graph)),
+    Command::read("edge.scan", -3, |entry, args| scans::scan(entry, args, Kind::Graph)),
+    Command::read_many("edge.path", -5, KeyLayout::Counted, paths::lightest_path),
 ];
 
 fn add(entry: &mut Entry, args: Args) -> Outcome {

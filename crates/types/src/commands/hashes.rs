@@ -1,9 +1,9 @@
-//! Hashes. Their increments are with the counters.
+//! Hashes.
 
 use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 
-use super::members;
+use super::{counters, members, sampling, scans};
 use crate::arguments::{self, Args};
 use crate::command::Command;
 use crate::entry::Entry;
@@ -24,6 +24,12 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("hmset", -4, |entry, args| set(entry, args, "hmset").map(|_| Reply::OK)),
     Command::write("hsetnx", 4, set_if_absent),
     Command::write("hdel", -3, |entry, args| members::remove(entry, Kind::Hash, args)),
+    Command::write("hincrby", 4, counters::add_to_field),
+    Command::write("hincrbyfloat", 4, counters::add_float_to_field),
+    Command::read("hrandfield", -2, |entry, args| {
+        sampling::random_members(entry, args, Kind::Hash, Some("withvalues"))
+    }),
+    Command::read("hscan", -3, |entry, args| scans::scan(entry, args, Kind::Hash)),
 ];
 
 fn get(entry: &mut Entry, field: &[u8]) -> Outcome<Option<Blob>> {

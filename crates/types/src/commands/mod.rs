@@ -15,23 +15,16 @@ mod strings;
 
 use crate::Command;
 
-pub(crate) const KEYSPACE_FAMILIES: &[&[Command]] = &[keys::COMMANDS, lifetimes::COMMANDS];
-
-pub(crate) const STRING_FAMILIES: &[&[Command]] = &[counters::COMMANDS, strings::COMMANDS];
-
-pub(crate) const FAMILIES: &[&[Command]] = &[
-    counters::COMMANDS,
-    graphs::COMMANDS,
-    hashes::COMMANDS,
-    crate::json::COMMANDS,
-    keys::COMMANDS,
-    lifetimes::COMMANDS,
-    paths::COMMANDS,
-    ranked::combine::COMMANDS,
-    ranked::members::COMMANDS,
-    ranked::ranges::COMMANDS,
-    sampling::COMMANDS,
-    scans::COMMANDS,
-    sets::COMMANDS,
-    strings::COMMANDS,
+/// Each family, with its category in access rules.
+pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
+    ("keyspace", keys::COMMANDS),
+    ("keyspace", lifetimes::COMMANDS),
+    ("string", strings::COMMANDS),
+    ("json", crate::json::COMMANDS),
+    ("hash", hashes::COMMANDS),
+    ("set", sets::COMMANDS),
+    ("sortedset", ranked::combine::COMMANDS),
+    ("sortedset", ranked::members::COMMANDS),
+    ("sortedset", ranked::ranges::COMMANDS),
+    ("graph", graphs::COMMANDS),
 ];

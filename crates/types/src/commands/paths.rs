@@ -8,12 +8,10 @@ use cellmesh_resp::Reply;
 
 use super::{graphs, members};
 use crate::arguments::{self, Args};
-use crate::command::{Command, KeyLayout, Keys};
+use crate::command::Keys;
 use crate::failure::{Failure, Outcome};
 use crate::index::Scored;
 use crate::kind::Kind;
-
-pub(super) const COMMANDS: &[Command] = &[Command::read_many("edge.path", -5, KeyLayout::Counted, lightest_path)];
 
 /// The lightest way to a node that has been found so far.
 struct Way {
@@ -22,7 +20,7 @@ struct Way {
 }
 
 /// Ties go by the nodes' bytes, so every cell picks the same path.
-fn lightest_path(keys: &mut Keys, args: Args) -> Outcome {
+pub(super) fn lightest_path(keys: &mut Keys, args: Args) -> Outcome {
     let (names, &[from, to]) = arguments::counted_keys(args)? else { return Err(Failure::SYNTAX) };
     names.iter().try_for_each(|name| keys.with(name, |entry| entry.expect(Kind::Graph)))?;
     let mut ways = HashMap::from([(Blob::new(from), Way { weight: 0.0, previous: None })]);

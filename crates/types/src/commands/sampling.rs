@@ -7,23 +7,15 @@ use rand::{RngExt, SeedableRng, seq};
 
 use super::members;
 use crate::arguments::{self, Args, integer};
-use crate::command::Command;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index;
 use crate::kind::Kind;
 
-pub(super) const COMMANDS: &[Command] = &[
-    Command::read("srandmember", -2, |entry, args| random_members(entry, args, Kind::Set, None)),
-    Command::read("hrandfield", -2, |entry, args| random_members(entry, args, Kind::Hash, Some("withvalues"))),
-    Command::read("zrandmember", -2, |entry, args| random_members(entry, args, Kind::Ranked, Some("withscores"))),
-    Command::write("spop", -2, pop),
-];
-
 /// A negative count asks for repeats, so only this bounds the reply.
 const REPEATS_MAX: i64 = 1 << 20;
 
-fn random_members(entry: &mut Entry, args: Args, kind: Kind, values_keyword: Option<&str>) -> Outcome {
+pub(super) fn random_members(entry: &mut Entry, args: Args, kind: Kind, values_keyword: Option<&str>) -> Outcome {
     let [count, rest @ ..] = args else { return Ok(draw(entry, kind, 1)?.pop().into()) };
     if values_keyword.is_none() && !rest.is_empty() {
         return Err(Failure::SYNTAX);
@@ -41,7 +33,7 @@ fn random_members(entry: &mut Entry, args: Args, kind: Kind, values_keyword: Opt
     Ok(Reply::Pairs(drawn.into_iter().map(with_value).collect()))
 }
 
-fn pop(entry: &mut Entry, args: Args) -> Outcome {
+pub(super) fn pop(entry: &mut Entry, args: Args) -> Outcome {
     let count = arguments::optional(args)?.map(|text| arguments::count(text, 0, Failure::NOT_POSITIVE)).transpose()?;
     let mut drawn = draw(entry, Kind::Set, count.unwrap_or(1) as i64)?;
     for member in &drawn {

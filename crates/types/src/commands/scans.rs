@@ -9,26 +9,18 @@ use smallvec::smallvec;
 
 use super::members;
 use crate::arguments::{Args, integer, keyword, value_of};
-use crate::command::Command;
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
 use crate::{glob_matches, index};
 
-pub(super) const COMMANDS: &[Command] = &[
-    Command::read("hscan", -3, |entry, args| scan(entry, args, Kind::Hash)),
-    Command::read("sscan", -3, |entry, args| scan(entry, args, Kind::Set)),
-    Command::read("zscan", -3, |entry, args| scan(entry, args, Kind::Ranked)),
-    Command::read("edge.scan", -3, |entry, args| scan(entry, args, Kind::Graph)),
-];
-
 /// As in Redis, a collection this small comes in one page whatever the count.
 const ONE_PAGE_MEMBERS_MAX: usize = 128;
 
 const DEFAULT_COUNT: usize = 10;
 
-fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
+pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let cursor = str::from_utf8(args[0]).ok().and_then(|text| text.parse().ok());
     let cursor = cursor.ok_or(Failure::new("ERR invalid cursor"))?;
     entry.expect(kind)?;

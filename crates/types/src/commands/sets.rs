@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cellmesh_crdt::{Blob, Key};
 use cellmesh_resp::Reply;
 
-use super::{keys, members};
+use super::{keys, members, sampling, scans};
 use crate::arguments::{self, Args, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
@@ -31,6 +31,9 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write_many("sunionstore", -3, ALL, |keys, names| store(keys, names, union)),
     Command::write_many("sinterstore", -3, ALL, |keys, names| store(keys, names, intersection)),
     Command::write_many("sdiffstore", -3, ALL, |keys, names| store(keys, names, difference)),
+    Command::read("srandmember", -2, |entry, args| sampling::random_members(entry, args, Kind::Set, None)),
+    Command::write("spop", -2, sampling::pop),
+    Command::read("sscan", -3, |entry, args| scans::scan(entry, args, Kind::Set)),
 ];
 
 fn contains(entry: &mut Entry, member: &[u8]) -> Outcome<bool> {

@@ -3,6 +3,7 @@
 use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 
+use super::counters;
 use super::lifetimes::{self, Life};
 use crate::arguments::{self, Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
@@ -29,6 +30,11 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("setrange", 4, set_range),
     Command::write_many("mset", -3, KeyLayout::Every(2), set_many),
     Command::write_many("msetnx", -3, KeyLayout::Every(2), set_many_if_absent),
+    Command::write("incr", 2, |entry, _| counters::add_to_string(entry, 1)),
+    Command::write("decr", 2, |entry, _| counters::add_to_string(entry, -1)),
+    Command::write("incrby", 3, |entry, args| counters::add_to_string(entry, integer(args[0])?)),
+    Command::write("decrby", 3, counters::subtract_from_string),
+    Command::write("incrbyfloat", 3, counters::add_float_to_string),
 ];
 
 pub(super) const STRING_UNIT: &[u8] = &[Kind::String.tag()];

@@ -4,7 +4,7 @@ use cellmesh_resp::Reply;
 
 use crate::arguments::{self, Args, keyword};
 use crate::command::Command;
-use crate::commands::members;
+use crate::commands::{members, sampling, scans};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index::{self, Scored};
@@ -21,6 +21,10 @@ pub(crate) const COMMANDS: &[Command] = &[
     Command::read("zmscore", -3, scores),
     Command::read("zrank", -3, |entry, args| rank(entry, args, "zrank", false)),
     Command::read("zrevrank", -3, |entry, args| rank(entry, args, "zrevrank", true)),
+    Command::read("zrandmember", -2, |entry, args| {
+        sampling::random_members(entry, args, Kind::Ranked, Some("withscores"))
+    }),
+    Command::read("zscan", -3, |entry, args| scans::scan(entry, args, Kind::Ranked)),
 ];
 
 #[derive(Default)]
