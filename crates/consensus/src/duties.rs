@@ -48,8 +48,8 @@ async fn step(node: &Arc<Node>) -> Result<Duration, Box<dyn Error + Send + Sync>
         node.seek_a_vote().await;
         return Ok(PAUSE_UNSETTLED);
     }
-    if is_map_missing(node) {
-        node.submit(Command::Wake).await?;
+    if is_map_unconfirmed(node, &raft) && node.submit(Command::Wake).await.is_err() {
+        return Ok(PAUSE_SETTLED);
     }
     if raft.is_leader() {
         timeout(CHANGE_TIME_MAX, follow_the_map(node, &raft)).await??;
@@ -69,11 +69,13 @@ async fn check_disk_and_start(node: &Arc<Node>) -> std::io::Result<bool> {
     Ok(true)
 }
 
-/// Whether the group was founded, but its founder stopped before it had the first map written.
-fn is_map_missing(node: &Node) -> bool {
-    let greeting = node.greeting();
-    let generation = node.newest_map().map(|map| map.generation());
-    greeting.is_voter() && generation < greeting.group.map(|group| group.generation)
+/// Whether a voter's log may hold a later map than it has applied, as after a restart, or still lacks the group's first.
+fn is_map_unconfirmed(node: &Node, raft: &Raft) -> bool {
+    let (greeting, metrics) = (node.greeting(), raft.metrics().borrow_watched().clone());
+    let generation = node.committed.borrow().as_ref().map(|map| map.generation());
+    let has_unapplied = metrics.last_applied.map(|applied| applied.index) < metrics.last_log_index;
+    let is_stale = metrics.cluster_committed.is_none() && has_unapplied;
+    greeting.is_voter() && (is_stale || generation < greeting.group.map(|group| group.generation))
 }
 
 /// Swaps in new voters and new disks, each first as a learner.

@@ -33,6 +33,7 @@ async fn a_lone_voter_keeps_its_map_across_a_restart() {
     assert!(matches!(refused, Err(ProposeError::Refused(Refusal::NoSuchSlot(9999)))));
     cluster.stop(0).await;
     cluster.start(0);
+    cluster.until_marked(0, 1).await;
     cluster.mark(0, 2).await.unwrap();
     cluster.until_marked(0, 2).await;
 }
