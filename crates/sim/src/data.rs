@@ -1,0 +1,105 @@
+//! Writes straight to a replica, where each one's true past is known, and checks replicas against the oracle.
+
+use cellmesh_crdt::{Border, Dot, Knowledge};
+use cellmesh_replica::{Access, Executed};
+use cellmesh_resp::Reply;
+use cellmesh_types::{Command, testing};
+use itertools::Itertools;
+use rand::RngExt;
+
+use crate::Action;
+use crate::keys::{Key, Kind};
+use crate::oracle::{Effect, Operation};
+use crate::world::World;
+
+const BURST_ACTIONS: [Action; 6] =
+    [Action::Add, Action::Add, Action::Add, Action::Assign, Action::Assign, Action::Remove];
+
+impl World {
+    /// Runs a command, unless the cell refuses it. The time is what an assignment would carry.
+    pub fn execute(&self, cell: usize, line: &str) -> Option<Executed<(Reply, u64)>> {
+        let arguments = line.split(' ').map(str::as_bytes).collect_vec();
+        let command = Command::find(arguments[0]).unwrap_or_else(|| panic!("there is no command for `{line}`"));
+        let access = if command.is_write { Access::Write } else { Access::Read };
+        let replica = &self.awake(cell)?.replica;
+        let executed = replica.execute(&command.keys(&arguments), access, self.cells[cell].now(self.now), |keys, _| {
+            (command.run(&arguments, keys), keys[0].hybrid_time_ms())
+        });
+        executed.ok()
+    }
+
+    pub fn read(&self, cell: usize, line: &str) -> Option<String> {
+        self.execute(cell, line).map(|executed| testing::show(&executed.value.0))
+    }
+
+    pub fn knowledge_of(&self, cell: usize, key: &Key) -> Option<Knowledge> {
+        Some(self.awake(cell)?.replica.latest(&Border::around_key(key.position, key.name.as_bytes())).0)
+    }
+
+    pub fn burst(&mut self, cell: usize, count: usize) {
+        for _ in 0..count {
+            let [action, key, member] = [BURST_ACTIONS.len(), 840, 840].map(|most| self.random.random_range(0..most));
+            self.write(cell, BURST_ACTIONS[action], key, member);
+        }
+    }
+
+    pub fn write(&mut self, cell: usize, action: Action, key_index: usize, member: usize) {
+        let amount = self.random.random_range(1..1_000_000);
+        let key = self.keys.get(key_index);
+        let member = if key.members.is_empty() { member } else { member % key.members.len() };
+        let line = key.write(action, member, amount);
+        let (Some(known), Some(executed)) = (self.knowledge_of(cell, key), self.execute(cell, &line)) else { return };
+        let Executed { value: (reply, time_ms), lsn, dot } = executed;
+        self.trace(format_args!("{} {line} -> {} as {dot:?}", self.cells[cell].spec.name, testing::show(&reply)));
+        let effect = match (action, key.kind) {
+            (Action::Remove | Action::Delete, _) => Effect::Remove,
+            (_, Kind::Set) => Effect::Assign { value: 1, time_ms: None },
+            (Action::Add, _) => Effect::Increment(amount),
+            _ => Effect::Assign { value: amount, time_ms: Some(time_ms) },
+        };
+        if key.kind != Kind::Mixed {
+            assert!(!reply.is_error(), "`{line}` failed with {reply:?}");
+            assert!(dot.is_some() || matches!(effect, Effect::Remove), "`{line}` wrote nothing");
+        }
+        let touched = key.members.iter().enumerate().filter(|(index, _)| action == Action::Delete || *index == member);
+        for (dot, (_, member)) in dot.into_iter().cartesian_product(touched) {
+            let operation = Self::operation(key, member, dot, &known, effect);
+            let process = self.cells[cell].process.as_mut().expect("the cell has just written");
+            process.unsaved.push((lsn, self.oracle.record(operation)));
+        }
+        self.follow_replica(cell);
+        if self.random.random_ratio(1, 3) {
+            self.check_key(cell, key_index);
+        }
+    }
+
+    fn operation(key: &Key, member: &Border, dot: Dot, known: &Knowledge, effect: Effect) -> Operation {
+        Operation {
+            position: key.position,
+            member: member.clone(),
+            dot,
+            past: known.at(member),
+            effect,
+            is_required: false,
+        }
+    }
+
+    /// Panics unless the cell, if it serves the key, shows exactly the merge of the operations that it has seen.
+    pub fn check_key(&self, cell: usize, key: usize) {
+        let key = self.keys.get(key);
+        let Some(known) = self.knowledge_of(cell, key).filter(|_| key.kind != Kind::Mixed) else { return };
+        let name = &self.cells[cell].spec.name;
+        let absent = if key.kind == Kind::Set { "0" } else { "nil" };
+        let mut present = 0;
+        for (index, member) in key.members.iter().enumerate() {
+            let line = key.read(index);
+            let Some(shown) = self.read(cell, &line) else { return };
+            let values = self.oracle.values(member, &known.at(member)).into_iter();
+            let right = values.map(|value| value.map_or(absent.to_owned(), |value| value.to_string())).collect_vec();
+            assert!(right.contains(&shown), "wrong answer: `{line}` at {name} gives {shown}, not one of {right:?}");
+            present += usize::from(shown != absent);
+        }
+        let line = key.count();
+        assert_eq!(self.read(cell, &line), Some(present.to_string()), "wrong answer: `{line}` at {name}");
+    }
+}

@@ -1,0 +1,225 @@
+//! Drives one cell's state machines as the server does. Each is polled only when its contract says so, which makes a
+//! missed wake-up show as a cluster that never converges.
+
+use std::time::Duration;
+
+use cellmesh_mesh::Effect;
+use cellmesh_replica::{Event as ReplicaEvent, Refusal};
+use cellmesh_sync::{Half, Path};
+use itertools::Itertools;
+use rand::RngExt;
+
+use crate::cell::Process;
+use crate::network::Lane;
+use crate::world::{Event, World};
+
+const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
+const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
+
+/// Something that a cell has to do. A peer is named by its index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Task {
+    WriteLog,
+    Publish,
+    WriteBack,
+    PrepareLog,
+    TrimLog,
+    Mesh,
+    Send(usize),
+    Receive(usize),
+    Dial(usize),
+}
+
+impl Task {
+    pub fn of(half: Half, peer: usize) -> Self {
+        if half == Half::Send { Self::Send(peer) } else { Self::Receive(peer) }
+    }
+}
+
+impl World {
+    /// Has the task run by this time.
+    pub fn run_at(&mut self, cell: usize, task: Task, at: Duration) {
+        let (at, process) = (at.max(self.now), self.process(cell));
+        if process.due.get(&task).is_none_or(|due| at < *due) {
+            process.due.insert(task, at);
+            let run = process.run;
+            self.schedule(at, Event::Task { cell, run, task });
+        }
+    }
+
+    pub fn run_within(&mut self, cell: usize, task: Task, most: Duration) {
+        let at = self.now + self.up_to(most);
+        self.run_at(cell, task, at);
+    }
+
+    /// As a thread that is woken does, it runs in any order with others.
+    pub fn run_soon(&mut self, cell: usize, task: Task) {
+        self.run_within(cell, task, Duration::from_micros(300));
+    }
+
+    pub fn run_task(&mut self, cell: usize, run: u64, task: Task, due: Duration) {
+        let is_wanted = |process: &&mut Process| process.run == run && process.due.get(&task) == Some(&due);
+        let Some(process) = self.cells[cell].process.as_mut().filter(is_wanted) else { return };
+        process.due.remove(&task);
+        let (replica, paused_until) = (process.replica.clone(), process.paused_until);
+        if paused_until > self.now {
+            return self.run_at(cell, task, paused_until);
+        }
+        self.note((cell, task));
+        let mut outcome = Ok(());
+        match task {
+            Task::WriteLog => outcome = replica.write_log().map(drop),
+            Task::Publish => _ = replica.publish(),
+            Task::WriteBack => outcome = replica.write_back().map(drop),
+            Task::PrepareLog => outcome = replica.prepare_log(),
+            Task::TrimLog => outcome = replica.trim_log(),
+            Task::Mesh => self.poll_mesh(cell),
+            Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
+            Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
+            Task::Dial(peer) => self.dial(cell, peer),
+        }
+        if outcome == Err(Refusal::DiskFull) {
+            self.run_at(cell, task, self.now + FULL_DISK_RETRY);
+        }
+        self.follow_replica(cell);
+    }
+
+    /// Schedules whatever the replica has announced.
+    pub fn follow_replica(&mut self, cell: usize) {
+        let disk_time = self.limits.disk_time_max;
+        let replica = self.process(cell).replica.clone();
+        for event in self.process(cell).replica_events.try_iter().collect_vec() {
+            match event {
+                ReplicaEvent::LogPending => self.run_within(cell, Task::WriteLog, disk_time),
+                ReplicaEvent::Synced(_) => {
+                    self.run_within(cell, Task::Publish, disk_time);
+                    self.wake_watchers(cell, false);
+                }
+                ReplicaEvent::Published => {
+                    self.cells[cell].disk.durable = replica.published().knowledge;
+                    self.wake_watchers(cell, true);
+                }
+                ReplicaEvent::Changed => self.run_within(cell, Task::WriteBack, WRITE_BACK_DELAY),
+                ReplicaEvent::WriteBackDue => self.run_within(cell, Task::WriteBack, disk_time),
+                ReplicaEvent::SpareNeeded => self.run_within(cell, Task::PrepareLog, disk_time),
+                ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
+                ReplicaEvent::Relieved => {}
+                ReplicaEvent::HealthChanged => {
+                    for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack] {
+                        self.run_soon(cell, task);
+                    }
+                }
+            }
+        }
+        let saved = self.process(cell).unsaved.extract_if(.., |(lsn, _)| *lsn <= replica.synced()).collect_vec();
+        saved.into_iter().for_each(|(_, operation)| self.oracle.require(operation));
+    }
+
+    fn wake_watchers(&mut self, cell: usize, has_published: bool) {
+        let process = self.process(cell);
+        let synced = process.replica.synced();
+        let mut tasks = Vec::from_iter(process.mesh.watches_replica().then_some(Task::Mesh));
+        for (&peer, end) in &process.ends {
+            for (half, wait) in [Half::Send, Half::Receive].into_iter().zip(&end.waits) {
+                if (has_published && wait.on_history) || wait.on_synced.is_some_and(|lsn| lsn <= synced) {
+                    tasks.push(Task::of(half, peer));
+                }
+            }
+        }
+        tasks.into_iter().for_each(|task| self.run_soon(cell, task));
+    }
+
+    fn poll_mesh(&mut self, cell: usize) {
+        let now = self.cells[cell].now(self.now);
+        for effect in self.process(cell).mesh.poll(now) {
+            match &effect {
+                Effect::Send(..) => {}
+                Effect::Publish(view) => self.trace(format_args!(
+                    "{} has map {:?}, serves {:?}, attached {}",
+                    view.cell,
+                    view.map.as_ref().map(|map| map.version()),
+                    view.served,
+                    view.attached
+                )),
+                _ => self.trace(format_args!("{} {effect:?}", self.cells[cell].spec.name)),
+            }
+            self.carry_out(cell, effect);
+        }
+        let process = self.process(cell);
+        if let Some(at) = process.mesh.wake_at().map(|uptime| process.time_at(uptime)) {
+            self.run_at(cell, Task::Mesh, at);
+        }
+    }
+
+    fn carry_out(&mut self, cell: usize, effect: Effect) {
+        match effect {
+            Effect::Send(to, bytes) => self.send(cell, self.index_of(&to), Lane::Control, bytes.into()),
+            Effect::Dial(names) => {
+                for name in &names - &self.process(cell).dials {
+                    let at = self.arrival();
+                    self.run_at(cell, Task::Dial(self.index_of(&name)), at);
+                }
+                self.process(cell).dials = names;
+            }
+            Effect::Sync(name, spans) => {
+                let peer = self.index_of(&name);
+                if let Some(end) = self.process(cell).ends.get(&peer) {
+                    end.link.set_spans(spans);
+                    self.wake_link(cell, peer);
+                }
+            }
+            Effect::Close(name, _) => self.close_end(cell, self.index_of(&name)),
+            Effect::Propose(ticket, change) => self.propose(cell, ticket, change),
+            Effect::Outcome(..) => {}
+            Effect::Publish(view) => {
+                self.cells[cell].disk.map.clone_from(&view.map);
+                let priorities = view.map.iter().flat_map(|map| map.priorities());
+                let priorities = priorities.map(|(span, priority)| (span.clone(), priority)).collect_vec();
+                for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {
+                    self.process(cell).ends[&peer].link.set_priorities(&priorities);
+                    self.wake_link(cell, peer);
+                }
+            }
+        }
+    }
+
+    pub fn wake_link(&mut self, cell: usize, peer: usize) {
+        self.run_soon(cell, Task::Send(peer));
+        self.run_soon(cell, Task::Receive(peer));
+    }
+
+    fn poll_link(&mut self, cell: usize, peer: usize, half: Half) {
+        let now = self.cells[cell].now(self.now);
+        let path = Path { round_trip: self.limits.delay_max, ..Path::default() };
+        let process = self.process(cell);
+        let Some(end) = process.ends.get_mut(&peer) else { return };
+        let step = match half {
+            Half::Send => end.link.poll_send(&process.replica, path, now),
+            Half::Receive => end.link.poll_receive(&process.replica, now),
+        };
+        let mut step = match step {
+            Ok(step) => step,
+            Err(cellmesh_sync::Error::Replica(_)) => return self.close_end(cell, peer),
+            Err(error) => panic!("the link from cell {cell} to cell {peer} failed: {error}"),
+        };
+        let messages = std::mem::take(&mut step.messages);
+        let is_synced = step.on_synced.is_some_and(|lsn| lsn <= process.replica.synced());
+        let again = step.again.or(is_synced.then_some(now.uptime));
+        end.waits[usize::from(half == Half::Receive)] = step;
+        if let Some(at) = again.map(|uptime| process.time_at(uptime)) {
+            self.run_at(cell, Task::of(half, peer), at.max(self.now + Duration::from_micros(50)));
+        }
+        for (lane, bytes) in messages {
+            self.send(
+                cell,
+                peer,
+                if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl },
+                bytes,
+            );
+        }
+        if half == Half::Receive && self.random.random_ratio(1, 4) {
+            let key = self.random.random_range(0..self.keys.all.len());
+            self.check_key(cell, key);
+        }
+    }
+}

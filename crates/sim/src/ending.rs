@@ -1,0 +1,119 @@
+//! The end of every run: all faults stop, and the cluster has a minute to be right. Then it must go quiet.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{RING, Spans};
+use cellmesh_map::{Change, Range, Standing, Status};
+use cellmesh_replica::memory::Fault;
+use itertools::Itertools;
+
+use crate::world::World;
+
+const PROMISED_SECONDS: u32 = 60;
+/// A proposal from before the healing may still be on its way for this long.
+const STRAGGLER_SECONDS: u32 = 20;
+const SETTLING: Duration = Duration::from_secs(30);
+const IDLING: Duration = Duration::from_hours(1);
+/// A share of the 10 MB a day that one idle link may cost.
+const IDLE_BYTES_MAX: usize = 100_000;
+
+impl World {
+    pub fn end(&mut self) {
+        self.trace(format_args!("HEAL"));
+        self.is_healed = true;
+        self.network.blocked.clear();
+        for cell in 0..self.cells.len() {
+            if self.cells[cell].fault == Fault::FailingSync {
+                self.crash(cell);
+            }
+            self.cells[cell].set_fault(Fault::None);
+            self.start(cell);
+        }
+        for second in 1..=PROMISED_SECONDS {
+            self.repair_the_map();
+            self.run_for(Duration::from_secs(1));
+            if second > STRAGGLER_SECONDS && self.check_convergence().is_ok() {
+                break;
+            }
+        }
+        self.demand_convergence();
+        self.run_for(SETTLING);
+        let bytes_before = self.network.bytes_sent;
+        self.run_for(IDLING);
+        let idle_bytes = self.network.bytes_sent - bytes_before;
+        assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in an hour");
+        self.demand_convergence();
+    }
+
+    /// What only an operator may decide: to let a retired cell in again, and to serve a slot whose homes are all lost.
+    fn repair_the_map(&mut self) {
+        let retired = self.map.cells().filter(|cell| cell.standing == Standing::Retired);
+        let mut changes = retired.map(|cell| Change::Admit(cell.name().clone())).collect_vec();
+        let lost = self.map.ranges().filter(|range| range.active_homes().next().is_none());
+        changes.extend(lost.map(|range| self.map.slot_at(range.stretch.start).id).dedup().map(Change::Recover));
+        changes.into_iter().for_each(|change| self.command(change));
+    }
+
+    fn demand_convergence(&self) {
+        if let Err(fault) = self.check_convergence() {
+            self.trace(format_args!("{:#?}", self.map));
+            panic!("no convergence: {fault}");
+        }
+    }
+
+    fn check_convergence(&self) -> Result<(), String> {
+        self.map.ranges().try_for_each(|range| self.check_range(range))?;
+        (0..self.cells.len()).try_for_each(|cell| self.check_cell(cell))?;
+        (0..self.keys.all.len()).try_for_each(|key| self.check_replicas(key))
+    }
+
+    fn check_range(&self, range: &Range) -> Result<(), String> {
+        if let Some(member) = range.members().iter().find(|member| member.status != Status::Active) {
+            return Err(format!("{} is still {:?} in {:?}", member.cell, member.status, range.span()));
+        }
+        let knowledge = |name| Some(self.awake(self.index_of(name))?.replica.latest(&range.span()).0);
+        let known = range.members().iter().map(|member| (&member.cell, knowledge(&member.cell))).collect_vec();
+        let is_level = known.iter().map(|(_, known)| known).all_equal();
+        is_level.then_some(()).ok_or_else(|| format!("the replicas know different things: {known:#?}"))
+    }
+
+    fn check_cell(&self, cell: usize) -> Result<(), String> {
+        let name = &self.cells[cell].spec.name;
+        let process = self.awake(cell).ok_or("a cell is frozen")?;
+        let (view, held) = (process.mesh.view(), self.map.held_by(name));
+        let known: Spans = process.replica.latest(&RING).0.iter().map(|(span, _)| span.clone()).collect();
+        let lagging = process.ends.iter().find(|(_, end)| !end.link.status(&process.replica).caught_up);
+        let fault = if view.map.as_ref() != Some(&self.map) {
+            "has an old map".to_owned()
+        } else if view.served != held || !view.attached {
+            format!("serves {:?} of {held:?}; attached: {}", view.served, view.attached)
+        } else if &known & &held != known {
+            format!("keeps {known:?}, but holds only {held:?}")
+        } else if let Some((peer, _)) = lagging {
+            format!("does not report its link to cell {peer} as caught up")
+        } else {
+            return Ok(());
+        };
+        Err(format!("{name} {fault}"))
+    }
+
+    fn check_replicas(&self, index: usize) -> Result<(), String> {
+        let key = self.keys.get(index);
+        let mut answers = Vec::new();
+        for replica in self.map.range_at(key.position).members() {
+            let cell = self.index_of(&replica.cell);
+            let known = self.knowledge_of(cell, key).unwrap_or_default();
+            let mut operations = key.members.iter().flat_map(|member| self.oracle.of(member));
+            if let Some(lost) = operations.find(|operation| operation.is_required && !operation.is_in(&known)) {
+                return Err(format!("{} lacks the saved write {lost:?}", replica.cell));
+            }
+            self.check_key(cell, index);
+            answers.push(key.reads().iter().map(|line| self.read(cell, line)).collect_vec());
+        }
+        answers
+            .iter()
+            .all_equal()
+            .then_some(())
+            .ok_or_else(|| format!("the replicas of {} differ: {answers:?}", key.name))
+    }
+}

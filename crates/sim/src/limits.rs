@@ -1,0 +1,49 @@
+//! Shrinks limits at random, so that short runs cut frames, evict keys, trim logs and outrun history.
+
+use std::time::Duration;
+
+use rand::RngExt;
+
+use crate::generate::Random;
+
+pub struct Limits {
+    pub replica: cellmesh_replica::Config,
+    pub sync: cellmesh_sync::Config,
+    pub mesh: cellmesh_mesh::Config,
+    /// The longest that a message is on its way, and that a step of the disk takes.
+    pub delay_max: Duration,
+    pub disk_time_max: Duration,
+}
+
+impl Limits {
+    pub fn draw(random: &mut Random) -> Self {
+        let mut shrink = |limit: &mut usize, small: std::ops::RangeInclusive<usize>| {
+            if random.random() {
+                *limit = random.random_range(small);
+            }
+        };
+        let mut replica = cellmesh_replica::Config { shards: 4, segment_bytes_min: 8192, ..Default::default() };
+        shrink(&mut replica.cache_bytes, 1..=4000);
+        shrink(&mut replica.unwritten_bytes_max, 1000..=20_000);
+        shrink(&mut replica.history_bytes, 1..=8000);
+        shrink(&mut replica.log_trim_bytes, 4000..=40_000);
+        shrink(&mut replica.segment_bytes_max, 8192..=16_384);
+        shrink(&mut replica.units_per_row_max, 1..=4);
+        shrink(&mut replica.payload_apart_bytes_min, 1..=8);
+        shrink(&mut replica.piece_units_max, 1..=4);
+        let mut sync = cellmesh_sync::Config::default();
+        shrink(&mut sync.batch_bytes_max, 200..=4000);
+        shrink(&mut sync.compared_items_max, 2..=40);
+        shrink(&mut sync.share_bytes_max, 4000..=40_000);
+        shrink(&mut sync.waste_bytes_free, 0..=200);
+        shrink(&mut sync.records_per_read, 1..=8);
+        sync.batch_bytes_min = sync.batch_bytes_min.min(sync.batch_bytes_max);
+        sync.share_bytes_min = sync.share_bytes_min.min(sync.share_bytes_max);
+        if random.random() {
+            replica.units_cached_by_scan_max = 1;
+        }
+        let [delay_max, disk_time_max] =
+            [[1, 5, 40, 150], [1, 2, 10, 40]].map(|choices| Duration::from_millis(choices[random.random_range(0..4)]));
+        Self { replica, sync, mesh: cellmesh_mesh::Config::default(), delay_max, disk_time_max }
+    }
+}

@@ -1,0 +1,80 @@
+//! Runs many seeds, or replays one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use cellmesh_sim::{Script, run, shrink};
+use clap::Parser;
+use indicatif::ParallelProgressIterator;
+use rayon::prelude::*;
+
+/// One seed in this many runs twice, to show that it replays exactly.
+const REPLAY_PERIOD: u64 = 50;
+const FAILURES_SHOWN: usize = 20;
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Run seeds on all cores, and list those that fail
+    Seeds {
+        /// How many
+        count: u64,
+        /// The first
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+    },
+    /// Cut a failing seed down to the steps that matter, and print that script
+    Shrink { seed: u64 },
+    /// Run a script, or a seed's, and print all that happens
+    Trace {
+        #[arg(value_parser = script_or_seed)]
+        script: Script,
+    },
+}
+
+fn script_or_seed(text: &str) -> Result<Script, String> {
+    text.parse().map(Script::from_seed).or_else(|_| text.parse())
+}
+
+fn main() -> ExitCode {
+    let command = Command::parse();
+    if !matches!(command, Command::Trace { .. }) {
+        std::panic::set_hook(Box::new(|_| ()));
+    }
+    let passed = match command {
+        Command::Seeds { count, from } => run_seeds(from, count),
+        Command::Trace { script } => run(&script, true).is_ok(),
+        Command::Shrink { seed } => {
+            let script = shrink(Script::from_seed(seed));
+            run(&script, false).inspect_err(|failure| println!("{script}\n{failure}")).is_ok()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_seeds(from: u64, count: u64) -> bool {
+    let run_seed = |seed: u64| {
+        let script = Script::from_seed(seed);
+        let report = run(&script, false)?;
+        let differs = seed.is_multiple_of(REPLAY_PERIOD) && run(&script, false).as_ref() != Ok(&report);
+        if differs { Err("a second run went differently".to_owned()) } else { Ok(report) }
+    };
+    let seeds = (from..from + count).into_par_iter().progress_count(count);
+    let outcomes: Vec<_> = seeds.map(|seed| (seed, run_seed(seed))).collect();
+    let mut probes: BTreeMap<&str, u64> = BTreeMap::new();
+    let mut failed = 0;
+    for (seed, outcome) in &outcomes {
+        match outcome {
+            Ok(report) => report.probes.keys().for_each(|probe| *probes.entry(probe).or_default() += 1),
+            Err(failure) => {
+                failed += 1;
+                if failed <= FAILURES_SHOWN {
+                    println!("seed {seed}: {}", failure.lines().next().unwrap_or_default());
+                }
+            }
+        }
+    }
+    probes.iter().for_each(|(probe, seeds)| println!("{seeds:>8} seeds: {probe}"));
+    println!("{} passed, {failed} failed", outcomes.len() - failed);
+    failed == 0
+}

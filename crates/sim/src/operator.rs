@@ -1,0 +1,57 @@
+//! The steps that change the map, proposed at a core cell as an operator's commands are.
+
+use cellmesh_crdt::CellId;
+use cellmesh_map::Change;
+use itertools::Itertools;
+
+use crate::Action;
+use crate::driver::Task;
+use crate::world::World;
+
+impl World {
+    pub fn operate(&mut self, action: Action, cell: usize, key: usize, third: usize) {
+        let position = self.keys.get(key).position;
+        let slot = self.map.slot_at(position);
+        let name = self.cells[cell].spec.name.clone();
+        let is_core = |name: &CellId| self.cells[self.index_of(name)].is_core();
+        let field = self.next_cell(cell, |name| !is_core(name));
+        let change = match action {
+            Action::Split => Some(Change::Split { slot: slot.id, at: position }),
+            Action::Move => {
+                let from = self.next_cell(cell, |name| slot.homes.contains(name));
+                let to = self.next_cell(third, |name| is_core(name) && !slot.homes.contains(name));
+                from.zip(to).map(|(from, to)| Change::Move { slot: slot.id, from, to })
+            }
+            Action::Hold => field.map(|field| Change::Hold(field, self.keys.stretch(key, third))),
+            Action::Release => field.map(|field| Change::Release(field, self.keys.stretch(key, third))),
+            Action::Drain => self.next_cell(cell, is_core).map(Change::Drain),
+            Action::Retire => Some(Change::Retire(name)),
+            Action::Admit => Some(Change::Admit(name)),
+            Action::Priority => Some(Change::Priority(self.keys.stretch(key, 0), third as i64 - 30)),
+            _ => unreachable!("{action} does not change the map"),
+        };
+        if let Some(change) = change {
+            self.command(change);
+        }
+    }
+
+    /// Gives the command to the running core cell that reaches the most others.
+    pub fn command(&mut self, change: Change) {
+        let is_in_service =
+            |cell: usize| self.map.cell(&self.cells[cell].spec.name).is_some_and(|cell| !cell.is_retired());
+        let cores =
+            (0..self.cells.len()).filter(|&cell| self.cells[cell].is_core() && is_in_service(cell)).collect_vec();
+        let reach = |cell: &usize| cores.iter().filter(|&&other| self.reaches(*cell, other)).count();
+        if let Some(cell) = cores.iter().copied().filter(|&cell| self.awake(cell).is_some()).max_by_key(reach) {
+            let now = self.cells[cell].now(self.now);
+            self.process(cell).mesh.propose(change, now);
+            self.run_soon(cell, Task::Mesh);
+        }
+    }
+
+    /// The first cell from this index on, wrapping around, that fits.
+    fn next_cell(&self, from: usize, fits: impl Fn(&CellId) -> bool) -> Option<CellId> {
+        let names = self.cells.iter().cycle().skip(from % self.cells.len()).take(self.cells.len());
+        names.map(|cell| &cell.spec.name).find(|name| fits(name)).cloned()
+    }
+}
