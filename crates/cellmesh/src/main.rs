@@ -1,8 +1,11 @@
 //! The `cellmesh` program. Each subcommand has a module with its `Arguments` and a `run` function.
 
 mod admin;
+mod backup;
 mod checks;
 mod client;
+mod courier;
+mod progress;
 mod provision;
 mod serve;
 mod table;
@@ -45,6 +48,13 @@ enum Command {
     Import(transfer::Arguments<cellmesh_transfer::ImportOptions>),
     /// Write keys to a CSV or JSON Lines file
     Export(transfer::Arguments<cellmesh_transfer::ExportOptions>),
+    /// Copy a cell's data, while it runs or not
+    Backup(backup::BackupArguments),
+    /// Put a backup into a cell's folder
+    Restore(backup::RestoreArguments),
+    /// Sync a field cell and the core through a file on a drive
+    #[command(subcommand)]
+    Courier(courier::Arguments),
     /// Give cells a new key and certificate
     Renew(provision::RenewArguments),
     /// Print a completion script for a shell
@@ -67,6 +77,9 @@ fn main() -> ExitCode {
         Command::Move(arguments) => admin::move_slot(&arguments),
         Command::Import(arguments) => transfer::import(&arguments),
         Command::Export(arguments) => transfer::export(&arguments),
+        Command::Backup(arguments) => backup::backup(&arguments),
+        Command::Restore(arguments) => backup::restore(&arguments),
+        Command::Courier(arguments) => courier::run(&arguments),
         Command::Renew(arguments) => provision::renew(&arguments),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "cellmesh", &mut std::io::stdout());

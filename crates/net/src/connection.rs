@@ -18,8 +18,6 @@ use crate::tls::Stream;
 use crate::wire::{self, Decoder, Piece};
 use crate::{Lane, Link, NetError};
 
-/// Pieces are handed to TLS in batches of about this size: large enough to save system calls.
-const BATCH_BYTES: usize = 48 * 1024;
 /// Reading stops after this much, so that acknowledgements and replies get out under a flood.
 const READ_BYTES_PER_TURN: usize = 256 * 1024;
 /// A timer that fires this late shows that the process itself was not running.
@@ -44,8 +42,12 @@ impl Connection {
         Self { stream, link, handlers, flow, decoder, input, output, flushed: true }
     }
 
-    /// Runs until the link fails or is closed.
-    pub(crate) async fn run(mut self, wants: &mut watch::Receiver<usize>) -> Result<Infallible, NetError> {
+    /// Runs until the link fails or is closed. `needs_spare` is true while it is wanted and may have been cut.
+    pub(crate) async fn run(
+        mut self,
+        wants: &mut watch::Receiver<usize>,
+        needs_spare: watch::Sender<bool>,
+    ) -> Result<Infallible, NetError> {
         let link = self.link.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
@@ -57,6 +59,9 @@ impl Connection {
             let stalled = self.flow.is_stalled();
             if std::mem::replace(&mut link.state().stalled, stalled) != stalled {
                 self.handlers.all().for_each(|handler| handler.stall_changed(&link));
+            }
+            if *needs_spare.borrow() != (wanted && self.flow.is_doubtful()) {
+                needs_spare.send_modify(|needed| *needed = !*needed);
             }
             // Deadlines mostly move later, and an early wake costs less than moving the timer for each message.
             let (due_at, _) = self.flow.next_due(wanted, self.flushed);
@@ -136,7 +141,7 @@ impl Connection {
     fn fill_output(&mut self, wanted: bool) -> Result<(), NetError> {
         let now = Instant::now();
         if self.flushed {
-            self.batch_messages(now);
+            self.batch_messages(now)?;
         }
         let (due_at, due) = self.flow.next_due(wanted, self.flushed);
         let mut ack_now = self.flushed && !self.output.is_empty();
@@ -148,6 +153,7 @@ impl Connection {
                 self.flow.handle_sent(now, wire::HEADER_BYTES, false);
             }
             Due::Stalled => self.flow.handle_stall(),
+            Due::Doubtful => self.flow.handle_doubt(),
             Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}
             Due::Silent => return Err(NetError::Silent),
             Due::Unused => return Err(NetError::Closed("neither cell needs the link".into())),
@@ -159,13 +165,14 @@ impl Connection {
         Ok(())
     }
 
-    fn batch_messages(&mut self, now: Instant) {
+    fn batch_messages(&mut self, now: Instant) -> io::Result<()> {
         let mut state = self.link.state();
         (state.round_trip, state.rate_bytes_per_second) =
             (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
         let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
         let mut urgent = false;
-        while self.output.len() < BATCH_BYTES
+        let batch_bytes = self.stream.get_mut().0.fit_to(&self.flow.pacer)?;
+        while self.output.len() < batch_bytes
             && let Some(lane) =
                 state.outbox.pop_piece(self.flow.pacer.bulk_piece_bytes(self.output.len()), &mut self.output)
         {
@@ -180,5 +187,6 @@ impl Connection {
         for lane in Lane::ALL.into_iter().filter(|&lane| ready[lane as usize]) {
             self.handlers.of(lane).inspect(|handler| handler.lane_ready(&self.link, lane));
         }
+        Ok(())
     }
 }

@@ -16,9 +16,11 @@ const ACK_DELAY_MAX_URGENT: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 /// The side that accepted pings a little later, and so only when the dialer has stopped.
 const PING_INTERVAL_ACCEPTOR: Duration = Duration::from_secs(5);
-/// Silence that ends a link, beyond a few round trips. TCP's retries back off, so after a longer cut a new
-/// connection is in use sooner than the old one.
+/// Silence that ends a link, beyond a few round trips.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// Silence after which a spare connection is dialed. TCP's retries back off, so after a cut the spare may work first.
+const DOUBT_AFTER: Duration = Duration::from_millis(1500);
+const DOUBT_ROUND_TRIPS: u32 = 3;
 /// Silence that marks a link as stalled while a client's request is unacknowledged.
 const STALL_AFTER: Duration = Duration::from_millis(500);
 /// Enough for TCP to repair two losses of the same packet.
@@ -32,6 +34,7 @@ pub(crate) enum Due {
     Ack,
     Ping,
     Stalled,
+    Doubtful,
     Silent,
     Unused,
 }
@@ -43,6 +46,8 @@ pub(crate) struct Flow {
     forgiven_silence: Option<Instant>,
     /// The start of the last silence that counted as a stall.
     stalled_silence: Option<Instant>,
+    /// The start of the last silence that was long enough to dial a spare.
+    doubtful_silence: Option<Instant>,
 
     received_bytes: u64,
     received_at: Instant,
@@ -64,6 +69,7 @@ impl Flow {
             heard_at: now,
             forgiven_silence: None,
             stalled_silence: None,
+            doubtful_silence: None,
             received_bytes: 0,
             received_at: now,
             reported_bytes: 0,
@@ -132,6 +138,14 @@ impl Flow {
         self.stalled_silence == Some(self.heard_at)
     }
 
+    pub(crate) fn handle_doubt(&mut self) {
+        self.doubtful_silence = Some(self.heard_at);
+    }
+
+    pub(crate) fn is_doubtful(&self) -> bool {
+        self.doubtful_silence == Some(self.heard_at)
+    }
+
     /// Takes the acknowledgement that is owed, due or not.
     pub(crate) fn poll_ack(&mut self, now: Instant) -> Option<Ack> {
         self.ack_due_at.take()?;
@@ -142,14 +156,7 @@ impl Flow {
     /// The next thing that falls due, and when. An acknowledgement counts only if it could be written.
     pub(crate) fn next_due(&self, wanted: bool, writable: bool) -> (Instant, Due) {
         let liveness = if self.pacer.acked_bytes < self.pacer.sent_bytes {
-            let repairs = self.pacer.round_trip * SILENCE_ROUND_TRIPS;
-            let silent = (self.heard_at.max(self.waiting_since) + SILENCE_MAX + repairs, Due::Silent);
-            let stalled = (self.heard_at.max(self.urgent_since) + STALL_AFTER + repairs, Due::Stalled);
-            if self.pacer.acked_bytes < self.urgent_end_bytes && !self.is_stalled() {
-                silent.min(stalled)
-            } else {
-                silent
-            }
+            self.next_verdict()
         } else if wanted && writable {
             (self.heard_at + self.ping_interval, Due::Ping)
         } else {
@@ -159,6 +166,17 @@ impl Flow {
             Some(at) if writable && at <= liveness.0 => (at, Due::Ack),
             _ => liveness,
         }
+    }
+
+    /// What the silence will mean next, if it lasts.
+    fn next_verdict(&self) -> (Instant, Due) {
+        let (since, round_trip) = (self.heard_at.max(self.waiting_since), self.pacer.round_trip);
+        let repairs = round_trip * SILENCE_ROUND_TRIPS;
+        let stalled = (self.pacer.acked_bytes < self.urgent_end_bytes && !self.is_stalled())
+            .then(|| (self.heard_at.max(self.urgent_since) + STALL_AFTER + repairs, Due::Stalled));
+        let doubtful =
+            (!self.is_doubtful()).then(|| (since + DOUBT_AFTER + round_trip * DOUBT_ROUND_TRIPS, Due::Doubtful));
+        stalled.into_iter().chain(doubtful).fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
     }
 }
 
@@ -189,9 +207,11 @@ mod tests {
         flow.handle_sent(start + Duration::from_millis(400), 100, true);
         assert_eq!(flow.next_due(true, true), (start + STALL_AFTER, Due::Stalled));
         flow.handle_stall();
+        assert_eq!(flow.next_due(true, true), (start + DOUBT_AFTER, Due::Doubtful));
+        flow.handle_doubt();
         assert_eq!(flow.next_due(true, true), (start + SILENCE_MAX, Due::Silent));
         flow.handle_ack(start + Duration::from_secs(1), Ack { received_bytes: 200, delay: Duration::ZERO });
-        assert!(!flow.is_stalled());
+        assert!(!flow.is_stalled() && !flow.is_doubtful());
     }
 
     #[test]

@@ -284,6 +284,10 @@ impl Shared {
 
     /// Reports a failed dial, and logs it unless the last one failed in the same way: a cell may be dark for days.
     pub(crate) fn note_failure(self: &Arc<Self>, cell: &CellId, error: &NetError) {
+        // It was only a spare.
+        if self.with_peer(cell, |entry| entry.link.borrow().is_some()) {
+            return;
+        }
         let handlers = self.handlers.read().clone();
         handlers.all().for_each(|handler| handler.dial_failed(cell));
         let failure = Some(error.to_string());

@@ -132,6 +132,11 @@ impl Pacer {
         if draining || self.sent_bytes + batched_bytes as u64 - self.acked_bytes >= self.window_bytes() {
             return 0;
         }
+        self.piece_bytes()
+    }
+
+    /// What the link carries in a moment that an urgent message can afford to wait.
+    pub(crate) fn piece_bytes(&self) -> usize {
         (self.bytes_in(PIECE_TIME) as usize).max(PIECE_BYTES_MIN)
     }
 

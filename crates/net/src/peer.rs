@@ -32,6 +32,12 @@ struct Agreed {
     dialed: bool,
 }
 
+/// A connection that ends the present link, because the side that dialed it has given that one up.
+enum Replacement {
+    Ours(Secured),
+    Theirs(Secured),
+}
+
 pub(crate) struct Peer {
     network: Arc<Shared>,
     name: CellId,
@@ -72,7 +78,8 @@ impl Peer {
         let mut replacement = None;
         loop {
             let agreed = match replacement.take() {
-                Some(secured) => self.welcome(secured).await,
+                Some(Replacement::Theirs(secured)) => self.welcome(secured).await,
+                Some(Replacement::Ours(secured)) => self.greet(secured).await,
                 None => self.establish().await,
             };
             match agreed {
@@ -137,15 +144,19 @@ impl Peer {
         }
     }
 
-    /// Runs the link to its end. Returns the peer's new connection, if that is what ended it.
-    async fn serve(&mut self, Agreed { secured, dialed }: Agreed) -> Option<Secured> {
+    /// Runs the link to its end. Returns the new connection, if that is what ended it.
+    async fn serve(&mut self, Agreed { secured, dialed }: Agreed) -> Option<Replacement> {
         let started = Instant::now();
         let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip);
         let handlers = self.network.link_up(&link);
         let connection = Connection::new(secured.stream, link.clone(), handlers.clone(), dialed);
+        let (needs_spare, spare_needed) = watch::channel(false);
         let (cause, replacement) = tokio::select! {
-            Err(cause) = connection.run(&mut self.wants) => (cause, None),
-            secured = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(secured)),
+            // A link that is heard again wins over a spare that is ready at the same time.
+            biased;
+            Err(cause) = connection.run(&mut self.wants, needs_spare) => (cause, None),
+            secured = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(secured))),
+            secured = dial_spare(&self.network, &self.name, spare_needed) => (NetError::Silent, Some(Replacement::Ours(secured))),
         };
         self.network.link_down(&link, &handlers, &cause);
         if started.elapsed() >= HEALTHY_AFTER {
@@ -154,4 +165,17 @@ impl Peer {
         self.backoff.failed();
         replacement
     }
+}
+
+/// Dials whenever a spare connection is needed, and returns one that is secured while it still is.
+async fn dial_spare(network: &Arc<Shared>, peer: &CellId, mut needed: watch::Receiver<bool>) -> Secured {
+    while needed.wait_for(|&needed| needed).await.is_ok() {
+        let mut backoff = Backoff::new();
+        tokio::select! {
+            biased;
+            _ = needed.changed() => {}
+            secured = dial(network, peer, &mut backoff) => return secured,
+        }
+    }
+    pending().await
 }

@@ -2,12 +2,22 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+
+use crate::pacer::Pacer;
+
+/// Enough to keep a fast link busy between two writes.
+const UNSENT_BYTES_MAX: usize = 128 * 1024;
+/// A link with a shorter round trip counts as fast before its rate is known.
+const NEARBY: Duration = Duration::from_millis(10);
 
 /// TCP payload of all links since the cell started, handshakes and TLS overhead included.
 #[derive(Default)]
@@ -19,6 +29,7 @@ pub(crate) struct Traffic {
 pub(crate) struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
+    unsent_bytes_max: usize,
     /// Whether bytes arrived since this was last cleared. On a slow link they do long before a TLS record is whole.
     pub(crate) progressed: bool,
 }
@@ -26,28 +37,42 @@ pub(crate) struct Socket {
 impl Socket {
     pub(crate) fn new(stream: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        tune(&stream)?;
-        Ok(Self { stream, traffic, progressed: false })
+        let socket = SockRef::from(&stream);
+        // Loss-based congestion control takes a satellite link's random loss for congestion, and crawls.
+        if let Err(error) = socket.set_tcp_congestion(b"bbr") {
+            static WARNED: Once = Once::new();
+            WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
+        }
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
+        Ok(Self { stream, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, progressed: false })
     }
 
-    fn count_sent(&self, result: io::Result<usize>) -> io::Result<usize> {
-        result.inspect(|&bytes| _ = self.traffic.sent_bytes.fetch_add(bytes as u64, Ordering::Relaxed))
+    /// Bytes that wait in the kernel can no longer be overtaken, so on a thin link few may. Returns how many to write
+    /// at a time.
+    pub(crate) fn fit_to(&mut self, pacer: &Pacer) -> io::Result<usize> {
+        let bytes = if pacer.round_trip < NEARBY { UNSENT_BYTES_MAX } else { pacer.piece_bytes().next_power_of_two() };
+        let bytes = bytes.min(UNSENT_BYTES_MAX);
+        if std::mem::replace(&mut self.unsent_bytes_max, bytes) != bytes {
+            SockRef::from(&self.stream).set_tcp_notsent_lowat(bytes as u32)?;
+        }
+        Ok(bytes / 2)
     }
-}
 
-#[cfg(target_os = "linux")]
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    /// Bytes that wait in the kernel can no longer be overtaken, so few may.
-    const UNSENT_BYTES_MAX: u32 = 32 * 1024;
-
-    let socket = socket2::SockRef::from(stream);
-    // Loss-based congestion control takes a satellite link's random loss for congestion, and crawls.
-    if let Err(error) = socket.set_tcp_congestion(b"bbr") {
-        static WARNED: std::sync::Once = std::sync::Once::new();
-        WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
+    /// The kernel applies its limit only when it starts a new buffer, and small writes can add 64 KB to the last one.
+    /// Asking whether the socket is writable applies it at once.
+    fn poll_room(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let has_room = || match poll(&mut [PollFd::new(&self.stream, PollFlags::OUT)], Some(&Timespec::default()))? {
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        };
+        loop {
+            ready!(self.stream.poll_write_ready(context))?;
+            match self.stream.try_io(Interest::WRITABLE, has_room) {
+                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {}
+                result => return Poll::Ready(result),
+            }
+        }
     }
-    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
 }
 
 impl AsyncRead for Socket {
@@ -65,8 +90,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes).map(|result| self.count_sent(result))
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -74,7 +99,12 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices).map(|result| self.count_sent(result))
+        if self.unsent_bytes_max < UNSENT_BYTES_MAX {
+            ready!(self.poll_room(context))?;
+        }
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.traffic.sent_bytes.fetch_add(written as u64, Ordering::Relaxed);
+        Poll::Ready(Ok(written))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use cellmesh_net::Network;
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
+use crate::control::Control;
 use crate::listen::listen;
 use crate::{Clock, MeshHandle, Storage, Syncer};
 
@@ -48,7 +49,8 @@ impl Cell {
         }
         let clock = Clock::start();
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
-        let _mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
+        let mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
+        Control::start(&options.folder, &storage, mesh.view(), clock)?;
 
         network.start(peer_listener);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");

@@ -4,6 +4,7 @@
 mod cell;
 mod clock;
 mod consensus;
+mod control;
 mod listen;
 mod mesh;
 mod spec;
@@ -12,6 +13,7 @@ mod sync;
 
 pub use cell::{Cell, Options};
 pub use clock::Clock;
+pub use control::{Channel, Report, Request};
 pub use mesh::MeshHandle;
 pub use storage::Storage;
 pub use sync::Syncer;

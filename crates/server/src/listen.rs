@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use cellmesh_settings::Address;
@@ -9,6 +10,9 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 /// Sixty cells return at once, and a client pool opens all its connections at once.
 const BACKLOG: u32 = 4096;
+
+/// Accepting fails when file descriptors run out; trying again at once would spin.
+pub(crate) const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 
 /// Listens on `address`. `purpose` says for whom, in the error.
 pub(crate) async fn listen(address: &Address, purpose: &str) -> Result<TcpListener> {

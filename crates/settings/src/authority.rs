@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     SanType, date_time_ymd,
 };
+use ring::hmac;
 use serde::{Deserialize, Serialize};
 
 use crate::{Credentials, Identity, SERVER_NAME, Secret, SettingsError, files};
@@ -42,6 +43,15 @@ impl Authority {
         files::write_toml(path, "Whoever has this file can add cells. Keep it safe, and copy it to no cell.", self)
     }
 
+    /// What a cell keeps to seal courier files: core cells share one key, from which each field cell's is derived.
+    pub(crate) fn courier_key(&self, identity: &Identity) -> Vec<u8> {
+        let core_key = derive_key(self.key.expose().as_bytes(), "courier");
+        match identity.tier {
+            Tier::Core => core_key,
+            Tier::Field => derive_key(&core_key, identity.name.as_str()),
+        }
+    }
+
     /// Makes a new key for a cell, and signs it.
     pub(crate) fn issue(&self, identity: &Identity) -> Result<Credentials, SettingsError> {
         let mut params = timeless_params(identity.name.as_str());
@@ -54,6 +64,11 @@ impl Authority {
         let cell_pem = params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
         Ok(Credentials { authority_pem: self.certificate.clone(), cell_pem: cell_pem.into() })
     }
+}
+
+/// A key that reveals nothing of its parent or its siblings.
+pub(crate) fn derive_key(parent: &[u8], name: &str) -> Vec<u8> {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, parent), name.as_bytes()).as_ref().to_vec()
 }
 
 fn authority_params() -> CertificateParams {

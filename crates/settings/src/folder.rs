@@ -3,15 +3,17 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use serde::{Deserialize, Serialize};
 
+use crate::authority::derive_key;
 use crate::{CellEntry, ClusterFile, Secret, SettingsError, User, files, validate};
 
 const SETTINGS_FILE: &str = "cell.toml";
 const AUTHORITY_CERTIFICATE_FILE: &str = "authority.crt";
 /// The key and its certificate share a file, so that a renewal replaces both or neither.
 const KEY_FILE: &str = "cell.pem";
+const COURIER_KEY_FILE: &str = "courier.key";
 const DATA_FOLDER: &str = "data";
 const FORMAT: u32 = 1;
 
@@ -73,6 +75,9 @@ impl FolderLock {
 pub struct CellFolder(PathBuf);
 
 impl CellFolder {
+    /// The folder within `data/` where a restore gathers its files. While it is there, the data is not whole.
+    pub const RESTORE_STAGE: &str = "restoring";
+
     /// Names a folder without reading it.
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
@@ -109,11 +114,29 @@ impl CellFolder {
         })
     }
 
+    /// The key that seals the courier files of a field cell. A field cell has only its own; a core cell derives any.
+    pub fn courier_key(&self, field_cell: &CellId) -> Result<Vec<u8>, SettingsError> {
+        let (settings, path) = (self.settings()?, self.0.join(COURIER_KEY_FILE));
+        let stored =
+            hex::decode(files::read_text(&path)?.trim()).map_err(|error| SettingsError::invalid(&path, error))?;
+        match settings.cell().tier {
+            Tier::Core => Ok(derive_key(&stored, field_cell.as_str())),
+            Tier::Field if settings.name == *field_cell => Ok(stored),
+            Tier::Field => Err(SettingsError::invalid(
+                &path,
+                format!("{} has no key for the files of {field_cell}", settings.name),
+            )),
+        }
+    }
+
     /// Claims the folder for this process, and makes `data/` if the disk is empty.
     pub fn lock(&self) -> Result<FolderLock, SettingsError> {
         let lock = FolderLock::take(&self.0)?;
         let data = self.data_path();
         fs::create_dir_all(&data).and_then(|()| lock.0.sync_all()).map_err(SettingsError::io("create", &data))?;
+        if data.join(Self::RESTORE_STAGE).exists() {
+            return Err(SettingsError::invalid(&data, "a restore was cut off; empty this folder, and restore again"));
+        }
         Ok(lock)
     }
 
@@ -123,6 +146,10 @@ impl CellFolder {
 
     pub(crate) fn write_settings(&self, settings: &CellSettings) -> Result<(), SettingsError> {
         files::write_toml(&self.0.join(SETTINGS_FILE), "One cell's settings. They are read when it starts.", settings)
+    }
+
+    pub(crate) fn write_courier_key(&self, key: &[u8]) -> Result<(), SettingsError> {
+        files::write_private(&self.0.join(COURIER_KEY_FILE), &(hex::encode(key) + "\n"))
     }
 
     pub(crate) fn write_credentials(&self, credentials: &Credentials) -> Result<(), SettingsError> {

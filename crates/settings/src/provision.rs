@@ -75,6 +75,7 @@ fn write_folder(settings: &CellSettings, authority: &Authority, out: &Path) -> R
     let folder = CellFolder::new(staging.path());
     folder.write_settings(settings)?;
     folder.write_credentials(&authority.issue(&cell.into())?)?;
+    folder.write_courier_key(&authority.courier_key(&cell.into()))?;
     let path = out.join(cell.name.as_str());
     fs::rename(staging.keep(), &path).map_err(SettingsError::io("create", &path))
 }

@@ -20,7 +20,7 @@ mod wire;
 
 pub use budget::Budget;
 pub use config::{Config, Pace};
-pub use link::{Half, Lane, Link, Path, Step};
+pub use link::{Half, Lane, Link, Path, Step, source_of};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;
 

@@ -95,7 +95,7 @@ impl Link {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
         // Named after the cell, so that a new connection does not echo what came over the last.
-        let source = Source(xxhash_rust::xxh3::xxh3_64(peer.as_str().as_bytes()));
+        let source = source_of(peer);
         let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
         Self {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
@@ -239,4 +239,9 @@ impl Link {
         let caught_up = peer.incoming.bytes == 0 && peer.wanted == spans && spans.iter().all(level);
         Status { caught_up, outgoing, incoming: peer.incoming, counters: peer.counters }
     }
+}
+
+/// What the replica's history calls the frames that came from this peer.
+pub fn source_of(peer: &CellId) -> Source {
+    Source(xxhash_rust::xxh3::xxh3_64(peer.as_str().as_bytes()))
 }

@@ -1,0 +1,144 @@
+//! The bytes of a courier file: a plain label, then chunks that are each compressed and sealed, then an end mark.
+//!
+//! The file's key is derived from the field cell's courier key and the whole label, which has a random salt. A record's
+//! nonce is its number. So no record can be changed, reordered or moved to another file, and neither can the label.
+
+use std::io::{Read, Write};
+
+use cellmesh_crdt::CellId;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
+use ring::hkdf::{HKDF_SHA256, Salt};
+use serde::{Deserialize, Serialize};
+
+use crate::{Chunk, Error};
+
+const MAGIC: &[u8; 16] = b"cellmesh courier";
+pub(crate) const VERSION: u8 = 1;
+const LABEL_BYTES_MAX: u32 = 1024;
+/// Room for the largest value that a client may send.
+const RECORD_BYTES_MAX: u32 = 1 << 30;
+/// A drive is faster than any higher level.
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// The part of a file that anyone can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The field cell that the file comes from or goes to, and whose courier key seals it.
+    pub field_cell: CellId,
+    /// The cell that wrote it.
+    pub writer: CellId,
+    /// Must be random, and never used for another file.
+    pub salt: [u8; 32],
+}
+
+impl Label {
+    /// Reads the start of a file. Nothing vouches for the label until a [`Reader`] has opened a record.
+    pub fn read(input: &mut impl Read) -> Result<Self, Error> {
+        let mut start = [0; MAGIC.len() + 1];
+        input.read_exact(&mut start)?;
+        match start {
+            [magic @ .., _] if magic != *MAGIC => Err(Error::Foreign),
+            [.., VERSION] => postcard::from_bytes(&read_record(input, LABEL_BYTES_MAX)?).map_err(|_| Error::Damaged),
+            [.., version] => Err(Error::Version(version)),
+        }
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a label always encodes")
+    }
+}
+
+struct Seal {
+    key: LessSafeKey,
+    records: u64,
+}
+
+impl Seal {
+    fn new(courier_key: &[u8], label: &Label) -> Self {
+        let secret = Salt::new(HKDF_SHA256, &label.to_bytes()).extract(courier_key);
+        let key = secret.expand(&[MAGIC, &[VERSION]], &AES_256_GCM).expect("one key is not too long for HKDF").into();
+        Self { key: LessSafeKey::new(key), records: 0 }
+    }
+
+    fn next_nonce(&mut self) -> Nonce {
+        let mut nonce = [0; NONCE_LEN];
+        nonce[..8].copy_from_slice(&self.records.to_le_bytes());
+        self.records += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+/// Writes one file.
+pub struct Writer<W> {
+    output: W,
+    seal: Seal,
+}
+
+impl<W: Write> Writer<W> {
+    /// Writes the label.
+    pub fn new(mut output: W, courier_key: &[u8], label: &Label) -> Result<Self, Error> {
+        output.write_all(MAGIC)?;
+        output.write_all(&[VERSION])?;
+        write_record(&mut output, &label.to_bytes())?;
+        Ok(Self { output, seal: Seal::new(courier_key, label) })
+    }
+
+    /// Adds a chunk.
+    pub fn write(&mut self, chunk: &Chunk) -> Result<(), Error> {
+        self.write_sealed(Some(chunk))
+    }
+
+    /// Writes the end mark, and gives the output back.
+    pub fn finish(mut self) -> Result<W, Error> {
+        self.write_sealed(None)?;
+        Ok(self.output)
+    }
+
+    fn write_sealed(&mut self, chunk: Option<&Chunk>) -> Result<(), Error> {
+        let plain = postcard::to_stdvec(&chunk).expect("a chunk always encodes");
+        let mut record = zstd::bulk::compress(&plain, COMPRESSION_LEVEL)?;
+        let nonce = self.seal.next_nonce();
+        self.seal.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut record).map_err(|_| Error::Malformed)?;
+        write_record(&mut self.output, &record)
+    }
+}
+
+/// Reads the chunks that follow a [`Label`].
+pub struct Reader<R> {
+    input: R,
+    seal: Seal,
+}
+
+impl<R: Read> Reader<R> {
+    /// Takes an input from which the label was just read.
+    pub fn new(input: R, courier_key: &[u8], label: &Label) -> Self {
+        Self { input, seal: Seal::new(courier_key, label) }
+    }
+
+    /// The next chunk, or none at the end mark.
+    pub fn read(&mut self) -> Result<Option<Chunk>, Error> {
+        let mut record = read_record(&mut self.input, RECORD_BYTES_MAX)?;
+        let nonce = self.seal.next_nonce();
+        let packed = self.seal.key.open_in_place(nonce, Aad::empty(), &mut record).map_err(|_| Error::Damaged)?;
+        let mut plain = Vec::new();
+        let unpacked = zstd::Decoder::with_buffer(&*packed)?.take(RECORD_BYTES_MAX.into()).read_to_end(&mut plain);
+        match unpacked.ok().and_then(|_| postcard::from_bytes::<Option<Chunk>>(&plain).ok()) {
+            Some(chunk) if chunk.as_ref().is_none_or(Chunk::is_well_formed) => Ok(chunk),
+            _ => Err(Error::Malformed),
+        }
+    }
+}
+
+fn write_record(output: &mut impl Write, record: &[u8]) -> Result<(), Error> {
+    output.write_all(&u32::try_from(record.len()).map_err(|_| Error::Malformed)?.to_le_bytes())?;
+    Ok(output.write_all(record)?)
+}
+
+fn read_record(input: &mut impl Read, bytes_max: u32) -> Result<Vec<u8>, Error> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let length = Some(u32::from_le_bytes(length)).filter(|&length| length <= bytes_max).ok_or(Error::Damaged)?;
+    let mut record = Vec::new();
+    input.take(length.into()).read_to_end(&mut record)?;
+    if record.len() < length as usize { Err(Error::CutShort) } else { Ok(record) }
+}

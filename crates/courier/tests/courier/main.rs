@@ -1,0 +1,151 @@
+//! Courier files between replicas in memory.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use cellmesh_courier::{Error, Label, Limits, Reader, Writer, chunks, frames};
+use cellmesh_crdt::{Actor, Frame, Now, Position, RING, Spans};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Config, Replica, Source, Verdict};
+use cellmesh_resp::Reply;
+use cellmesh_types::Command;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const KEY: &[u8] = b"the ship's courier key";
+const SMALL: Limits = Limits { content_bytes: 200, units: 3 };
+const NOW: Now = Now { uptime: Duration::ZERO, unix_ms: 1_000 };
+
+fn whole_ring() -> Spans {
+    [RING.clone()].into_iter().collect()
+}
+
+struct Cell(Replica);
+
+impl Cell {
+    fn new(actor: u64) -> Self {
+        let replica = MemoryDisk::default().open(Config::default(), Actor::from_random(actor << 32)).unwrap();
+        replica.set_served(vec![Position(0)..=Position(u64::MAX)]);
+        replica.set_accepted(whole_ring());
+        Self(replica)
+    }
+
+    fn run(&self, line: &str) -> Reply {
+        let args: Vec<&[u8]> = line.split(' ').map(str::as_bytes).collect();
+        let command = Command::find(args[0]).unwrap();
+        let executed = self.0.execute(&command.keys(&args), Access::Write, NOW, |keys, _| command.run(&args, keys));
+        executed.unwrap().value
+    }
+
+    fn pack(&self) -> Vec<u8> {
+        self.0.settle().unwrap();
+        let label = Label { field_cell: "ship".into(), writer: "ship".into(), salt: [7; 32] };
+        let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
+        let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
+        chunks(&snapshot, &spans, SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
+        writer.finish().unwrap()
+    }
+
+    /// Calls `meanwhile` before each frame is merged. Returns the frames.
+    fn unpack_beside(&self, mut file: &[u8], mut meanwhile: impl FnMut()) -> Result<Vec<Frame>, Error> {
+        self.0.settle().unwrap();
+        let label = Label::read(&mut file)?;
+        let (mut reader, snapshot, mut merged) = (Reader::new(file, KEY, &label), self.0.snapshot(&RING)?, Vec::new());
+        while let Some(chunk) = reader.read()? {
+            for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
+                meanwhile();
+                assert!(matches!(self.0.accept(frame.as_ref().unwrap(), Source(1), NOW)?, Verdict::Accepted(_)));
+                merged.push(frame?);
+            }
+        }
+        Ok(merged)
+    }
+
+    fn unpack(&self, file: &[u8]) -> Result<Vec<Frame>, Error> {
+        self.unpack_beside(file, || ())
+    }
+}
+
+#[test]
+fn files_carry_writes_and_removals_both_ways_and_list_only_the_news() {
+    let (ship, depot) = (Cell::new(1), Cell::new(2));
+    for line in ["SET stock 10", "SADD crew ana bo cy", "SET gone soon", "SET untouched same"] {
+        depot.run(line);
+    }
+    ship.unpack(&depot.pack()).unwrap();
+    for line in ["DECRBY stock 3", "SREM crew bo", "DEL gone"] {
+        ship.run(line);
+    }
+    depot.run("INCRBY stock 5");
+    depot.run("SADD crew di");
+
+    let from_ship = ship.pack();
+    ship.unpack(&depot.pack()).unwrap();
+    let mut listed: Vec<_> =
+        depot.unpack(&from_ship).unwrap().into_iter().flat_map(|frame| frame.keys).map(|delta| delta.key).collect();
+    listed.sort();
+    assert_eq!(listed, ["crew", "gone", "stock"].map(|key| key.as_bytes().into()));
+    assert_eq!(depot.unpack(&from_ship).unwrap(), []);
+    for cell in [ship, depot] {
+        let replies = ["GET stock", "SCARD crew", "SISMEMBER crew bo", "GET gone"].map(|line| cell.run(line));
+        assert_eq!(replies, [Reply::bulk("12"), Reply::Integer(3), Reply::Integer(0), Reply::Null]);
+    }
+}
+
+#[test]
+fn files_that_are_read_late_twice_in_part_or_beside_others_lose_and_double_nothing() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let cells = [1, 2, 3].map(Cell::new);
+        let (mut files, mut totals, mut members) = (vec![cells[0].pack()], [0; 4], Vec::new());
+        for step in 0..150 {
+            let (cell, file) = (&cells[random.random_range(0..3)], &files[random.random_range(0..files.len())]);
+            match random.random_range(0..8) {
+                0 | 1 => {
+                    let counter = random.random_range(0..totals.len());
+                    cell.run(&format!("INCRBY counter{counter} {step}"));
+                    totals[counter] += step;
+                }
+                2 => {
+                    cell.run(&format!("SADD crew {step}"));
+                    members.push(step);
+                }
+                3 => members.retain(|member| {
+                    random.random_bool(0.7) || cell.run(&format!("SREM crew {member}")) == Reply::Integer(0)
+                }),
+                4 => files.push(cell.pack()),
+                5 => assert!(matches!(cell.unpack(&file[..random.random_range(0..file.len())]), Err(Error::CutShort))),
+                _ => {
+                    let other = &files[random.random_range(0..files.len())];
+                    let beside = || _ = cell.unpack(&other[..random.random_range(0..=other.len())]);
+                    cell.unpack_beside(file, beside).unwrap();
+                }
+            }
+        }
+        let last = cells.each_ref().map(Cell::pack);
+        for cell in &cells {
+            last.iter().chain(&files).for_each(|file| drop(cell.unpack(file).unwrap()));
+            for (counter, total) in totals.into_iter().enumerate() {
+                assert_eq!(cell.run(&format!("INCRBY counter{counter} 0")), Reply::Integer(total), "seed {seed}");
+            }
+            assert_eq!(cell.run("SCARD crew"), Reply::count(members.len()), "seed {seed}");
+            assert!(members.iter().all(|member| cell.run(&format!("SISMEMBER crew {member}")) == Reply::Integer(1)));
+        }
+    }
+}
+
+#[test]
+fn a_file_hides_its_data_and_any_changed_byte_is_noticed() {
+    let (ship, depot) = (Cell::new(1), Cell::new(2));
+    ship.run("SET manifest insulin");
+    let file = ship.pack();
+    assert!(!file.windows(7).any(|window| window == b"insulin" || window == b"manifes"));
+    for index in 0..file.len() {
+        let mut damaged = file.clone();
+        damaged[index] ^= 0x40;
+        assert!(depot.unpack(&damaged).is_err(), "byte {index}");
+    }
+    let mut input = &file[..];
+    let label = Label::read(&mut input).unwrap();
+    assert!(matches!(Reader::new(input, b"another ship's key", &label).read(), Err(Error::Damaged)));
+}

@@ -1,0 +1,108 @@
+//! Requests from a program on the cell's own host: backups and courier files.
+//!
+//! They expose all of the cell's data, so they are not client commands. They come over a local socket, and only from
+//! the cell's own user or root, who could read its folder anyway.
+
+mod courier;
+mod protocol;
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use cellmesh_mesh::View;
+use cellmesh_settings::CellFolder;
+use parking_lot::Mutex;
+pub use protocol::{Channel, Report, Request};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::{Clock, Storage};
+
+/// Within `data/`, so that it is on the same file system and shares the files of the store by hard links.
+const CHECKPOINT_FOLDER: &str = "checkpoint";
+
+pub(crate) struct Control {
+    folder: CellFolder,
+    storage: Storage,
+    view: watch::Receiver<Arc<View>>,
+    clock: Clock,
+    runtime: Handle,
+    /// Held for the whole of a request. They are heavy, and share one checkpoint folder.
+    turn: Mutex<()>,
+}
+
+impl Control {
+    pub(crate) fn start(
+        folder: &CellFolder,
+        storage: &Storage,
+        view: watch::Receiver<Arc<View>>,
+        clock: Clock,
+    ) -> Result<()> {
+        // A crash during a backup leaves one behind, which would keep the store from freeing space.
+        remove_checkpoint(&folder.data_path().join(CHECKPOINT_FOLDER))?;
+        let listener =
+            UnixListener::bind_addr(&protocol::address(folder)?).context("cannot open the control socket")?;
+        let (folder, storage) = (folder.clone(), storage.clone());
+        let control =
+            Arc::new(Self { folder, storage, view, clock, runtime: Handle::current(), turn: Mutex::default() });
+        std::thread::Builder::new().name("control".into()).spawn(move || control.accept_all(&listener))?;
+        Ok(())
+    }
+
+    fn accept_all(self: Arc<Self>, listener: &UnixListener) {
+        loop {
+            match listener.accept().map_err(Into::into).and_then(|(stream, _)| Channel::accept(stream)) {
+                Ok(channel) => {
+                    let control = self.clone();
+                    std::thread::spawn(move || control.answer(channel));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "refused a control connection");
+                    std::thread::sleep(crate::listen::PAUSE_AFTER_ACCEPT_ERROR);
+                }
+            }
+        }
+    }
+
+    fn answer(&self, mut channel: Channel) {
+        if let Err(error) =
+            channel.receive_request().and_then(|(request, file)| self.serve(request, file, &mut channel))
+        {
+            tracing::warn!(error = format!("{error:#}"), "a control request failed");
+            // The program that asked may be gone.
+            _ = channel.report(&Report::Failed(format!("{error:#}")));
+        }
+    }
+
+    fn serve(&self, request: Request, file: Option<File>, channel: &mut Channel) -> Result<()> {
+        let _turn = self.turn.lock();
+        tracing::info!(?request, "serving a control request");
+        let file = file.ok_or_else(|| anyhow!("the request came without a file"));
+        match request {
+            Request::Checkpoint => self.lend_checkpoint(channel),
+            Request::Pack { field_cell } => self.pack(field_cell, &file?, channel),
+            Request::Unpack => self.unpack(&file?, channel),
+        }
+    }
+
+    fn lend_checkpoint(&self, channel: &mut Channel) -> Result<()> {
+        let path = self.folder.data_path().join(CHECKPOINT_FOLDER);
+        let lent = self.storage.checkpoint(&path).and_then(|()| {
+            channel.report(&Report::Checkpoint { within_data: CHECKPOINT_FOLDER.into() })?;
+            channel.wait_for_close();
+            Ok(())
+        });
+        remove_checkpoint(&path).and(lent)
+    }
+}
+
+fn remove_checkpoint(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error).context("cannot remove an old checkpoint"),
+        _ => Ok(()),
+    }
+}
