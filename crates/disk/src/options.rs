@@ -82,7 +82,9 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
     blocks.set_pin_top_level_index_and_filter(true);
     blocks.set_pin_l0_filter_and_index_blocks_in_cache(true);
 
-    let mut options = Options::default();
+    // Each write-back releases a snapshot, upon which RocksDB would at once rewrite every new file that overlaps no other.
+    let delay = Options::default().get_options_from_string("bottommost_file_compaction_delay=3600");
+    let mut options = delay.expect("RocksDB knows the option");
     options.set_block_based_table_factory(&blocks);
     options.set_compression_type(DBCompressionType::Lz4);
     let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };

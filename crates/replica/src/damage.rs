@@ -9,7 +9,7 @@ use cellmesh_crdt::{Blob, Border, Position, RING, Span, Spans, probe};
 
 use crate::store::meta::Meta;
 use crate::store::row::RowCodec;
-use crate::store::{Batch, Rows, Store, Table, put, row_key};
+use crate::store::{Batch, Rows, Store, Table, row_key};
 use crate::{Lsn, Note, Positions, Refusal, Replica, StorageError, notes};
 
 /// The note with the spans that may lack saved writes.
@@ -19,15 +19,9 @@ const UNREADABLE: &[u8] = b"replica/unreadable";
 /// How much a salvage copies in one batch.
 const COPY_BYTES: usize = 8 << 20;
 
-fn encode(value: &impl serde::Serialize) -> Blob {
-    let mut bytes = Vec::new();
-    put(&mut bytes, value);
-    bytes.into()
-}
-
 fn write_note(store: &dyn Store, name: &[u8], value: &impl serde::Serialize) -> Result<(), StorageError> {
     let mut batch = Batch::default();
-    batch.set(Table::Meta, notes::row_key(name), Some(encode(value)));
+    batch.set(Table::Meta, notes::row_key(name), Note::encoding(name, value).value);
     store.write(&batch)?;
     store.flush()
 }
@@ -143,25 +137,22 @@ impl Replica {
         }
         let mut rest = damaged.clone();
         rest.remove(span.clone());
-        let lsn = self.put_notes(vec![Note { name: DAMAGED.into(), value: Some(encode(&rest)) }])?;
+        let lsn = self.put_notes(vec![Note::encoding(DAMAGED, &rest)])?;
         *damaged = rest;
         Ok(lsn)
     }
 
     /// Reads what is damaged, and drops what a salvage left incomplete. It comes after the replay, before all else.
     pub(crate) fn recall_damage(&self) -> Result<(), Refusal> {
-        fn read<T: serde::de::DeserializeOwned>(note: Option<Blob>) -> Result<Option<T>, StorageError> {
-            Ok(note.map(|value| postcard::from_bytes(&value)).transpose()?)
-        }
-        let mut damaged: Spans = read(self.note(DAMAGED)?)?.unwrap_or_default();
-        if let Some(unreadable) = read::<Vec<Positions>>(self.note(UNREADABLE)?)? {
+        let mut damaged: Spans = self.decoded_note(DAMAGED)?.unwrap_or_default();
+        if let Some(unreadable) = self.decoded_note::<Vec<Positions>>(UNREADABLE)? {
             probe!("a salvaged store is opened");
             for positions in unreadable {
                 damaged.insert(Border::around(positions.clone()));
                 self.drop_range(positions, Vec::new())?;
             }
             let done = Note { name: UNREADABLE.into(), value: None };
-            self.put_notes(vec![Note { name: DAMAGED.into(), value: Some(encode(&damaged)) }, done])?;
+            self.put_notes(vec![Note::encoding(DAMAGED, &damaged), done])?;
             self.write_back()?;
         }
         *self.damaged.lock() = damaged;

@@ -6,12 +6,13 @@ use std::mem::take;
 use std::ops::{Bound, ControlFlow};
 
 use cellmesh_crdt::Blob;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::log::entry::Head;
-use crate::store::{Batch, Table};
-use crate::{Lsn, Refusal, Replica};
+use crate::store::{Batch, Table, put};
+use crate::{Lsn, Refusal, Replica, StorageError};
 
 /// Starts the row key of every note.
 const ROW_PREFIX: u8 = b'n';
@@ -23,6 +24,15 @@ pub struct Note {
     pub name: Blob,
     /// Its value, or none to delete it.
     pub value: Option<Blob>,
+}
+
+impl Note {
+    /// One of the replica's own notes.
+    pub(crate) fn encoding(name: &[u8], value: &impl Serialize) -> Self {
+        let mut bytes = Vec::new();
+        put(&mut bytes, value);
+        Self { name: name.into(), value: Some(bytes.into()) }
+    }
 }
 
 type Values = BTreeMap<Blob, Option<Blob>>;
@@ -102,6 +112,10 @@ impl Replica {
         self.cache.backing.store.get(Table::Meta, &row_key(name)).map_err(|error| self.health.read_failed(error))
     }
 
+    pub(crate) fn decoded_note<T: DeserializeOwned>(&self, name: &[u8]) -> Result<Option<T>, Refusal> {
+        Ok(self.note(name)?.map(|value| postcard::from_bytes(&value)).transpose().map_err(StorageError::from)?)
+    }
+
     /// The first notes, in order of name, that have this prefix and are not before `from`.
     pub fn notes(&self, prefix: &[u8], from: &[u8], count_max: usize) -> Result<Vec<(Blob, Blob)>, Refusal> {
         let from = from.max(prefix);
@@ -133,11 +147,15 @@ impl Replica {
     /// Saves or deletes notes, all or none. It is never refused as busy.
     pub fn put_notes(&self, notes: Vec<Note>) -> Result<Lsn, Refusal> {
         self.health()?;
+        Ok(self.log_notes(notes))
+    }
+
+    pub(crate) fn log_notes(&self, notes: Vec<Note>) -> Lsn {
         let mut unstored = self.notes.lock();
         let tail = self.tail.lock();
         let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
         let lsn = self.append_head(tail, &head).lsn;
         unstored.record(notes, lsn);
-        Ok(lsn)
+        lsn
     }
 }

@@ -11,6 +11,9 @@ use crate::log::entry::{Head, WrittenRange};
 use crate::log::tail::Rises;
 use crate::{Lsn, Note, Positions, Refusal, Replica};
 
+/// The note with the actor and the spans that it serves.
+const SERVED: &[u8] = b"replica/served";
+
 /// What a command must know of its keys' surroundings. It changes only while every shard is locked.
 #[derive(Clone)]
 pub(crate) struct Layout {
@@ -44,6 +47,10 @@ impl Layout {
     /// Whether the store's rows at this position are left over from before a drop.
     pub fn hides(&self, position: Position, stored: Epoch) -> bool {
         self.dropped.iter().any(|(range, epoch)| *epoch > stored && range.contains(&position))
+    }
+
+    fn served_spans(&self) -> Spans {
+        self.served.iter().map(|(range, _)| Border::around(range.clone())).collect()
     }
 
     fn rounds_over(&self, span: &Span) -> impl Iterator<Item = u64> {
@@ -81,6 +88,7 @@ impl Replica {
             };
             layout.served = ranges.into_iter().map(with_round).collect();
         });
+        self.note_served(&shards[0].ledger.layout);
     }
 
     /// Sets the spans that frames are accepted for. At first there are none.
@@ -104,6 +112,28 @@ impl Replica {
         let _rises_taken = self.lock_knowledge();
         self.tail.lock().last_dot = Dot { actor, sequence: 0 };
         change_layout(&mut shards, |layout| layout.actor = actor);
+        self.note_served(&shards[0].ledger.layout);
+    }
+
+    /// Tells the next run where this actor's writes are all here. Even a full disk must take this note, since a drop
+    /// may follow.
+    fn note_served(&self, layout: &Layout) {
+        self.log_notes(vec![Note::encoding(SERVED, &(layout.actor, layout.served_spans()))]);
+    }
+
+    /// Raises the last run's entry over all that it served, as it would have done itself had it lived. Otherwise each
+    /// crash would leave one more difference between neighbouring ranges, for ever.
+    ///
+    /// It must come before any merge, while the actor's highest dot here is still one that this disk's log had.
+    pub(crate) fn finish_last_run(&self) -> Result<(), Refusal> {
+        let Some((actor, served)) = self.decoded_note::<(Actor, Spans)>(SERVED)? else { return Ok(()) };
+        let (mut knowledge, _) = self.lock_knowledge();
+        let sequence = knowledge.iter().map(|(_, vector)| vector.get(actor)).max().unwrap_or(0);
+        for span in served {
+            self.raise(&mut knowledge, span, Dot { actor, sequence });
+        }
+        self.log_notes(vec![Note { name: SERVED.into(), value: None }]);
+        Ok(())
     }
 
     /// Raises the cell's own entry over all that it serves, so that neighbouring knowledge coalesces.
@@ -113,11 +143,9 @@ impl Replica {
         self.health()?;
         // Any one shard keeps the layout from changing.
         let shard = self.cache.lock(Position(0));
-        let layout = &shard.ledger.layout;
-        let served: Spans = layout.served.iter().map(|(range, _)| Border::around(range.clone())).collect();
         let dot = self.last_dot();
         let (mut knowledge, _) = self.lock_knowledge();
-        for span in served {
+        for span in shard.ledger.layout.served_spans() {
             self.raise(&mut knowledge, span, dot);
         }
         Ok(())

@@ -50,13 +50,11 @@ pub fn files(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
-/// Copies a folder while it is open, which keeps what a killed process would leave.
+/// Copies a folder while it is open, which keeps what a killed process would leave. No compaction may be due.
 pub fn copy(from: &Path, to: &Path) {
     for file in files(from) {
         let copy = to.join(file.strip_prefix(from).expect("it is in the folder"));
         fs::create_dir_all(copy.parent().expect("it is in a folder")).expect("the folder is made");
-        // RocksDB deletes the files that it no longer needs in the background.
-        let failure = fs::copy(file, copy).err().filter(|error| error.kind() != std::io::ErrorKind::NotFound);
-        assert!(failure.is_none(), "{failure:?}");
+        fs::copy(file, copy).expect("the file is copied");
     }
 }

@@ -38,8 +38,9 @@ fn a_write_raises_the_own_entry_over_its_range_until_all_are_raised() {
 fn keys_outside_the_served_ranges_are_refused_together() {
     let cell = Cell::new(1);
     cell.set_served(vec![Position::of_tag(b"here")]);
+    let before = cell.appended();
     let refused = cell.execute(&[b"{here}k", b"{there}k"], Access::Write, NOW, |keys, _| keys[0].clear());
-    assert_eq!((refused.unwrap_err(), cell.appended()), (Refusal::NotServed, Lsn(0)));
+    assert_eq!((refused.unwrap_err(), cell.appended()), (Refusal::NotServed, before));
 }
 
 #[test]

@@ -13,10 +13,11 @@ fn a_frame_is_rejected_until_its_base_is_known_and_logged_once() {
     sender.settle().unwrap();
     sender.put("k", "", "second");
     let frames = sender.frames();
-    assert_eq!(receiver.merge(&frames[1]), Verdict::Rejected { known: Knowledge::default(), lsn: Lsn(0) });
+    let start = receiver.appended();
+    assert_eq!(receiver.merge(&frames[1]), Verdict::Rejected { known: Knowledge::default(), lsn: start });
     receiver.merge_all(&frames);
     receiver.merge_all(&frames);
-    assert_eq!((receiver.show("k"), receiver.appended()), (vec!["=second".into()], Lsn(2)));
+    assert_eq!((receiver.show("k"), receiver.appended()), (vec!["=second".into()], Lsn(start.0 + 2)));
 }
 
 #[test]
@@ -32,8 +33,9 @@ fn the_pieces_of_a_frame_are_one_record_again() {
     let (sender, receiver) = (Cell::new(1), Cell::new(2));
     (0..50).for_each(|index| _ = sender.put(&format!("{{tag}}{index}"), "", "v"));
     let frames = sender.frames();
+    let start = receiver.appended();
     receiver.merge_all(&frames);
-    assert_eq!((receiver.appended(), receiver.frames()), (Lsn(6), frames.clone()));
+    assert_eq!((receiver.appended(), receiver.frames()), (Lsn(start.0 + 6), frames.clone()));
     let origin = Origin::Frame { source: Source(1), upto: frames[0].upto.clone(), swept: false };
     assert_eq!(receiver.history(1, 1).unwrap()[0].origin, origin);
 }

@@ -204,8 +204,10 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
         Step::Crash(seed) => {
             this.cell.write_log().expect("the log syncs");
             this.opened_with = this.knowledge();
+            let mut expected = this.knowledge();
+            expected.raise(&RING, &[this.cell.last_dot()].into_iter().collect());
             this.cell.crash(seed, 10 + serial);
-            assert_eq!(this.knowledge(), this.opened_with);
+            assert_eq!(this.knowledge(), expected);
         }
     }
 }
