@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::CellId;
 
 /// One run of one cell's process. Its id is random, so a restored or cloned disk never reuses a dot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,9 +17,21 @@ impl Actor {
     /// Not an actor: the vector entry that holds the collection round.
     pub const ROUND: Self = Self(0);
 
+    const CELL_MASK: u64 = u64::MAX << 44;
+
     /// An actor from random bits.
     pub fn from_random(bits: u64) -> Self {
         Self(bits.max(1))
+    }
+
+    /// A new actor of a cell: a hash of the cell's name, then 44 random bits. So a conflict can name its writer.
+    pub fn of_cell(cell: &CellId, random_bits: u64) -> Self {
+        Self::from_random(xxh3_64(cell.as_str().as_bytes()) & Self::CELL_MASK | random_bits & !Self::CELL_MASK)
+    }
+
+    /// Whether [`Actor::of_cell`] made it for this cell. It is wrong for one other name in a million.
+    pub fn is_of(self, cell: &CellId) -> bool {
+        (self.0 ^ Self::of_cell(cell, 0).0) & Self::CELL_MASK == 0
     }
 }
 

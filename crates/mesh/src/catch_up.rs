@@ -179,7 +179,7 @@ impl Mesh {
         // The present actor wrote here before the drop, and must not go on to cover writes that it no longer has.
         if self.handovers.dropped.overlaps(&range.span()) {
             probe!("mesh: took a new actor after a drop");
-            let actor = Actor::from_random(self.random());
+            let actor = Actor::of_cell(&own.cell, self.random());
             self.replica.renew_actor(actor);
             self.notebook.state.actors.push(actor);
             self.handovers.dropped.clear();

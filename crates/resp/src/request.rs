@@ -61,6 +61,12 @@ impl RequestParser {
         Self { limits, ..Self::default() }
     }
 
+    /// The arguments of `input`, if it is exactly one array, as [`write_request`] makes it.
+    pub fn parse_whole(limits: RequestLimits, input: &[u8]) -> Option<Args<'_>> {
+        let request = Self::new(limits).parse_array(input).ok()??;
+        (input.starts_with(b"*") && request.length == input.len()).then_some(request.args)
+    }
+
     /// Reads the request at the start of `input`. After `None`, call again with the same bytes and more.
     #[inline]
     pub fn parse<'a>(&'a mut self, input: &'a [u8]) -> Result<Option<Request<'a>>, ProtocolError> {

@@ -30,7 +30,7 @@ fn main() -> Result<()> {
     let number = |index: usize, default| numbers.get(index).map_or(Ok(default), |text| text.parse::<u64>());
     let (threads, keys, duration) = (number(0, 3)?, number(1, 1_000_000)?, Duration::from_secs(number(2, 10)?));
 
-    let storage = Storage::start(Path::new(folder), MEMORY_BYTES, 4)?;
+    let storage = Storage::start(Path::new(folder), &"engine".into(), MEMORY_BYTES, 4)?;
     storage.replica().set_served(vec![Position(0)..=Position(u64::MAX)]);
     storage.replica().set_accepted(Spans::from_iter([RING.clone()]));
     storage.replica().keep_history(std::env::var_os("NO_HISTORY").is_none());

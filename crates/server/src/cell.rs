@@ -1,12 +1,16 @@
 //! Starts a cell's drivers in order, connects them, and stops them.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use cellmesh_net::Network;
+use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
 use crate::control::Control;
 use crate::listen::listen;
-use crate::{Clock, MeshHandle, Storage, Syncer};
+use crate::status::CellHost;
+use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward};
 
 /// What the command line says about one cell.
 #[derive(Clone, Debug)]
@@ -37,13 +41,14 @@ impl Cell {
         let network = network(&options.folder, &settings)?;
         let lock = options.folder.lock()?;
         let entry = settings.cell();
-        let _client_listener = listen(&entry.client, "clients").await?;
+        let users = clients::users(&settings)?;
+        let client_listener = listen(&entry.client, "clients").await?;
         let peer_listener = match entry.peer_bind_address() {
             Some(address) => Some(listen(&address, "other cells").await?),
             None => None,
         };
 
-        let storage = Storage::start(&options.folder.data_path(), options.memory_bytes, options.threads)?;
+        let storage = Storage::start(&options.folder.data_path(), &entry.name, options.memory_bytes, options.threads)?;
         if options.accept_data_loss {
             storage.replica().mark_refilled(&cellmesh_crdt::RING)?;
         }
@@ -51,8 +56,18 @@ impl Cell {
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
         let mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &storage, mesh.view(), clock)?;
+        let service = Service::new(Setup {
+            cell: entry.name.clone(),
+            tier: entry.tier,
+            config: cellmesh_session::Config::default(),
+            replica: storage.replica().clone(),
+            users,
+            host: Arc::new(CellHost { network: network.clone(), mesh: mesh.clone(), syncer: syncer.clone() }),
+        })?;
+        forward::start(&service, &network, &storage, &mesh, clock);
 
         network.start(peer_listener);
+        tokio::spawn(clients::accept(client_listener, service, storage.clone(), clock));
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
         Ok(Self { folder: options.folder.clone(), network, storage, _lock: lock })
     }

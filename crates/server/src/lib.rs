@@ -2,12 +2,15 @@
 //! threads, sockets and clocks, and [`Cell::start`] connects the drivers.
 
 mod cell;
+mod clients;
 mod clock;
 mod consensus;
 mod control;
+mod forward;
 mod listen;
 mod mesh;
 mod spec;
+mod status;
 mod storage;
 mod sync;
 

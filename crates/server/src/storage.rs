@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use cellmesh_crdt::Actor;
+use cellmesh_crdt::{Actor, CellId};
 use cellmesh_disk::{Disk, StoreConfig};
 use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -96,13 +96,13 @@ pub struct Storage(Arc<Shared>);
 
 impl Storage {
     /// Opens the data folder, replays its log, and starts the threads. It blocks until the replica is ready.
-    pub fn start(folder: &Path, memory_bytes: u64, threads: usize) -> Result<Self> {
+    pub fn start(folder: &Path, cell: &CellId, memory_bytes: u64, threads: usize) -> Result<Self> {
         let started = Instant::now();
         // The last quarter is for connections, links and the allocator's slack.
         let memory_bytes = usize::try_from(memory_bytes)?;
         let config = Config::for_memory(memory_bytes / 2);
         let store_config = StoreConfig { memory_bytes: memory_bytes / 4, background_jobs: (threads / 2).clamp(2, 8) };
-        let disk = Disk::open(folder, &config, &store_config, Actor::from_random(rand::random()))
+        let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", folder.display()))?;
         let replica = disk.replica().clone();
         if !replica.damaged().is_empty() {

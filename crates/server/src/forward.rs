@@ -1,0 +1,185 @@
+//! Drives forwarding: one task sends this cell's requests, and one task per link serves the peer's.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::CellId;
+use cellmesh_net::{Handler, Lane, Link, Network, Want};
+use cellmesh_session::{Direction, Home, LinkFacts, Service, WireError};
+use parking_lot::RwLock;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{sleep, sleep_until};
+
+use crate::{Clock, MeshHandle, Storage};
+
+/// The requests of one link that may wait for their turn. A link that would add more is closed.
+const QUEUED_BYTES_MAX: usize = 1 << 30;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+
+struct Forwarding {
+    service: Arc<Service>,
+    storage: Storage,
+    clock: Clock,
+    links: RwLock<BTreeMap<u64, Served>>,
+}
+
+/// A link, with the way to the task that serves it.
+struct Served {
+    link: Link,
+    asks: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
+    room: Arc<Semaphore>,
+    lane_ready: Arc<Notify>,
+}
+
+/// Starts forwarding in both directions. The network must not have started yet.
+pub(crate) fn start(service: &Arc<Service>, network: &Network, storage: &Storage, mesh: &MeshHandle, clock: Clock) {
+    let forwarding =
+        Arc::new(Forwarding { service: service.clone(), storage: storage.clone(), clock, links: RwLock::default() });
+    network.add_handler(&[Lane::Forward], forwarding.clone());
+    tokio::spawn(forwarding.send_requests(network.clone()));
+    tokio::spawn(maintain(service.clone(), clock));
+
+    let (service, mut view) = (service.clone(), mesh.view());
+    service.handle_view(view.borrow_and_update().clone(), clock.now());
+    tokio::spawn(async move {
+        while view.changed().await.is_ok() {
+            let latest = view.borrow_and_update().clone();
+            service.handle_view(latest, clock.now());
+        }
+    });
+}
+
+async fn maintain(service: Arc<Service>, clock: Clock) {
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        let service = service.clone();
+        // The replica reports a failing disk itself.
+        drop(tokio::task::spawn_blocking(move || service.maintain(clock.now())).await);
+    }
+}
+
+/// Wakes a task through a [`Notify`], which keeps a wake that comes while the task is busy.
+pub(crate) fn notifying_waker() -> (Arc<Notify>, Waker) {
+    struct Notifying(Arc<Notify>);
+    impl std::task::Wake for Notifying {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+    let notify = Arc::new(Notify::new());
+    (notify.clone(), Arc::new(Notifying(notify)).into())
+}
+
+/// Ends at that uptime, or never.
+pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
+    match wake_at {
+        Some(uptime) if uptime <= clock.now().uptime => tokio::task::yield_now().await,
+        Some(uptime) => sleep_until(clock.instant_at(uptime).into()).await,
+        None => poll_fn(|_| Poll::Pending).await,
+    }
+}
+
+impl Forwarding {
+    async fn send_requests(self: Arc<Self>, network: Network) {
+        let ((woken, waker), mut wants) = (notifying_waker(), BTreeMap::<CellId, Want>::new());
+        loop {
+            let transmits = self.service.poll(&waker, self.clock.now());
+            for (id, message) in transmits.messages {
+                self.links.read().get(&id).map(|served| served.link.send(Lane::Forward, message));
+            }
+            if let Some(wanted) = transmits.wanted {
+                wants.retain(|cell, _| wanted.contains(cell));
+                for cell in wanted {
+                    wants.entry(cell).or_insert_with_key(|cell| network.want(cell));
+                }
+            }
+            tokio::select! {
+                () = woken.notified() => {}
+                () = alarm(self.clock, transmits.wake_at) => {}
+            }
+        }
+    }
+
+    fn take(&self, link: &Link, message: Bytes) -> Result<(), WireError> {
+        if Direction::of(&message)? == Direction::Answers {
+            return self.service.handle_answers(link.peer(), &message, self.clock.now());
+        }
+        if let Some(served) = self.links.read().get(&link.id().0) {
+            match served.room.clone().try_acquire_many_owned(message.len().min(QUEUED_BYTES_MAX) as u32) {
+                Ok(permit) => drop(served.asks.send((message, permit))),
+                Err(_) => link.close("too many forwarded requests are waiting"),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Handler for Forwarding {
+    fn link_up(&self, link: &Link) {
+        let ((asks, queue), lane_ready) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
+        let home = Home::new(self.service.clone(), link.peer().clone(), link.peer_tier());
+        tokio::spawn(serve(home, link.clone(), queue, lane_ready.clone(), self.storage.clone(), self.clock));
+        let (id, room) = (link.id().0, Arc::new(Semaphore::new(QUEUED_BYTES_MAX)));
+        self.links.write().insert(id, Served { link: link.clone(), asks, room, lane_ready });
+        let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
+        self.service.handle_link_up(facts, self.clock.now());
+    }
+
+    fn message(&self, link: &Link, _: Lane, message: Bytes) {
+        if let Err(error) = self.take(link, message) {
+            link.close(error);
+        }
+    }
+
+    fn lane_ready(&self, link: &Link, _: Lane) {
+        self.links.read().get(&link.id().0).inspect(|served| served.lane_ready.notify_one());
+    }
+
+    fn stall_changed(&self, link: &Link) {
+        self.service.handle_link_stall(link.peer(), link.is_stalled(), self.clock.now());
+    }
+
+    fn link_down(&self, link: &Link) {
+        self.links.write().remove(&link.id().0).inspect(|served| served.lane_ready.notify_one());
+        self.service.handle_link_down(link.peer(), self.clock.now());
+    }
+}
+
+/// Runs one peer's requests until its link ends.
+async fn serve(
+    mut home: Home,
+    link: Link,
+    mut queue: mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>,
+    lane_ready: Arc<Notify>,
+    storage: Storage,
+    clock: Clock,
+) {
+    let ((woken, waker), mut messages) = (notifying_waker(), Vec::new());
+    while link.is_open() {
+        if let Err(error) = messages.drain(..).try_for_each(|(message, _): (Bytes, _)| home.handle_asks(&message)) {
+            return link.close(error);
+        }
+        let mut wake_at = home.poll(&waker, clock.now());
+        let has_room = || link.queued_bytes(Lane::Forward) <= Link::READY_BYTES;
+        while has_room()
+            && let Some(message) = home.poll_transmit()
+        {
+            link.send(Lane::Forward, message);
+            wake_at = wake_at.or((!home.wants_input()).then_some(Duration::ZERO));
+        }
+        let awaited = home.awaited_lsn().filter(|_| has_room());
+        tokio::select! {
+            count = queue.recv_many(&mut messages, 256), if home.wants_input() => if count == 0 { return },
+            synced = storage.synced(awaited.unwrap_or_default()), if awaited.is_some() => if let Err(refusal) = synced {
+                return link.close(refusal);
+            },
+            () = lane_ready.notified() => {}
+            () = woken.notified() => {}
+            () = alarm(clock, wake_at) => {}
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What sessions are told of the rest of the cell: its links, its backlogs, and a way to change the map.
+
+use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_map::Change;
+use cellmesh_mesh::ProposalError;
+use cellmesh_net::{Network, PeerStatus};
+use cellmesh_session::{Host, Pending};
+use cellmesh_sync::Status;
+use serde_json::{Map, Value, json};
+
+use crate::{MeshHandle, Syncer};
+
+pub(crate) struct CellHost {
+    pub network: Network,
+    pub mesh: MeshHandle,
+    pub syncer: Syncer,
+}
+
+impl Host for CellHost {
+    fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
+        let mesh = self.mesh.clone();
+        Box::pin(async move { mesh.propose(change).await.map(drop) })
+    }
+
+    fn status(&self) -> Map<String, Value> {
+        let syncs = self.syncer.status();
+        let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
+        let backlog_bytes: u64 = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes).sum();
+        let peers = self
+            .network
+            .peers()
+            .into_iter()
+            .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some());
+        let fields = [
+            ("caught_up", json!(caught_up)),
+            ("backlog_bytes", json!(backlog_bytes)),
+            ("link_bytes_sent", json!(self.network.bytes_sent())),
+            ("link_bytes_received", json!(self.network.bytes_received())),
+            ("links", peers.map(|peer| describe_link(&peer, syncs.get(&peer.name))).collect()),
+        ];
+        fields.into_iter().map(|(name, value)| (name.into(), value)).collect()
+    }
+
+    fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
+        let covering = knowledge.iter().map(|(span, vector)| self.syncer.peers_covering(span, vector));
+        covering.reduce(|all, some| all.into_iter().filter(|cell| some.contains(cell)).collect()).unwrap_or_default()
+    }
+
+    fn hurry(&self) {
+        self.syncer.hurry();
+    }
+}
+
+fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {
+    let (seconds, sync) = (peer.since.elapsed().as_secs(), sync.copied().unwrap_or_default());
+    match &peer.link {
+        None => json!({"cell": peer.name, "up": false, "seconds": seconds, "failure": peer.failure}),
+        Some(link) => json!({
+            "cell": peer.name,
+            "up": true,
+            "seconds": seconds,
+            "round_trip_ms": link.round_trip().as_millis() as u64,
+            "caught_up": sync.caught_up,
+            "outgoing_bytes": sync.outgoing.bytes,
+            "incoming_bytes": sync.incoming.bytes,
+            "backlog_seconds": sync.outgoing.milliseconds.max(sync.incoming.milliseconds) / 1000,
+        }),
+    }
+}

@@ -1,0 +1,200 @@
+//! The `MESH` commands: what the cluster looks like, and how operators change it.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, CellId, Now, Position};
+use cellmesh_map::{Change, Map, Refusal, SlotId, Stretch};
+use cellmesh_mesh::ProposalError;
+use cellmesh_replica::{Access, Lsn};
+use cellmesh_resp::{Reply, parse_integer};
+use cellmesh_types::{KeyInfo, key_info};
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use super::keyspace::Walk;
+use super::{error, keyword, once, quoted, transaction};
+use crate::Host;
+use crate::connection::{Ending, Next, Port, ReadMode, Session};
+use crate::forward::{Failure, Job};
+use crate::work::Work;
+
+/// Few keys have conflicts, so a page looks at many.
+const CONFLICT_PAGE_KEYS: usize = 10_000;
+
+pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    let subcommand = keyword(args[0]);
+    if subcommand == "once" {
+        return once::once(session, &args[1..], now);
+    }
+    if session.transaction.is_some() {
+        return Err(transaction::refuse(session, transaction::NOT_ALLOWED));
+    }
+    if !session.is_settled() {
+        return Ok(Next::Later);
+    }
+    let reply = match (&*subcommand, &args[1..]) {
+        ("status", []) => as_json(session.service.status()),
+        ("slots", []) => as_json(slots(&*current_map(session)?)),
+        ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
+        ("keyinfo", [key]) => measure(session, key, now)?,
+        ("reads", [mode]) => {
+            session.read_mode = match &*keyword(mode) {
+                "merged" => ReadMode::Merged,
+                "local" => ReadMode::Local,
+                "strict" => ReadMode::Strict,
+                _ => return Err(error("ERR MESH READS takes MERGED, LOCAL or STRICT")),
+            };
+            Reply::OK
+        }
+        ("conflicts", [key]) => {
+            check_readable(session, key)?;
+            let job = Job::read(Work::Conflicts((*key).into()), Position::of(key));
+            return Ok(session.task(async |port| Ok(Reply::bulk(port.fetch::<String>(job).await?).into())));
+        }
+        ("conflicts", []) => return list_conflicts(session, b"0", &[]),
+        ("conflicts", [word, cursor, options @ ..]) if keyword(word) == "cursor" => {
+            return list_conflicts(session, cursor, options);
+        }
+        _ => {
+            let (command, map) = (MapCommand::parse(args).map_err(Reply::error)?, current_map(session)?);
+            let args = args.iter().map(|&arg| arg.into()).collect();
+            return Ok(session.task(|port| change_map(port, map, command, args)));
+        }
+    };
+    Ok(reply.into())
+}
+
+fn as_json(value: impl Into<Value>) -> Reply {
+    Reply::bulk(value.into().to_string())
+}
+
+fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
+    session.service.executor.view.load().map.clone().ok_or(error("LOADING this cell has not heard the map yet"))
+}
+
+fn check_readable(session: &Session, key: &[u8]) -> Result<(), Reply> {
+    session.user.iter().try_for_each(|user| user.check_key(key, true, false)).map_err(Reply::error)
+}
+
+fn slots(map: &Map) -> Value {
+    let described = map.slots().map(|slot| {
+        let (start, end) = (slot.stretch.start.to_string(), slot.stretch.end.to_string());
+        json!({"id": slot.id, "start": start, "end": end, "homes": slot.homes, "moving": map.is_moving(slot)})
+    });
+    described.collect()
+}
+
+fn locate(map: &Map, key: &[u8]) -> Value {
+    let position = Position::of(key);
+    let members = map.range_at(position).members().iter().sorted_by_key(|member| !member.home);
+    let (replicas, states): (Vec<_>, Vec<_>) =
+        members.map(|member| (&member.cell, format!("{:?}", member.status).to_lowercase())).unzip();
+    json!({"position": position.to_string(), "slot": map.slot_at(position).id, "replicas": replicas, "states": states})
+}
+
+fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> {
+    check_readable(session, key)?;
+    let info = match session.service.executor.replica.execute(&[key], Access::Read, now, |keys, _| key_info(keys[0])) {
+        Ok(executed) => {
+            session.replies.depend_on(executed.lsn);
+            executed.value
+        }
+        Err(cellmesh_replica::Refusal::NotServed) => KeyInfo::default(),
+        Err(refusal) => return Err(Failure::from(refusal).into()),
+    };
+    Ok(as_json(json!({"value_bytes": info.value_bytes, "metadata_bytes": info.metadata_bytes})))
+}
+
+fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
+    let mut walk = Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)?;
+    walk.filter.has_conflicts = true;
+    Ok(session.task(async |port| {
+        let page = walk.run(&port).await?;
+        let keys = page.keys.iter().map(|key| String::from_utf8_lossy(key)).collect_vec();
+        Ok(as_json(json!({"cursor": page.next.unwrap_or_default().0.to_string(), "keys": keys})).into())
+    }))
+}
+
+/// A `MESH` command that changes the map.
+#[derive(Debug)]
+pub(crate) enum MapCommand {
+    Change(Change),
+    /// A split at a position that the slot's data has yet to give.
+    Halve(SlotId),
+}
+
+impl MapCommand {
+    /// Reads the arguments after `MESH`. The error is the reply's text.
+    pub fn parse(args: &[&[u8]]) -> Result<Self, String> {
+        let cell = |name: &[u8]| CellId::from(&*quoted(name));
+        let stretch = |what: &[u8]| Stretch::parse(what).map_err(|error| format!("ERR {error}"));
+        let number = |arg: &[u8]| parse_integer(arg).ok_or_else(|| format!("ERR '{}' is not an integer", quoted(arg)));
+        let slot =
+            |id: &[u8]| SlotId::try_from(number(id)?).map_err(|_| format!("ERR there is no slot {}", quoted(id)));
+        let (subcommand, rest) = args.split_first().ok_or("ERR MESH needs a subcommand")?;
+        let change = match (&*keyword(subcommand), rest) {
+            ("split", [id]) => return Ok(Self::Halve(slot(id)?)),
+            ("split", [id, at]) => {
+                Change::Split { slot: slot(id)?, at: quoted(at).parse().map_err(|cause| format!("ERR {cause}"))? }
+            }
+            ("move", [id, from, to]) => Change::Move { slot: slot(id)?, from: cell(from), to: cell(to) },
+            ("hold", [name, what]) => Change::Hold(cell(name), stretch(what)?),
+            ("release", [name, what]) => Change::Release(cell(name), stretch(what)?),
+            ("drain", [name]) => Change::Drain(cell(name)),
+            ("retire", [name]) => Change::Retire(cell(name)),
+            ("admit", [name]) => Change::Admit(cell(name)),
+            ("recover", [id]) => Change::Recover(slot(id)?),
+            ("priority", [what, priority]) => Change::Priority(stretch(what)?, number(priority)?),
+            ("balance", [switch]) if ["on", "off"].contains(&&*keyword(switch)) => {
+                Change::Balance(keyword(switch) == "on")
+            }
+            _ => return Err(format!("ERR unknown subcommand or wrong arguments for 'MESH {}'", quoted(subcommand))),
+        };
+        Ok(Self::Change(change))
+    }
+}
+
+async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Vec<Blob>) -> Result<Ending, Failure> {
+    let change = match command {
+        MapCommand::Change(change) => change,
+        MapCommand::Halve(slot) => {
+            let stretch = map.slot(slot).ok_or_else(|| format!("ERR {}", Refusal::NoSuchSlot(slot)))?.stretch;
+            let at = median(&port, &map, slot, stretch).await.unwrap_or(stretch.middle());
+            args.push(at.to_string().as_bytes().into());
+            Change::Split { slot, at }
+        }
+    };
+    let executor = &port.service.executor;
+    if !executor.is_field() {
+        return Ok(propose(executor.host.clone(), change).await.into());
+    }
+    // The core checks the client's password itself, so a field cell's certificate alone changes nothing.
+    let linked = executor.view.load().linked.clone();
+    let core = linked.into_iter().find(|name| map.cell(name).is_some_and(|cell| cell.is_core()));
+    let core = core.ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
+    let reply = port.run(Job { is_write: true, ..Job::ask(Work::Change(args), core) }).await.into_reply()?;
+    Ok(Ending::Encoded(reply, Lsn::default()))
+}
+
+/// The position that halves the slot's data, by the first of its homes that answers.
+async fn median(port: &Port, map: &Map, slot: SlotId, stretch: Stretch) -> Option<Position> {
+    let executor = &port.service.executor;
+    for home in map.slot(slot)?.homes.iter().sorted_by_key(|home| **home != executor.cell) {
+        let job = match *home == executor.cell {
+            true => Job::read(Work::Median(stretch), stretch.start),
+            false => Job::ask(Work::Median(stretch), home.clone()),
+        };
+        if let Ok(median) = port.fetch(job).await {
+            return median;
+        }
+    }
+    None
+}
+
+pub(crate) async fn propose(host: Arc<dyn Host>, change: Change) -> Reply {
+    match host.propose(change).await {
+        Ok(()) => Reply::OK,
+        Err(error @ ProposalError::NoMajority) => Reply::error(format!("UNCERTAIN {error}")),
+        Err(error) => Reply::error(format!("ERR {error}")),
+    }
+}

@@ -1,0 +1,185 @@
+//! The commands that belong to the connection or the cluster, not to a key's type.
+
+mod client;
+mod keyspace;
+mod mesh;
+mod once;
+mod server;
+mod transaction;
+mod wait;
+
+use std::borrow::Cow;
+
+use cellmesh_crdt::Now;
+use cellmesh_resp::{Reply, parse_integer};
+use cellmesh_types::Command;
+use itertools::Itertools;
+pub(crate) use mesh::{MapCommand, propose};
+pub(crate) use transaction::Transaction;
+
+use crate::access::Action;
+use crate::connection::{Next, Session};
+
+pub(crate) const NOT_AUTHENTICATED: Reply = error("NOAUTH Authentication required.");
+const SYNTAX: Reply = error("ERR syntax error");
+
+/// Gets the arguments after the command's name. An error is the reply.
+type Handler = fn(&mut Session, &[&[u8]], Now) -> Result<Next, Reply>;
+
+/// When a command may run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Timing {
+    /// It has no effect, so it can be answered at any time, also as a step of a transaction.
+    Anytime,
+    /// It opens or ends a transaction, or sees to its own place.
+    Control,
+    /// Once every earlier command has ended, and never inside a transaction.
+    Alone,
+}
+
+pub(crate) struct Builtin {
+    pub name: &'static str,
+    /// As for data commands: the name counts, and a negative number is a least one.
+    arity: i32,
+    categories: [&'static str; 2],
+    timing: Timing,
+    handler: Handler,
+}
+
+const CONNECTION: [&str; 2] = ["connection"; 2];
+const TRANSACTION: [&str; 2] = ["transaction"; 2];
+const ADMIN: [&str; 2] = ["admin", "dangerous"];
+const READ_KEYS: [&str; 2] = ["read", "keyspace"];
+const WRITE_KEYS: [&str; 2] = ["write", "dangerous"];
+
+const BUILTINS: &[Builtin] = &[
+    Builtin::new("ping", -1, CONNECTION, Timing::Anytime, client::ping),
+    Builtin::new("multi", 1, TRANSACTION, Timing::Control, transaction::multi),
+    Builtin::new("exec", 1, TRANSACTION, Timing::Control, transaction::exec),
+    Builtin::new("discard", 1, TRANSACTION, Timing::Control, transaction::discard),
+    Builtin::new("unwatch", 1, TRANSACTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
+    Builtin::new("mesh", -2, ADMIN, Timing::Control, mesh::mesh),
+    Builtin::new("wait", 3, CONNECTION, Timing::Alone, wait::wait),
+    Builtin::new("auth", -2, CONNECTION, Timing::Alone, client::auth),
+    Builtin::new("hello", -1, CONNECTION, Timing::Alone, client::hello),
+    Builtin::new("client", -2, CONNECTION, Timing::Anytime, client::client),
+    Builtin::new("echo", 2, CONNECTION, Timing::Anytime, |_, args, _| Ok(Reply::bulk(args[0]).into())),
+    Builtin::new("select", 2, CONNECTION, Timing::Anytime, client::select),
+    Builtin::new("quit", -1, CONNECTION, Timing::Control, client::quit),
+    Builtin::new("reset", 1, CONNECTION, Timing::Control, client::reset),
+    Builtin::new("acl", -2, ADMIN, Timing::Anytime, client::acl),
+    Builtin::new("command", -1, CONNECTION, Timing::Anytime, server::command),
+    Builtin::new("config", -2, ADMIN, Timing::Anytime, server::config),
+    Builtin::new("info", -1, ["dangerous"; 2], Timing::Anytime, server::info),
+    Builtin::new("time", 1, CONNECTION, Timing::Anytime, server::time),
+    Builtin::new("scan", -2, READ_KEYS, Timing::Alone, keyspace::scan),
+    Builtin::new("keys", 2, ["read", "dangerous"], Timing::Alone, keyspace::keys),
+    Builtin::new("randomkey", 1, READ_KEYS, Timing::Alone, keyspace::random_key),
+    Builtin::new("dbsize", 1, READ_KEYS, Timing::Alone, keyspace::size),
+    Builtin::new("flushall", -1, WRITE_KEYS, Timing::Alone, keyspace::flush),
+    Builtin::new("flushdb", -1, WRITE_KEYS, Timing::Alone, keyspace::flush),
+];
+
+/// These need no password, as in Redis.
+const OPEN_TO_STRANGERS: [&str; 4] = ["auth", "hello", "quit", "reset"];
+
+impl Builtin {
+    const fn new(
+        name: &'static str,
+        arity: i32,
+        categories: [&'static str; 2],
+        timing: Timing,
+        handler: Handler,
+    ) -> Self {
+        Self { name, arity, categories, timing, handler }
+    }
+
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        BUILTINS.iter()
+    }
+
+    fn find(name: &[u8]) -> Option<&'static Self> {
+        Self::all().find(|builtin| builtin.name.as_bytes().eq_ignore_ascii_case(name))
+    }
+
+    pub fn action<'a>(&self, subcommand: &'a [u8]) -> Action<'a> {
+        let categories = match (self.name, &*keyword(subcommand)) {
+            ("mesh", "status" | "slots" | "locate" | "conflicts" | "keyinfo") => ["read"; 2],
+            ("mesh", "reads" | "once") | ("acl", "whoami") => CONNECTION,
+            _ => self.categories,
+        };
+        Action { name: self.name, subcommand, categories }
+    }
+
+    pub fn mesh_action(subcommand: &[u8]) -> Action<'_> {
+        Self::find(b"mesh").expect("MESH is in the table").action(subcommand)
+    }
+
+    fn admit(&self, session: &Session, args: &[&[u8]]) -> Result<(), Reply> {
+        let wanted = self.arity.unsigned_abs() as usize;
+        if args.len() < wanted || (self.arity > 0 && args.len() > wanted) {
+            return Err(wrong_arity(self.name));
+        }
+        if OPEN_TO_STRANGERS.contains(&self.name) {
+            return Ok(());
+        }
+        let action = self.action(args.get(1).copied().unwrap_or_default());
+        session.user.as_ref().ok_or(NOT_AUTHENTICATED)?.check(action).map_err(Reply::error)
+    }
+}
+
+/// Runs a builtin, or queues any command of a transaction. `data` is the data command of that name, if there is one.
+pub(crate) fn run(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]], now: Now) -> Next {
+    if let Some(command) = data {
+        return transaction::queue_command(session, command, args).into();
+    }
+    let builtin = Builtin::find(args[0]).ok_or_else(|| unknown_command(args));
+    let builtin = match builtin.and_then(|builtin| builtin.admit(session, args).map(|()| builtin)) {
+        Ok(builtin) => builtin,
+        Err(reply) => return transaction::refuse(session, reply).into(),
+    };
+    let run = |session: &mut Session| (builtin.handler)(session, &args[1..], now).unwrap_or_else(Next::Reply);
+    match (builtin.timing, session.transaction.is_some()) {
+        (Timing::Alone, true) => transaction::refuse(session, transaction::NOT_ALLOWED).into(),
+        (Timing::Alone, false) if !session.is_settled() => Next::Later,
+        (Timing::Anytime, true) => match run(session) {
+            Next::Reply(reply) => transaction::queue_reply(session, &reply).into(),
+            other => other,
+        },
+        _ => run(session),
+    }
+}
+
+const fn error(text: &'static str) -> Reply {
+    Reply::Error(Cow::Borrowed(text))
+}
+
+/// An argument that names something, in lower case. No such name is longer than what this keeps.
+fn keyword(arg: &[u8]) -> String {
+    quoted(arg).to_ascii_lowercase()
+}
+
+/// The start of an argument, for an error's text.
+fn quoted(arg: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&arg[..arg.len().min(128)])
+}
+
+fn integer(arg: &[u8]) -> Result<i64, Reply> {
+    parse_integer(arg).ok_or(error("ERR value is not an integer or out of range"))
+}
+
+fn wrong_arity(name: &str) -> Reply {
+    Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
+}
+
+fn unknown_command(args: &[&[u8]]) -> Reply {
+    if args[0].eq_ignore_ascii_case(b"watch") {
+        return error("ERR WATCH is not supported: other cells write too, so it could not act as a lock");
+    }
+    let first_args = args[1..].iter().take(8).map(|arg| format!("'{}' ", quoted(arg))).join("");
+    Reply::error(format!("ERR unknown command '{}', with args beginning with: {first_args}", quoted(args[0])))
+}
+
+fn unknown_subcommand(command: &str, subcommand: &[u8]) -> Reply {
+    Reply::error(format!("ERR unknown subcommand or wrong number of arguments for '{command} {}'", quoted(subcommand)))
+}

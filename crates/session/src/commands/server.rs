@@ -1,0 +1,126 @@
+//! What stock clients and tools ask a Redis server about itself.
+
+use std::fmt::Write;
+use std::sync::atomic::Ordering;
+
+use cellmesh_crdt::Now;
+use cellmesh_resp::Reply;
+use cellmesh_types::{Command, glob_matches};
+use itertools::Itertools;
+
+use super::{Builtin, error, keyword, unknown_subcommand};
+use crate::access::Action;
+use crate::connection::{Next, Session};
+
+/// The release of Redis whose replies the commands follow. Clients choose features by it.
+pub(super) const REDIS_VERSION: &str = "7.2.4";
+
+pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    let parts = [now.unix_ms / 1000, now.unix_ms % 1000 * 1000];
+    Ok(Reply::Array(parts.map(|part| Reply::bulk(part.to_string())).into()).into())
+}
+
+pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    let (executor, counts) = (&session.service.executor, &session.service.counts);
+    let server = format!(
+        "redis_version:{REDIS_VERSION} server_name:cellmesh cellmesh_version:{} redis_mode:standalone cell:{} uptime_in_seconds:{}",
+        env!("CARGO_PKG_VERSION"),
+        executor.cell,
+        now.uptime.as_secs()
+    );
+    let stats = format!(
+        "total_connections_received:{} total_commands_processed:{}",
+        counts.sessions_opened.load(Ordering::Relaxed),
+        counts.commands.load(Ordering::Relaxed)
+    );
+    let sections = [
+        ("Server", server),
+        ("Clients", format!("connected_clients:{}", counts.connections.load(Ordering::Relaxed))),
+        ("Memory", format!("used_memory:{}", executor.replica.cache_bytes())),
+        ("Persistence", "loading:0 aof_enabled:1".into()),
+        ("Stats", stats),
+        ("Replication", "role:master".into()),
+        ("Cluster", "cluster_enabled:0".into()),
+    ];
+    let wanted = args.iter().map(|arg| keyword(arg)).collect_vec();
+    let is_wanted = |title: &str| {
+        wanted.is_empty()
+            || wanted.iter().any(|word| ["all", "default", "everything", &title.to_lowercase()].contains(&&**word))
+    };
+    let mut text = String::new();
+    for (title, fields) in sections.iter().filter(|(title, _)| is_wanted(title)) {
+        let _ = write!(text, "# {title}\r\n{}\r\n\r\n", fields.replace(' ', "\r\n"));
+    }
+    Ok(Reply::Text(text).into())
+}
+
+pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let config = &session.service.config;
+    let settings = [
+        ("appendfsync", "always".into()),
+        ("appendonly", "yes".into()),
+        ("databases", "1".into()),
+        ("maxclients", config.connections_max.to_string()),
+        ("maxmemory-policy", "noeviction".into()),
+        ("proto-max-bulk-len", config.request.arg_bytes_max.to_string()),
+        ("save", String::new()),
+        ("timeout", "0".into()),
+    ];
+    match (&*keyword(args[0]), &args[1..]) {
+        ("get", patterns @ [_, ..]) => {
+            let is_wanted =
+                |name: &str| patterns.iter().any(|pattern| glob_matches(keyword(pattern).as_bytes(), name.as_bytes()));
+            let found = settings.into_iter().filter(|(name, _)| is_wanted(name));
+            Ok(Reply::Map(found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value))).collect()).into())
+        }
+        ("set", [_, _, ..]) => Err(error("ERR settings cannot be changed over a connection")),
+        _ => Err(unknown_subcommand("CONFIG", args[0])),
+    }
+}
+
+pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let names = || Command::all().map(|command| command.name).chain(Builtin::all().map(|builtin| builtin.name));
+    let subcommand = args.first().map_or_else(|| "info".into(), |arg| keyword(arg));
+    let reply = match (&*subcommand, args.get(1..).unwrap_or_default()) {
+        ("info", []) => Reply::Array(names().map(|name| describe(name.as_bytes()).into()).collect()),
+        ("info", wanted) => Reply::Array(wanted.iter().map(|name| describe(name).into()).collect()),
+        ("count", []) => Reply::count(names().count()),
+        ("list", []) => Reply::Array(names().map(Reply::bulk).collect()),
+        ("docs", _) => Reply::Map(Vec::new()),
+        ("getkeys", call @ [name, ..]) => {
+            let command = Command::find(name).ok_or(error("ERR The command has no key arguments"))?;
+            Reply::Array(command.key_positions(call).map(|index| Reply::bulk(call[index])).collect())
+        }
+        _ => return Err(unknown_subcommand("COMMAND", subcommand.as_bytes())),
+    };
+    Ok(reply.into())
+}
+
+/// One entry of `COMMAND INFO`: name, arity, flags, first key, last key, key step, categories, and three empty lists.
+fn describe(name: &[u8]) -> Option<Reply> {
+    let (action, arity, flag, keys) = match Command::find(name) {
+        Some(command) => {
+            let flag = if command.is_write { "write" } else { "readonly" };
+            (Action::of(command), command.arity, flag, key_layout(command))
+        }
+        None => Builtin::find(name).map(|builtin| (builtin.action(b""), builtin.arity, "stale", [0; 3]))?,
+    };
+    let categories = action.categories.iter().dedup().map(|category| Reply::Status(format!("@{category}").into()));
+    let mut entry = vec![Reply::bulk(action.name), i64::from(arity).into(), Reply::Set(vec![Reply::status(flag)])];
+    entry.extend(keys.map(Reply::Integer));
+    entry.push(Reply::Set(categories.collect()));
+    entry.extend(std::iter::repeat_n(Reply::Set(Vec::new()), 3));
+    Some(Reply::Array(entry))
+}
+
+/// The first key, the last key and the step, read off where the keys of a long call would be.
+fn key_layout(command: &Command) -> [i64; 3] {
+    const ARG_COUNT: usize = 13;
+    let positions = command.key_positions(&[&b""[..]; ARG_COUNT]).map(|index| index as i64).collect_vec();
+    match positions[..] {
+        [] => [0; 3],
+        [only] => [only, only, 1],
+        [first, last] => [first, last, 1],
+        [first, second, .., last] => [first, last + (second - first) - 1 - ARG_COUNT as i64, second - first],
+    }
+}

@@ -1,0 +1,111 @@
+//! `MULTI` and `EXEC`: commands are collected, and then run by one replica with all their keys locked.
+
+use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_resp::{Protocol, Reply};
+use cellmesh_types::Command;
+
+use super::{error, once};
+use crate::connection::{Next, Session};
+use crate::forward::{Goal, Job};
+use crate::work::{Script, Step, Work, encode_reply, encode_request};
+
+pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
+const QUEUED: Reply = Reply::status("QUEUED");
+
+#[derive(Debug, Default)]
+pub(crate) struct Transaction {
+    steps: Vec<Step>,
+    positions: Vec<Position>,
+    is_write: bool,
+    bytes: usize,
+    /// Whether a command was refused, which makes `EXEC` run none.
+    is_spoiled: bool,
+}
+
+impl Transaction {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
+        self.positions.extend(keys.iter().map(|key| Position::of(key)));
+        self.is_write |= command.is_write;
+        self.add(Step::Command(encode_request(args)));
+    }
+
+    fn add(&mut self, step: Step) {
+        self.bytes += step.bytes() + size_of::<Step>();
+        self.steps.push(step);
+    }
+
+    pub(super) fn into_job(self, is_transaction: bool, token: Option<Blob>) -> Job {
+        let work = Work::Script(Box::new(Script { steps: self.steps, is_transaction, token }));
+        Job { work, positions: self.positions.into(), is_write: self.is_write, goal: Goal::Run }
+    }
+}
+
+pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    if session.transaction.is_some() {
+        return Err(error("ERR MULTI calls can not be nested"));
+    }
+    session.transaction = Some(Transaction::default());
+    Ok(Reply::OK.into())
+}
+
+pub(super) fn discard(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    session.transaction.take().ok_or(error("ERR DISCARD without MULTI"))?;
+    Ok(Reply::OK.into())
+}
+
+pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
+    exec_with(session, None, now)
+}
+
+pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) -> Result<Next, Reply> {
+    let transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    if transaction.is_spoiled {
+        return Err(error("EXECABORT Transaction discarded because of previous errors."));
+    }
+    if !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
+        session.transaction = Some(transaction);
+        return Ok(Next::Later);
+    }
+    let job = transaction.into_job(true, token.clone());
+    Ok(match token.filter(|_| job.is_write) {
+        Some(token) => once::start(session, token, job, now),
+        None => session.run_job(job, now),
+    })
+}
+
+pub(super) fn queue_command(session: &mut Session, command: &Command, args: &[&[u8]]) -> Reply {
+    match session.admit(command, args) {
+        Ok(keys) => queue(session, |transaction| transaction.add_command(command, args, &keys)),
+        Err(reply) => refuse(session, reply),
+    }
+}
+
+pub(super) fn queue_reply(session: &mut Session, reply: &Reply) -> Reply {
+    queue(session, |transaction| transaction.add(Step::Answered(encode_reply(reply, Protocol::Resp3))))
+}
+
+fn queue(session: &mut Session, add: impl FnOnce(&mut Transaction)) -> Reply {
+    let bytes_max = session.service.config.request.request_bytes_max;
+    if let Some(transaction) = session.transaction.as_mut().filter(|transaction| !transaction.is_spoiled) {
+        add(transaction);
+        if transaction.bytes > bytes_max {
+            return refuse(
+                session,
+                Reply::error(format!("ERR the transaction is larger than the limit of {bytes_max} bytes")),
+            );
+        }
+    }
+    QUEUED
+}
+
+/// Passes on a command's refusal, which spoils the transaction if there is one.
+pub(super) fn refuse(session: &mut Session, reply: Reply) -> Reply {
+    if let Some(transaction) = &mut session.transaction {
+        *transaction = Transaction { is_spoiled: true, ..Transaction::default() };
+    }
+    reply
+}

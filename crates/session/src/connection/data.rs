@@ -1,0 +1,118 @@
+//! Data commands: run here when their keys allow it, and turned into jobs when they do not.
+
+use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_replica::Refusal;
+use cellmesh_resp::Reply;
+use cellmesh_types::{Command, KeyCopy, KeyNames};
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::split::{Join, Split};
+use super::{Ending, Next, Session};
+use crate::commands::NOT_AUTHENTICATED;
+use crate::forward::{Failure, Goal, Job, Outcome, Written};
+use crate::work::{Work, encode_request};
+
+impl Session {
+    /// The command's distinct keys, if this session may run it.
+    #[inline]
+    pub fn admit<'a>(&self, command: &Command, args: &[&'a [u8]]) -> Result<KeyNames<'a>, Reply> {
+        command.check_arity(args.len())?;
+        let keys = command.keys(args);
+        self.user.as_ref().ok_or(NOT_AUTHENTICATED)?.check_command(command, &keys).map_err(Reply::error)?;
+        let bytes_max = self.service.config.key_bytes_max;
+        if keys.iter().any(|key| key.len() > bytes_max) {
+            return Err(Reply::error(format!("ERR a key is longer than the limit of {bytes_max} bytes")));
+        }
+        Ok(keys)
+    }
+
+    #[inline]
+    pub fn run_data(&mut self, command: &'static Command, args: &[&[u8]], now: Now) -> Next {
+        let keys = match self.admit(command, args) {
+            Ok(keys) => keys,
+            Err(reply) => return reply.into(),
+        };
+        let positions: SmallVec<[Position; 2]> = keys.iter().map(|key| Position::of(key)).collect();
+        if self.is_local(&positions) {
+            let executor = &self.service.executor;
+            match executor.run_command(command, args, &keys, now) {
+                Ok(executed) => {
+                    if let Some((dot, hull)) = executed.dot.zip(Written::hull(&positions)) {
+                        self.writes.note(&executor.cell, dot, hull, &self.table);
+                    }
+                    self.replies.depend_on(executed.lsn);
+                    return executed.value.into();
+                }
+                Err(Refusal::Busy) => {
+                    self.wake_at = Some(now.uptime + self.service.config.tick);
+                    return Next::Later;
+                }
+                Err(Refusal::NotServed) => self.is_diverted = true,
+                Err(refusal) => return Reply::from(Failure::from(refusal)).into(),
+            }
+        }
+        if !self.is_one_range(&positions) {
+            if let Some(split) = Split::of(command, args, &self.table) {
+                return self.run_split(split, command.is_write, now);
+            }
+            if !command.is_write {
+                return self.run_on_copies(command, args, &keys);
+            }
+        }
+        let work = Work::Command(encode_request(args));
+        self.run_job(Job { work, positions, is_write: command.is_write, goal: Goal::Run }, now)
+    }
+
+    /// Whether the job would run here, without the router.
+    pub fn is_local(&self, positions: &[Position]) -> bool {
+        positions.iter().all(|position| !self.is_diverted && self.table.is_local(*position))
+    }
+
+    /// Whether a job on these positions may be started now.
+    pub fn can_start(&self, positions: &[Position]) -> bool {
+        self.is_settled() || self.is_one_range(positions) || self.is_local(positions)
+    }
+
+    fn is_one_range(&self, positions: &[Position]) -> bool {
+        positions.iter().map(|position| self.table.index_of(*position)).all_equal()
+    }
+
+    /// Starts a job whose reply is the command's. One over several ranges keeps its place by running alone.
+    pub fn run_job(&mut self, job: Job, now: Now) -> Next {
+        if !self.can_start(&job.positions) {
+            return Next::Later;
+        }
+        if self.is_one_range(&job.positions) {
+            self.queue([job], Join::Single, now);
+            return Next::Queued;
+        }
+        self.task(async |port| Ok(Ending::Encoded(port.run(job).await.into_reply()?, Default::default())))
+    }
+
+    fn run_split(&mut self, Split { jobs, join }: Split, is_write: bool, now: Now) -> Next {
+        if !is_write {
+            self.queue(jobs, join, now);
+            return Next::Queued;
+        }
+        // An error says that nothing was written, so no part starts until every part has a replica.
+        self.task(async |port| {
+            for outcome in port.run_all(jobs.iter().map(Job::choice).collect()).await {
+                if let Outcome::Failed(failure) = outcome {
+                    return Err(failure);
+                }
+            }
+            Ok(Ending::Jobs(jobs, join))
+        })
+    }
+
+    /// Runs a read such as `EDGE.PATH` on copies of keys that may each come from another cell.
+    fn run_on_copies(&mut self, command: &'static Command, args: &[&[u8]], keys: &[&[u8]]) -> Next {
+        let jobs = keys.iter().map(|&key| Job::read(Work::Copy(key.into()), Position::of(key))).collect();
+        let args: Vec<Blob> = args.iter().map(|&arg| arg.into()).collect();
+        self.task(async move |port| {
+            let copies: Vec<KeyCopy> = port.run_all(jobs).await.into_iter().map(Outcome::into_value).try_collect()?;
+            Ok(command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies).into())
+        })
+    }
+}

@@ -1,0 +1,187 @@
+//! One client connection: bytes in, bytes out.
+
+mod data;
+mod replies;
+mod session;
+mod split;
+mod task;
+mod writes;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::Now;
+use cellmesh_replica::Lsn;
+use cellmesh_resp::{Reply, RequestParser};
+pub(crate) use session::{Next, ReadMode, Session};
+pub(crate) use task::{Ending, Port};
+pub(crate) use writes::Unconfirmed;
+
+use crate::Service;
+
+/// A buffer that has grown beyond this is freed once it is empty.
+const IDLE_BUFFER_BYTES_MAX: usize = 16 << 10;
+
+/// A client's connection, which is one session. Replies come in the order of the requests.
+pub struct Connection {
+    session: Session,
+    parser: RequestParser,
+    /// Requests that have not run yet, from `input_start` on.
+    input: Vec<u8>,
+    input_start: usize,
+    /// Whether the buffered input ends in the middle of its first request.
+    needs_input: bool,
+    /// When the client stopped sending.
+    ended_at: Option<Duration>,
+    /// Whether it is to be closed without sending the rest.
+    is_dropped: bool,
+    /// Its part of the cell's buffer budget.
+    charged_bytes: usize,
+}
+
+impl Connection {
+    /// A new connection from this address. One too many is told so, and is finished at once.
+    pub fn new(service: Arc<Service>, address: String) -> Self {
+        let is_over_limit =
+            service.counts.connections.fetch_add(1, Ordering::Relaxed) >= service.config.connections_max;
+        let mut session = Session::new(service, address);
+        if is_over_limit {
+            session.close_with(&Reply::error("ERR max number of clients reached"));
+        }
+        let (parser, input) = Default::default();
+        Self {
+            session,
+            parser,
+            input,
+            input_start: 0,
+            needs_input: true,
+            ended_at: None,
+            is_dropped: false,
+            charged_bytes: 0,
+        }
+    }
+
+    /// Takes the client's next bytes, if any, and runs all that can run. It may read the disk.
+    ///
+    /// Call it again when `waker` is woken, when the returned uptime has come, and when [`Self::sent`] says so.
+    pub fn poll(&mut self, bytes: &[u8], waker: &Waker, now: Now) -> Option<Duration> {
+        self.session.begin_turn(waker, now);
+        if self.input.is_empty() {
+            let used = self.run(bytes, waker, now);
+            self.input.extend_from_slice(&bytes[used..]);
+        } else {
+            let mut input = std::mem::take(&mut self.input);
+            input.extend_from_slice(bytes);
+            self.input_start += self.run(&input[self.input_start..], waker, now);
+            // Moving the rest only when it is the smaller half keeps a long pipeline linear.
+            if self.input_start >= input.len() / 2 {
+                input.drain(..std::mem::take(&mut self.input_start));
+            }
+            if !input.is_empty() || input.capacity() <= IDLE_BUFFER_BYTES_MAX {
+                self.input = input;
+            }
+        }
+        let wake_at = self.session.end_turn(waker, now);
+        self.charge();
+        let gives_up_at =
+            self.ended_at.filter(|_| self.session.has_task()).map(|at| at + self.session.service.config.linger);
+        self.is_dropped |= gives_up_at.is_some_and(|at| now.uptime >= at);
+        wake_at.into_iter().chain(gives_up_at).min()
+    }
+
+    /// Runs requests from the start of `input`, and returns how many bytes they took.
+    fn run(&mut self, input: &[u8], waker: &Waker, now: Now) -> usize {
+        let (mut used, mut count) = (0, 0);
+        self.needs_input = false;
+        while self.session.can_take_command() {
+            if count == self.session.service.config.commands_per_poll_max {
+                waker.wake_by_ref();
+                break;
+            }
+            self.parser.limits = self.session.request_limits();
+            match self.parser.parse(&input[used..]) {
+                Ok(Some(request)) if self.session.run(&request.args, waker, now) => used += request.length,
+                Ok(Some(_)) => break,
+                Ok(None) => {
+                    self.needs_input = true;
+                    break;
+                }
+                Err(error) => self.session.close_with(&Reply::error(format!("ERR {error}"))),
+            }
+            count += 1;
+        }
+        if count > 0 {
+            self.session.service.counts.commands.fetch_add(count as u64, Ordering::Relaxed);
+        }
+        if self.session.is_closing() { input.len() } else { used }
+    }
+
+    /// The client has stopped sending. What it sent is still answered.
+    pub fn handle_end(&mut self, now: Now) {
+        self.ended_at.get_or_insert(now.uptime);
+    }
+
+    /// Whether the driver should read from the client.
+    ///
+    /// Some clients send a whole pipeline before they read, so one whose replies pile up is read on, up to the budget.
+    pub fn wants_input(&self) -> bool {
+        let has_room = self.input.len() - self.input_start < self.session.service.config.buffered_bytes_free;
+        self.ended_at.is_none() && (has_room || self.needs_input || self.session.replies.is_backed_up())
+    }
+
+    /// The bytes that may go to the client now.
+    pub fn output(&mut self) -> &[u8] {
+        self.session.replies.sendable(self.session.service.executor.replica.synced())
+    }
+
+    /// The first `count` bytes of the output have gone. Returns whether that calls for a [`Self::poll`].
+    pub fn sent(&mut self, count: usize) -> bool {
+        let was_full = self.session.replies.is_full();
+        self.session.replies.consume(count);
+        if self.charged_bytes > 0 {
+            self.charge();
+        }
+        was_full && !self.session.replies.is_full()
+    }
+
+    /// The place in the log that further output waits for.
+    pub fn awaited_lsn(&self) -> Option<Lsn> {
+        self.session.replies.awaited_lsn()
+    }
+
+    /// Whether the driver should close the connection.
+    pub fn is_finished(&self) -> bool {
+        let is_ending = self.session.is_closing() || (self.ended_at.is_some() && self.needs_input);
+        self.is_dropped || (is_ending && !self.session.has_task() && self.session.replies.is_empty())
+    }
+
+    /// Keeps the cell's count of buffered bytes, and gives up on the connection that takes it over the budget.
+    fn charge(&mut self) {
+        let Service { config, counts, .. } = &*self.session.service;
+        let buffered = self.input.len() + self.session.buffered_bytes();
+        let (bytes, earlier) = (buffered.saturating_sub(config.buffered_bytes_free), self.charged_bytes);
+        if bytes == earlier {
+            return;
+        }
+        self.charged_bytes = bytes;
+        // Wrapping, this also subtracts.
+        let others = counts.buffered_bytes.fetch_add(bytes.wrapping_sub(earlier), Ordering::Relaxed) - earlier;
+        if bytes > earlier && others + bytes > config.buffered_bytes_max {
+            let complaint =
+                format!("ERR the cell's clients have filled its {} bytes of buffers", config.buffered_bytes_max);
+            self.is_dropped = !self.session.replies.is_empty() || self.session.has_task();
+            (self.input, self.input_start) = (Vec::new(), 0);
+            self.session.close_with(&Reply::error(complaint));
+        }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let counts = &self.session.service.counts;
+        counts.connections.fetch_sub(1, Ordering::Relaxed);
+        counts.buffered_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
+    }
+}

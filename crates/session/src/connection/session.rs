@@ -1,0 +1,288 @@
+//! A session's state, and the order in which its commands may run.
+//!
+//! Commands on different ranges overlap: one that runs here does not wait for an earlier one that was forwarded.
+//! Commands on one range keep their order, because they all take the same way.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_resp::{Protocol, Reply, RequestLimits};
+use cellmesh_types::Command;
+
+use super::replies::Replies;
+use super::split::Join;
+use super::task::{Ending, Port, Progress, Task};
+use super::writes::Writes;
+use crate::Service;
+use crate::access::User;
+use crate::commands::{self, Transaction};
+use crate::forward::{Failure, Goal, Job, Outcome, SessionId, Table, Ticket};
+
+/// What a session's reads do when a backlog may hold a newer value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ReadMode {
+    #[default]
+    Merged,
+    Local,
+    Strict,
+}
+
+/// What became of a command.
+pub(crate) enum Next {
+    Reply(Reply),
+    /// Its reply, or a place for it, is in the queue.
+    Queued,
+    Task(Task),
+    /// It has not run, and must be offered again.
+    Later,
+}
+
+impl From<Reply> for Next {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(reply)
+    }
+}
+
+pub(crate) struct Session {
+    pub service: Arc<Service>,
+    pub id: SessionId,
+    pub address: String,
+    pub user: Option<Arc<User>>,
+    pub protocol: Protocol,
+    pub name: Option<Blob>,
+    pub read_mode: ReadMode,
+    pub transaction: Option<Transaction>,
+    pub writes: Writes,
+    pub replies: Replies,
+    /// The table that commands run by. It changes only while nothing is outstanding, or a later command could run
+    /// here before an earlier one that waits in the router.
+    pub(super) table: Arc<Table>,
+    is_table_stale: bool,
+    /// Whether a command that was to run here went to the router, so that later ones must follow it there.
+    pub(super) is_diverted: bool,
+    pub(super) wake_at: Option<Duration>,
+    task: Option<Task>,
+    /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
+    task_step: u64,
+    /// Jobs for the router, which gets them together at the end of the turn.
+    outbox: Vec<(Ticket, Job)>,
+    outcomes: Vec<(Ticket, Outcome)>,
+    outstanding_count: usize,
+    is_known_to_router: bool,
+    is_closing: bool,
+}
+
+impl Session {
+    pub fn new(service: Arc<Service>, address: String) -> Self {
+        Self {
+            id: service.counts.sessions_opened.fetch_add(1, Ordering::Relaxed) + 1,
+            address,
+            user: service.executor.users.anonymous(),
+            protocol: Protocol::default(),
+            name: None,
+            read_mode: ReadMode::default(),
+            transaction: None,
+            writes: Writes::default(),
+            replies: Replies::new(service.config.output_bytes_max),
+            table: service.executor.table.load_full(),
+            is_table_stale: false,
+            is_diverted: false,
+            wake_at: None,
+            task: None,
+            task_step: 0,
+            outbox: Vec::new(),
+            outcomes: Vec::new(),
+            outstanding_count: 0,
+            is_known_to_router: false,
+            is_closing: false,
+            service,
+        }
+    }
+
+    /// Starts a new session on the same connection. Nothing may be outstanding.
+    pub fn reset(&mut self) {
+        let mut fresh = Self::new(self.service.clone(), self.address.clone());
+        std::mem::swap(&mut fresh.replies, &mut self.replies);
+        *self = fresh;
+    }
+
+    pub fn request_limits(&self) -> RequestLimits {
+        if self.user.is_some() { self.service.config.request } else { self.service.config.anonymous_request }
+    }
+
+    pub fn close_with(&mut self, reply: &Reply) {
+        self.replies.push(reply, self.protocol);
+        self.replies.end_batch();
+        (self.is_closing, self.transaction) = (true, None);
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.is_closing
+    }
+
+    pub fn has_task(&self) -> bool {
+        self.task.is_some()
+    }
+
+    /// Whether every earlier command has ended.
+    pub fn is_settled(&self) -> bool {
+        self.outstanding_count == 0
+    }
+
+    pub fn buffered_bytes(&self) -> usize {
+        self.replies.buffered_bytes() + self.transaction.as_ref().map_or(0, Transaction::bytes)
+    }
+
+    #[inline]
+    pub(super) fn can_take_command(&self) -> bool {
+        let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
+        !(self.is_closing || self.task.is_some() || self.is_table_stale || is_full)
+    }
+
+    pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
+        self.wake_at = None;
+        if !self.is_settled() {
+            let mut outcomes = std::mem::take(&mut self.outcomes);
+            self.service.router.lock().collect(self.id, &mut outcomes);
+            self.outstanding_count -= outcomes.len();
+            outcomes.drain(..).for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
+            self.outcomes = outcomes;
+        }
+        let latest = self.service.executor.table.load();
+        self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
+        if self.is_settled() {
+            self.is_diverted = false;
+            if std::mem::take(&mut self.is_table_stale) {
+                self.table = Arc::clone(&latest);
+            }
+        }
+        if !self.is_table_stale {
+            self.poll_task(waker, now);
+        }
+    }
+
+    pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+        if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
+            self.service.router.lock().handle_late_answers(&self.table, now);
+        }
+        if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
+            self.is_known_to_router = true;
+            self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
+            self.service.router.lock().submit((self.id, user, self.protocol), self.outbox.drain(..), waker, now);
+        }
+        self.replies.end_batch();
+        self.wake_at
+    }
+
+    /// Runs or starts one command. Returns false if it has to be offered again.
+    #[inline]
+    pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
+        let Some(name) = args.first() else { return true };
+        let next = match Command::find(name) {
+            Some(command) if self.transaction.is_none() => self.run_data(command, args, now),
+            command => commands::run(self, command, args, now),
+        };
+        match next {
+            Next::Reply(reply) => self.replies.push(&reply, self.protocol),
+            Next::Queued => {}
+            Next::Task(task) => {
+                self.task = Some(task);
+                self.poll_task(waker, now);
+            }
+            Next::Later => return false,
+        }
+        true
+    }
+
+    pub fn task<F>(&self, start: impl FnOnce(Port) -> F) -> Next
+    where
+        F: Future<Output = Result<Ending, Failure>> + Send + 'static,
+    {
+        Next::Task(Task::new(self.service.clone(), self.protocol, start))
+    }
+
+    fn poll_task(&mut self, waker: &Waker, now: Now) {
+        let Some(task) = &mut self.task else { return };
+        let ending = match task.poll(waker, now) {
+            Progress::Ended(ending) => ending,
+            Progress::Waiting { jobs, wake_at } => {
+                self.wake_at = wake_at;
+                if !jobs.is_empty() {
+                    // Jobs that run here end at once, but other connections get a turn between two steps.
+                    waker.wake_by_ref();
+                    self.task_step += 1;
+                }
+                return (0..)
+                    .zip(jobs)
+                    .for_each(|(index, job)| self.start(Ticket::Task(self.task_step, index), job, now));
+            }
+        };
+        (self.task, self.task_step) = (None, self.task_step + 1);
+        match ending {
+            Ending::Reply(reply) => self.replies.push(&reply, self.protocol),
+            Ending::Encoded(reply, lsn) => {
+                self.replies.depend_on(lsn);
+                self.replies.append(|out| out.extend_from_slice(&reply));
+            }
+            Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
+            Ending::Copies(copies) => {
+                self.writes.confirm(copies);
+                self.replies.push(&Reply::count(copies), self.protocol);
+            }
+        }
+    }
+
+    /// Starts the jobs that make up one reply.
+    pub(super) fn queue(&mut self, jobs: impl IntoIterator<Item = Job> + AsRef<[Job]>, join: Join, now: Now) {
+        let request_bytes = jobs.as_ref().iter().map(|job| job.work.request_bytes()).sum();
+        let number = self.replies.reserve(jobs.as_ref().len(), request_bytes, join, self.protocol);
+        (0..).zip(jobs).for_each(|(index, job)| self.start(Ticket::Reply(number, index), job, now));
+    }
+
+    /// Answers the command with the outcome of a job that has run here.
+    pub fn reply_with(&mut self, outcome: Outcome) -> Next {
+        let number = self.replies.reserve(1, 0, Join::Single, self.protocol);
+        self.deliver(Ticket::Reply(number, 0), outcome);
+        Next::Queued
+    }
+
+    fn start(&mut self, ticket: Ticket, job: Job, now: Now) {
+        let executor = &self.service.executor;
+        let is_local = self.is_local(&job.positions);
+        match &job.goal {
+            Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
+            Goal::Run if is_local => match executor.run_own(&job, self.protocol, now) {
+                Ok(outcome) => return self.deliver(ticket, outcome),
+                Err(_) => self.is_diverted = true,
+            },
+            _ => {}
+        }
+        self.outstanding_count += 1;
+        self.outbox.push((ticket, job));
+    }
+
+    fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
+        if let Outcome::Done { lsn, written, .. } = &outcome {
+            self.replies.depend_on(*lsn);
+            if let Some(written) = written {
+                self.writes.note(&written.writer, written.dot, written.hull, &self.table);
+            }
+        }
+        match (ticket, &self.task) {
+            (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply()),
+            (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome),
+            (Ticket::Task(..), _) => {}
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        if self.is_known_to_router {
+            self.service.router.lock().close(self.id);
+        }
+    }
+}

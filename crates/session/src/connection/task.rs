@@ -1,0 +1,152 @@
+//! Commands of several steps, such as `SCAN` and `WAIT`.
+//!
+//! Each is an async function that its connection polls. It reaches the world only through a [`Port`], so it needs no
+//! runtime and replays exactly. The connection runs no later command meanwhile.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Now};
+use cellmesh_replica::Lsn;
+use cellmesh_resp::{Protocol, Reply};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use super::split::Join;
+use crate::forward::{Failure, Job, Outcome};
+use crate::{Pending, Service};
+
+/// How a task ends.
+pub(crate) enum Ending {
+    Reply(Reply),
+    /// A reply that is RESP already, and the place in the log that it waits for.
+    Encoded(Blob, Lsn),
+    /// The reply is made from those of these jobs, and later commands need not wait for them.
+    Jobs(Vec<Job>, Join),
+    /// The reply of `WAIT`.
+    Copies(usize),
+}
+
+impl From<Reply> for Ending {
+    fn from(reply: Reply) -> Self {
+        Self::Reply(reply)
+    }
+}
+
+/// A task's way to its connection.
+#[derive(Clone)]
+pub(crate) struct Port {
+    pub service: Arc<Service>,
+    pub protocol: Protocol,
+    exchange: Arc<Mutex<Exchange>>,
+}
+
+#[derive(Default)]
+struct Exchange {
+    now: Now,
+    wake_at: Option<Duration>,
+    jobs: Vec<Job>,
+    outcomes: Vec<Option<Outcome>>,
+}
+
+pub(crate) struct Task {
+    future: Pending<Result<Ending, Failure>>,
+    exchange: Arc<Mutex<Exchange>>,
+}
+
+/// What a task wants after being polled.
+pub(super) enum Progress {
+    Ended(Ending),
+    Waiting { jobs: Vec<Job>, wake_at: Option<Duration> },
+}
+
+impl Task {
+    pub fn new<F>(service: Arc<Service>, protocol: Protocol, start: impl FnOnce(Port) -> F) -> Self
+    where
+        F: Future<Output = Result<Ending, Failure>> + Send + 'static,
+    {
+        let exchange = Arc::default();
+        Self { future: Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) })), exchange }
+    }
+
+    pub(super) fn poll(&mut self, waker: &Waker, now: Now) -> Progress {
+        self.exchange.lock().now = now;
+        match self.future.as_mut().poll(&mut Context::from_waker(waker)) {
+            Poll::Ready(ending) => Progress::Ended(ending.unwrap_or_else(|failure| Ending::Reply(failure.into()))),
+            Poll::Pending => {
+                let mut exchange = self.exchange.lock();
+                Progress::Waiting { jobs: std::mem::take(&mut exchange.jobs), wake_at: exchange.wake_at.take() }
+            }
+        }
+    }
+
+    pub(super) fn deliver(&self, index: usize, outcome: Outcome) {
+        if let Some(place) = self.exchange.lock().outcomes.get_mut(index) {
+            *place = Some(outcome);
+        }
+    }
+}
+
+impl Port {
+    pub fn now(&self) -> Now {
+        self.exchange.lock().now
+    }
+
+    /// Runs the jobs side by side. Their outcomes come in the same order.
+    pub async fn run_all(&self, jobs: Vec<Job>) -> Vec<Outcome> {
+        self.run_within(jobs, Duration::MAX).await.into_iter().flatten().collect()
+    }
+
+    /// The same, but the outcomes that take too long are left out.
+    pub async fn run_within(&self, jobs: Vec<Job>, time_max: Duration) -> Vec<Option<Outcome>> {
+        let until = {
+            let mut exchange = self.exchange.lock();
+            (exchange.outcomes, exchange.jobs) = (vec![None; jobs.len()], jobs);
+            exchange.now.uptime.checked_add(time_max)
+        };
+        poll_fn(|_| {
+            let mut exchange = self.exchange.lock();
+            let is_late = exchange.jobs.is_empty() && until.is_some_and(|until| exchange.now.uptime >= until);
+            if is_late || exchange.outcomes.iter().all(Option::is_some) {
+                return Poll::Ready(std::mem::take(&mut exchange.outcomes));
+            }
+            exchange.wake_at = until;
+            Poll::Pending
+        })
+        .await
+    }
+
+    pub async fn run(&self, job: Job) -> Outcome {
+        self.run_all(vec![job]).await.remove(0)
+    }
+
+    /// Runs a job whose reply is a value.
+    pub async fn fetch<T: DeserializeOwned>(&self, job: Job) -> Result<T, Failure> {
+        self.run(job).await.into_value()
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let until = self.now().uptime + duration;
+        poll_fn(|_| {
+            let mut exchange = self.exchange.lock();
+            if exchange.now.uptime >= until {
+                return Poll::Ready(());
+            }
+            exchange.wake_at = Some(until);
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Waits until the log is on disk up to this place.
+    pub async fn synced(&self, lsn: Lsn) -> Result<(), Failure> {
+        let replica = &self.service.executor.replica;
+        while replica.synced() < lsn {
+            replica.health()?;
+            self.sleep(self.service.config.tick / 4).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The serving side of one link: it runs the peer's requests in order, and answers once the log is synced.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
+use cellmesh_replica::Lsn;
+use cellmesh_resp::{Protocol, Reply};
+use itertools::Itertools;
+
+use super::wire::{self, Answer, Ask, Direction, Item, Sight, WireError};
+use crate::access::User;
+use crate::commands::{Builtin, MapCommand, propose};
+use crate::work::{Caller, Stop, Work, encode_reply};
+use crate::{Pending, Service};
+
+/// A forwarding cell stops using an epoch within a round trip of its first refusal.
+const REFUSED_EPOCHS_MAX: usize = 4096;
+/// Changes to the map that one link may have waiting.
+const CHANGES_MAX: usize = 64;
+
+/// Answers the requests that one peer forwards over one link. A new link needs a new one.
+pub struct Home {
+    service: Arc<Service>,
+    peer: CellId,
+    peer_tier: Tier,
+    asks: VecDeque<Ask<'static>>,
+    next_number: u64,
+    logins: BTreeMap<u16, Option<Arc<User>>>,
+    refused_epochs: BTreeSet<u64>,
+    /// The join of all reports on this link.
+    reported: Knowledge,
+    changes: Vec<(u64, Pending<Reply>)>,
+    /// Messages, each with the place in the log that it waits for.
+    outgoing: VecDeque<(Lsn, Vec<u8>)>,
+    outgoing_bytes: usize,
+}
+
+/// The answers that will share one message.
+#[derive(Default)]
+struct Batch {
+    answers: Vec<(u64, Answer)>,
+    positions: Vec<Position>,
+    lsn: Lsn,
+    reply_bytes: usize,
+}
+
+impl Home {
+    /// Serves a link to this cell, whose tier is that of its certificate.
+    pub fn new(service: Arc<Service>, peer: CellId, peer_tier: Tier) -> Self {
+        let (asks, logins, refused_epochs, reported, changes, outgoing) = Default::default();
+        Self {
+            service,
+            peer,
+            peer_tier,
+            asks,
+            next_number: 0,
+            logins,
+            refused_epochs,
+            reported,
+            changes,
+            outgoing,
+            outgoing_bytes: 0,
+        }
+    }
+
+    /// Takes a message whose [`Direction`] is `Asks`. After an error the link must be closed.
+    pub fn handle_asks(&mut self, message: &[u8]) -> Result<(), WireError> {
+        self.asks.extend(wire::read::<Ask>(message, Direction::Asks)?);
+        Ok(())
+    }
+
+    /// Whether it has run all that it was given.
+    pub fn wants_input(&self) -> bool {
+        self.asks.is_empty()
+    }
+
+    /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
+    pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+        let (config, mut batch, mut wake_at) = (self.service.config, Batch::default(), None);
+        while self.outgoing_bytes < config.output_bytes_max * 4
+            && let Some(ask) = self.asks.pop_front()
+        {
+            if batch.reply_bytes >= config.output_bytes_max || batch.answers.len() >= config.commands_per_poll_max {
+                wake_at = Some(now.uptime);
+            } else if !self.run(&ask, &mut batch, now) {
+                wake_at = Some(now.uptime + config.tick);
+            }
+            if wake_at.is_some() {
+                self.asks.push_front(ask);
+                break;
+            }
+        }
+        self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
+            Poll::Ready(reply) => {
+                batch.answers.push((*number, Answer::Done { reply: encode_reply(&reply, Protocol::Resp2), dot: None }));
+                false
+            }
+            Poll::Pending => true,
+        });
+        self.seal(batch);
+        wake_at
+    }
+
+    /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
+    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
+        let synced = self.service.executor.replica.synced();
+        let (_, message) = self.outgoing.pop_front_if(|(lsn, _)| *lsn <= synced)?;
+        self.outgoing_bytes -= message.len();
+        Some(message)
+    }
+
+    /// The place in the log that the next message waits for.
+    pub fn awaited_lsn(&self) -> Option<Lsn> {
+        self.outgoing.front().map(|(lsn, _)| *lsn)
+    }
+
+    /// Returns false if the disk is behind and the ask has to wait.
+    fn run(&mut self, ask: &Ask, batch: &mut Batch, now: Now) -> bool {
+        let executor = &self.service.executor;
+        let answer = match ask {
+            Ask::Login { login, credentials } => {
+                self.logins.insert(*login, executor.users.authenticate(&credentials.name, &credentials.password));
+                return true;
+            }
+            Ask::Probe(stretch) => {
+                let (span, view) = (stretch.span(), executor.view.load());
+                let (known, lsn) = executor.replica.latest(&span);
+                batch.lsn = batch.lsn.max(lsn);
+                Some(Answer::Probed(Sight { serves: view.served.gaps(&span).next().is_none(), known }))
+            }
+            Ask::Run { epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => Some(Answer::NotServed),
+            Ask::Run { epoch, login, resp3, work } => {
+                let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+                match self.run_work(work, *login, protocol, batch, now) {
+                    Ok(answer) => answer,
+                    Err(Stop::Busy) => return false,
+                    Err(Stop::Failed(reason)) => Some(Answer::Failed(reason)),
+                    Err(Stop::NotServed) => {
+                        self.refused_epochs.extend(epoch);
+                        if self.refused_epochs.len() > REFUSED_EPOCHS_MAX {
+                            self.refused_epochs.pop_first();
+                        }
+                        Some(Answer::NotServed)
+                    }
+                }
+            }
+        };
+        batch.answers.extend(answer.map(|answer| (self.next_number, answer)));
+        self.next_number += 1;
+        true
+    }
+
+    /// The answer, unless it comes later.
+    fn run_work(
+        &mut self,
+        work: &Work,
+        login: Option<u16>,
+        protocol: Protocol,
+        batch: &mut Batch,
+        now: Now,
+    ) -> Result<Option<Answer>, Stop> {
+        let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core);
+        let anonymous = if is_trusted { None } else { executor.users.anonymous() };
+        let user = login.and_then(|login| self.logins.get(&login)?.as_deref()).or(anonymous.as_deref());
+        let caller = Caller { cell: &self.peer, is_trusted, user };
+        if let (Work::Change(args), false) = (work, executor.is_field()) {
+            let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
+            let command = MapCommand::parse(&args)?;
+            executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
+            let MapCommand::Change(change) = command else {
+                return Err("ERR MESH SPLIT needs a position".to_owned().into());
+            };
+            if self.changes.len() >= CHANGES_MAX {
+                return Err("TRYAGAIN too many changes to the map are waiting".to_owned().into());
+            }
+            self.changes.push((self.next_number, Box::pin(propose(executor.host.clone(), change))));
+            return Ok(None);
+        }
+        let ran = executor.run(work, caller, protocol, now)?;
+        batch.lsn = batch.lsn.max(ran.lsn);
+        batch.reply_bytes += ran.reply.len();
+        batch.positions.extend(ran.positions);
+        Ok(Some(Answer::Done { reply: ran.reply, dot: ran.dot }))
+    }
+
+    fn seal(&mut self, mut batch: Batch) {
+        if batch.answers.is_empty() {
+            return;
+        }
+        let mut message = Vec::with_capacity(batch.reply_bytes + batch.answers.len() * 24 + 128);
+        if let Some((report, lsn)) = self.report(&batch.positions) {
+            batch.lsn = batch.lsn.max(lsn);
+            wire::push(&mut message, Direction::Answers, &Item::Report(report));
+        }
+        for (number, answer) in batch.answers {
+            wire::push(&mut message, Direction::Answers, &Item::Answer(number, answer));
+        }
+        self.outgoing_bytes += message.len();
+        self.outgoing.push_back((batch.lsn, message));
+    }
+
+    /// What this cell has learnt in the ranges of these positions since it last told the peer, if anything.
+    fn report(&mut self, positions: &[Position]) -> Option<(Knowledge, Lsn)> {
+        let executor = &self.service.executor;
+        let table = executor.table.load();
+        let (mut report, mut report_lsn) = (Knowledge::default(), None);
+        for index in positions.iter().map(|position| table.index_of(*position)).sorted_unstable().dedup() {
+            let (latest, lsn) = executor.replica.latest(&table.stretch(index).span());
+            for (span, vector) in latest.iter() {
+                for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
+                    let risen = vector.pairs(&told).filter(|(_, now, then)| now > then);
+                    report.set(piece.clone(), risen.map(|(actor, sequence, _)| Dot { actor, sequence }).collect());
+                    self.reported.set(piece, vector.join(&told));
+                    report_lsn = Some(lsn);
+                }
+            }
+        }
+        Some((report, report_lsn?))
+    }
+}

@@ -1,0 +1,155 @@
+//! A piece of work on its way to a replica, and what comes back.
+
+use cellmesh_crdt::{Blob, CellId, Dot, Position};
+use cellmesh_map::Stretch;
+use cellmesh_replica::{Lsn, Refusal};
+use cellmesh_resp::Reply;
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+
+use crate::work::{Stop, Work};
+
+/// Says which of a connection's jobs an outcome belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ticket {
+    /// A place in the queue of replies, and a part of that reply.
+    Reply(u64, usize),
+    /// A step of a task, and one of that step's jobs.
+    Task(u64, usize),
+}
+
+/// Work, with what the router needs to know of it.
+#[derive(Clone, Debug)]
+pub(crate) struct Job {
+    pub work: Work,
+    /// Where its keys lie. Only a job for a named cell may have none.
+    pub positions: SmallVec<[Position; 2]>,
+    /// Whether running it twice could differ from running it once.
+    pub is_write: bool,
+    pub goal: Goal,
+}
+
+/// Where a job may run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Goal {
+    /// At the replica that answers for its keys.
+    Run,
+    /// Nowhere. The outcome names the replica that would have run it.
+    Choose,
+    /// At this cell if it answers for the keys. Otherwise the outcome names the one that does.
+    RunAt(CellId),
+    /// At this other cell, whatever it serves.
+    Ask(CellId),
+}
+
+impl Job {
+    pub fn read(work: Work, position: Position) -> Self {
+        Self { work, positions: SmallVec::from_elem(position, 1), is_write: false, goal: Goal::Run }
+    }
+
+    pub fn ask(work: Work, cell: CellId) -> Self {
+        Self { work, positions: SmallVec::new(), is_write: false, goal: Goal::Ask(cell) }
+    }
+
+    /// A job that only finds the replica for this one's keys.
+    pub fn choice(&self) -> Self {
+        Self {
+            work: Work::Command(Blob::default()),
+            positions: self.positions.clone(),
+            is_write: false,
+            goal: Goal::Choose,
+        }
+    }
+
+    /// What to remember for `WAIT`, if the job wrote.
+    pub fn written(&self, writer: &CellId, dot: Option<Dot>) -> Option<Written> {
+        Some(Written { dot: dot?, hull: Written::hull(&self.positions)?, writer: writer.clone() })
+    }
+}
+
+/// A saved write.
+#[derive(Clone, Debug)]
+pub(crate) struct Written {
+    pub writer: CellId,
+    pub dot: Dot,
+    /// From its first key to its last.
+    pub hull: Stretch,
+}
+
+impl Written {
+    pub fn hull(positions: &[Position]) -> Option<Stretch> {
+        Some(Stretch { start: *positions.iter().min()?, end: *positions.iter().max()? })
+    }
+}
+
+/// How a job ended.
+#[derive(Clone, Debug)]
+pub(crate) enum Outcome {
+    /// It ran. The reply may leave once this cell's log is synced up to `lsn`.
+    Done {
+        reply: Blob,
+        lsn: Lsn,
+        written: Option<Written>,
+    },
+    /// It did not run, and this cell answers for its keys.
+    Chosen(CellId),
+    Failed(Failure),
+}
+
+/// Why a job has no reply of its own. Only after [`Failure::Uncertain`] may it have run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("NOREPLICA this cell does not hold the key and reaches no cell that does")]
+    NoReplica,
+    #[error("TRYAGAIN no cell in reach is current enough for this session yet")]
+    Behind,
+    #[error("TRYAGAIN the link to the cell that holds the key broke")]
+    Interrupted,
+    #[error("LOADING no cell in reach is ready to answer for this key yet")]
+    Loading,
+    #[error("UNCERTAIN the write was forwarded and the answer was lost")]
+    Uncertain,
+    #[error("CROSSSLOT no one cell holds all these keys; give them a common hash tag")]
+    CrossSlot,
+    /// The replica's own words, starting with an error code.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl From<Failure> for Reply {
+    fn from(failure: Failure) -> Self {
+        Self::error(failure.to_string())
+    }
+}
+
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        match Stop::from(refusal) {
+            Stop::Failed(reason) => Self::Refused(reason),
+            Stop::NotServed | Stop::Busy => Self::Loading,
+        }
+    }
+}
+
+impl From<String> for Failure {
+    fn from(reason: String) -> Self {
+        Self::Refused(reason)
+    }
+}
+
+impl Outcome {
+    /// The reply of a job that was to run.
+    pub fn into_reply(self) -> Result<Blob, Failure> {
+        match self {
+            Self::Done { reply, .. } => Ok(reply),
+            Self::Chosen(_) => Err(Failure::Behind),
+            Self::Failed(failure) => Err(failure),
+        }
+    }
+
+    /// The value that the reply encodes.
+    pub fn into_value<T: DeserializeOwned>(self) -> Result<T, Failure> {
+        let reply = self.into_reply()?;
+        postcard::from_bytes(&reply).map_err(|error| format!("ERR another cell's answer is malformed: {error}").into())
+    }
+}

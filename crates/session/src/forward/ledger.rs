@@ -1,0 +1,138 @@
+//! What another cell knew when it answered this one, and which of those answers each session got.
+//!
+//! A vector per reply would cost more than the reply. So a cell keeps one ledger per peer for all its connections,
+//! and a session keeps only stamps that point into it. Both forget by rounding up: a session may then wait for more
+//! than it saw, never for less.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellmesh_crdt::{Knowledge, Position};
+
+/// Counts the reports of one peer.
+pub(super) type Stamp = u64;
+
+/// The join of one peer's reports, with some of its earlier states.
+#[derive(Debug, Default)]
+pub(super) struct Ledger {
+    latest: Knowledge,
+    stamp: Stamp,
+    /// Oldest first, with gaps that grow with their age.
+    checkpoints: Vec<Checkpoint>,
+}
+
+#[derive(Debug)]
+struct Checkpoint {
+    taken: Duration,
+    stamp: Stamp,
+    known: Knowledge,
+}
+
+impl Ledger {
+    pub fn latest(&self) -> &Knowledge {
+        &self.latest
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    pub fn record(&mut self, report: &Knowledge, now: Duration, checkpoint_interval: Duration) {
+        if self.checkpoints.last().is_none_or(|last| now >= last.taken + checkpoint_interval) {
+            self.checkpoints.push(Checkpoint { taken: now, stamp: self.stamp, known: self.latest.clone() });
+            self.thin(now);
+        }
+        self.latest.join(report);
+        self.stamp += 1;
+    }
+
+    /// At least what had been reported by then.
+    pub fn as_of(&self, stamp: Stamp) -> &Knowledge {
+        let checkpoint = self.checkpoints.iter().find(|checkpoint| checkpoint.stamp >= stamp);
+        checkpoint.map_or(&self.latest, |checkpoint| &checkpoint.known)
+    }
+
+    /// Drops a checkpoint whose neighbours are closer to each other than to the present. A stamp then rounds up to
+    /// one at least half as old, and a year needs about 60 checkpoints.
+    fn thin(&mut self, now: Duration) {
+        let is_dense = |three: &[Checkpoint]| three[2].taken - three[0].taken <= now.saturating_sub(three[2].taken);
+        while let Some(before) = self.checkpoints.windows(3).position(is_dense) {
+            self.checkpoints.remove(before + 1);
+        }
+    }
+}
+
+/// The answers that one session got from one peer.
+#[derive(Debug, Default)]
+pub(super) struct Trail {
+    /// The latest keys, oldest first. Only these can be so new that no other replica has them.
+    recent: VecDeque<(Position, Stamp)>,
+    /// Stands for every other key.
+    floor: Stamp,
+}
+
+impl Trail {
+    /// Notes an answer about one key, or about any keys.
+    pub fn note(&mut self, position: Option<Position>, stamp: Stamp, keys_max: usize) {
+        let Some(position) = position else {
+            self.recent.clear();
+            self.floor = stamp;
+            return;
+        };
+        if self.recent.back().is_some_and(|(last, _)| *last == position) {
+            self.recent.pop_back();
+        }
+        self.recent.push_back((position, stamp));
+        if self.recent.len() > keys_max
+            && let Some((_, oldest)) = self.recent.pop_front()
+        {
+            self.floor = oldest;
+        }
+    }
+
+    /// The stamp of the last answer that may have shown this key, or any key.
+    pub fn stamp(&self, position: Option<Position>) -> Stamp {
+        let last = self.recent.iter().rev().find(|(noted, _)| position.is_none_or(|position| position == *noted));
+        last.map_or(self.floor, |(_, stamp)| *stamp)
+    }
+}
+
+/// What both know.
+pub(super) fn meet(left: &Knowledge, right: &Knowledge) -> Knowledge {
+    let pieces = left
+        .iter()
+        .flat_map(|(span, mine)| right.pieces(span).into_iter().map(|(piece, theirs)| (piece, mine.meet(&theirs))));
+    pieces.collect::<Vec<_>>().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, RING, Vector};
+
+    use super::*;
+
+    #[test]
+    fn a_stamp_rounds_up_by_at_most_half_its_age() {
+        let (actor, tick, reports) = (Actor(1), Duration::from_millis(10), 20_000);
+        let mut ledger = Ledger::default();
+        for sequence in 1..=reports {
+            let report = vec![(RING.clone(), Vector::from_iter([Dot { actor, sequence }]))].into();
+            ledger.record(&report, tick * sequence as u32, tick);
+        }
+        assert!(ledger.checkpoints.len() <= 30, "{} checkpoints", ledger.checkpoints.len());
+        for stamp in 1..=reports {
+            let rounded = ledger.as_of(stamp).least(&RING).get(actor);
+            assert!((stamp..=(stamp + reports).div_ceil(2)).contains(&rounded), "{stamp} became {rounded}");
+        }
+    }
+
+    #[test]
+    fn a_forgotten_key_counts_as_seen_when_the_last_forgotten_one_was() {
+        let mut trail = Trail::default();
+        for stamp in 1..=5 {
+            trail.note(Some(Position(stamp)), stamp, 2);
+        }
+        assert_eq!([1, 3, 4, 5, 9].map(|position| trail.stamp(Some(Position(position)))), [3, 3, 4, 5, 3]);
+        assert_eq!(trail.stamp(None), 5);
+    }
+}

@@ -1,0 +1,130 @@
+//! The state of one map range at the cell that takes its requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::Knowledge;
+use cellmesh_map::Stretch;
+
+use super::peer::PeerIndex;
+use super::router::Request;
+use super::wire::Sight;
+
+/// The replica that runs a range's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Server {
+    Here,
+    Peer(PeerIndex),
+}
+
+/// What this cell's own disk can do for a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Own {
+    Serves,
+    /// It will serve once the check at start has passed, or it has no map yet.
+    Loading,
+    Nothing,
+}
+
+/// Another replica of a range, by the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Holder {
+    pub peer: PeerIndex,
+    /// Only homes are dialed. A field cell is used if it happens to be linked.
+    pub is_home: bool,
+    pub is_active: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Route {
+    pub stretch: Stretch,
+    pub own: Own,
+    /// Best first.
+    pub holders: Vec<Holder>,
+    pub phase: Phase,
+    /// Changes whenever the route leaves a server, and is never used again by any route.
+    pub epoch: u64,
+    /// Requests that wait for a server, by their order of arrival.
+    pub parked: BTreeMap<u64, Request>,
+    /// How many requests were sent and wait for an answer.
+    pub in_flight: usize,
+    /// The server that a request over several ranges needs.
+    pub wish: Option<Server>,
+    /// Whether a replica that the map lists as active has refused, so that the map alone is not to be trusted.
+    pub was_refused: bool,
+    pub survey: Survey,
+}
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    /// It has no server, and looks for one when a request comes.
+    Idle,
+    /// It waits for the last server's answers, then for a replica that has all that the clients were told.
+    Settling {
+        since: Duration,
+    },
+    Open {
+        server: Server,
+        gap: Option<Gap>,
+    },
+}
+
+/// The server lacks something that clients were told, and no cell in reach has it.
+///
+/// The sessions that saw it must wait. The others go on.
+#[derive(Debug)]
+pub(super) struct Gap {
+    /// All that other replicas had answered when the route opened.
+    pub answered: Knowledge,
+    /// What the server is known to have.
+    pub known: Knowledge,
+}
+
+/// What the other replicas said when they were last asked.
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    pub sights: BTreeMap<PeerIndex, Sight>,
+    /// When each unanswered probe was sent.
+    pub asked: BTreeMap<PeerIndex, Duration>,
+    pub last_round: Option<Duration>,
+}
+
+impl Route {
+    pub fn new(stretch: Stretch, own: Own, holders: Vec<Holder>, epoch: u64) -> Self {
+        Self {
+            stretch,
+            own,
+            holders,
+            phase: Phase::Idle,
+            epoch,
+            parked: BTreeMap::new(),
+            in_flight: 0,
+            wish: None,
+            was_refused: false,
+            survey: Survey::default(),
+        }
+    }
+
+    pub fn server(&self) -> Option<Server> {
+        match self.phase {
+            Phase::Open { server, .. } => Some(server),
+            Phase::Idle | Phase::Settling { .. } => None,
+        }
+    }
+
+    pub fn gap(&self) -> Option<&Gap> {
+        match &self.phase {
+            Phase::Open { gap, .. } => gap.as_ref(),
+            Phase::Idle | Phase::Settling { .. } => None,
+        }
+    }
+
+    /// Whether connections may run its requests themselves, without the router.
+    pub fn is_local(&self) -> bool {
+        matches!(self.phase, Phase::Open { server: Server::Here, gap: None })
+    }
+
+    pub fn lists(&self, peer: PeerIndex) -> bool {
+        self.holders.iter().any(|holder| holder.peer == peer)
+    }
+}

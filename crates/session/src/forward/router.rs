@@ -1,0 +1,337 @@
+//! Takes the requests that connections cannot run themselves, and gives each an outcome.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING};
+use cellmesh_map::{Map, Range, Status, Stretch};
+use cellmesh_mesh::View;
+use cellmesh_resp::Protocol;
+use smallvec::SmallVec;
+
+use super::ledger::Trail;
+use super::peer::{Peer, PeerIndex};
+use super::route::{Holder, Own, Phase, Route, Server};
+use super::{Failure, Goal, Job, Outcome, Table, Ticket};
+use crate::Config;
+use crate::access::User;
+use crate::work::{Executor, Stop, Work};
+
+/// Names a session. A connection gets a new one when it is reset.
+pub(crate) type SessionId = u64;
+
+/// A job of one session.
+#[derive(Debug)]
+pub(super) struct Request {
+    pub job: Job,
+    pub session: SessionId,
+    pub ticket: Ticket,
+    pub protocol: Protocol,
+    /// Its place among all requests, which it keeps if it must be sent again.
+    pub order: u64,
+    /// When it began to wait for a server.
+    pub since: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub user: Arc<User>,
+    pub trails: BTreeMap<PeerIndex, Trail>,
+    outcomes: Vec<(Ticket, Outcome)>,
+    waker: Waker,
+}
+
+/// One per cell, shared by all its connections.
+pub(crate) struct Router {
+    pub(super) config: Config,
+    pub(super) executor: Arc<Executor>,
+    pub(super) peers: Vec<Peer>,
+    peer_indexes: BTreeMap<CellId, PeerIndex>,
+    /// In the order of `table`.
+    pub(super) routes: Vec<Route>,
+    pub(super) table: Arc<Table>,
+    /// The routes that need the timer.
+    pub(super) unsettled: BTreeSet<usize>,
+    /// Requests whose keys lie in several ranges, oldest first.
+    pub(super) spanning: VecDeque<Request>,
+    /// Requests for a named cell whose link is being dialed.
+    pub(super) direct: Vec<Request>,
+    /// Only ever looked up, so its order reaches no output.
+    pub(super) sessions: HashMap<SessionId, Session, foldhash::fast::FixedState>,
+    /// What this cell knew of each range when it last stopped answering for it. It is always in reach of itself, so
+    /// every later server must cover this.
+    pub(super) answered_here: Knowledge,
+    pub(super) wants_changed: bool,
+    /// Wakes the driver when there is something to send or a timer to set.
+    pub(super) driver: Option<Waker>,
+    pub(super) next_tick: Duration,
+    counter: u64,
+}
+
+impl Router {
+    pub fn new(config: Config, executor: Arc<Executor>) -> Self {
+        Self {
+            config,
+            // Before a restart, clients may have been answered anything that is on the disk.
+            answered_here: executor.replica.latest(&RING).0,
+            table: executor.table.load_full(),
+            executor,
+            peers: Vec::new(),
+            peer_indexes: BTreeMap::new(),
+            routes: vec![Route::new(Stretch::RING, Own::Loading, Vec::new(), 0)],
+            unsettled: BTreeSet::new(),
+            spanning: VecDeque::new(),
+            direct: Vec::new(),
+            sessions: HashMap::default(),
+            wants_changed: false,
+            driver: None,
+            next_tick: Duration::ZERO,
+            counter: 0,
+        }
+    }
+
+    /// Starts a session's jobs, in order. `waker` is woken when they have outcomes.
+    pub fn submit(
+        &mut self,
+        (id, user, protocol): (SessionId, &Arc<User>, Protocol),
+        jobs: impl Iterator<Item = (Ticket, Job)>,
+        waker: &Waker,
+        now: Now,
+    ) {
+        let session = self.sessions.entry(id).or_insert_with(|| Session {
+            user: user.clone(),
+            trails: BTreeMap::new(),
+            outcomes: Vec::new(),
+            waker: waker.clone(),
+        });
+        session.waker.clone_from(waker);
+        if !Arc::ptr_eq(&session.user, user) {
+            session.user = user.clone();
+        }
+        for (ticket, job) in jobs {
+            let request = Request { job, session: id, ticket, protocol, order: self.next_number(), since: now.uptime };
+            self.place(request, now);
+        }
+        self.advance_spanning(now);
+        self.wake_driver();
+    }
+
+    /// Moves a session's outcomes into `outcomes`, which must be empty.
+    pub fn collect(&mut self, id: SessionId, outcomes: &mut Vec<(Ticket, Outcome)>) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            std::mem::swap(&mut session.outcomes, outcomes);
+        }
+    }
+
+    /// A connection ran commands by a table that has since been replaced. They may be news to the new servers.
+    pub fn handle_late_answers(&mut self, old: &Table, now: Now) {
+        for index in 0..self.routes.len() {
+            if old.is_local(self.routes[index].stretch.start) && !self.routes[index].is_local() {
+                self.leave(index);
+                self.note_answered_here(index);
+            }
+        }
+        self.advance_all(now);
+    }
+
+    /// Forgets a session. Its requests that have not been sent never run.
+    pub fn close(&mut self, id: SessionId) {
+        self.sessions.remove(&id);
+    }
+
+    /// Follows a new map, or a change in what this cell serves.
+    pub fn handle_view(&mut self, view: &View, now: Now) {
+        let Some(map) = &view.map else { return };
+        let mut placed: Vec<_> = map.ranges().map(|range| self.route_for(range, map, view)).collect();
+        let mut homeless = Vec::new();
+        for index in 0..self.routes.len() {
+            let stretch = self.routes[index].stretch;
+            let first = placed.partition_point(|route| route.stretch.end < stretch.start);
+            let (old, new) = (&self.routes[index], &placed[first]);
+            if (old.stretch, old.own, &old.holders) == (new.stretch, new.own, &new.holders) {
+                std::mem::swap(&mut self.routes[index], &mut placed[first]);
+                continue;
+            }
+            if old.is_local() {
+                let heirs = placed[first..].iter_mut().take_while(|route| stretch.encloses(route.stretch));
+                for heir in heirs.filter(|route| route.own == Own::Serves) {
+                    heir.phase = Phase::Open { server: Server::Here, gap: None };
+                }
+            }
+            if old.server() == Some(Server::Here) {
+                self.note_answered_here(index);
+            }
+            homeless.extend(std::mem::take(&mut self.routes[index].parked).into_values());
+        }
+        self.routes = placed;
+        self.publish_table();
+        self.recount_in_flight();
+        self.unsettled = (0..self.routes.len()).collect();
+        homeless.into_iter().for_each(|request| self.park(request));
+        self.advance_all(now);
+    }
+
+    fn route_for(&mut self, range: &Range, map: &Map, view: &View) -> Route {
+        let preferred = view.homes(range.stretch.start);
+        let mut members: Vec<_> = range.members().iter().filter(|member| member.cell != view.cell).collect();
+        members.retain(|member| map.cell(&member.cell).is_some_and(|cell| !cell.is_retired()));
+        members.sort_by_key(|member| {
+            (!member.home, preferred.iter().position(|home| *home == member.cell).unwrap_or(usize::MAX))
+        });
+        let holders = members.into_iter().map(|member| Holder {
+            peer: self.peer_index(&member.cell),
+            is_home: member.home,
+            is_active: member.status == Status::Active,
+        });
+        let holders = holders.collect();
+        let own = match range.span().start {
+            start if view.served.contains(&start) => Own::Serves,
+            start if view.loading.contains(&start) => Own::Loading,
+            _ => Own::Nothing,
+        };
+        Route::new(range.stretch, own, holders, self.next_number())
+    }
+
+    fn recount_in_flight(&mut self) {
+        let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
+        let busy: Vec<_> = links.flat_map(|link| link.requests()).flat_map(|sent| self.routes_of(&sent.job)).collect();
+        self.routes.iter_mut().for_each(|route| route.in_flight = 0);
+        busy.into_iter().for_each(|index| self.routes[index].in_flight += 1);
+    }
+
+    pub(super) fn publish_table(&mut self) {
+        let (starts, local) = self.routes.iter().map(|route| (route.stretch.start, route.is_local())).unzip();
+        let table = Table { starts, local };
+        if table != *self.table {
+            self.table = Arc::new(table);
+            self.executor.table.store(self.table.clone());
+        }
+    }
+
+    /// The distinct routes of a job's keys.
+    pub(super) fn routes_of(&self, job: &Job) -> SmallVec<[usize; 2]> {
+        let mut indexes: SmallVec<_> = job.positions.iter().map(|position| self.table.index_of(*position)).collect();
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes
+    }
+
+    fn place(&mut self, request: Request, now: Now) {
+        if matches!(request.job.goal, Goal::Ask(_)) {
+            self.direct.push(request);
+            return self.advance_direct(now);
+        }
+        let [index] = self.routes_of(&request.job)[..] else { return self.spanning.push_back(request) };
+        match &self.routes[index] {
+            Route { phase: Phase::Open { server, gap: None }, parked, .. } if parked.is_empty() => {
+                self.dispatch(request, *server, now);
+            }
+            route => {
+                let was_waiting = route.server().is_none() && !route.parked.is_empty();
+                self.park(request);
+                if !was_waiting {
+                    self.advance(index, now);
+                }
+            }
+        }
+    }
+
+    /// Makes a request wait in its place, for the timer or the next event on its route.
+    pub(super) fn park(&mut self, request: Request) {
+        if let [index] = self.routes_of(&request.job)[..] {
+            self.routes[index].parked.insert(request.order, request);
+            self.unsettled.insert(index);
+        } else {
+            self.spanning.push_back(request);
+        }
+    }
+
+    /// Runs or sends a request whose routes are open on `server`. Returns false if it had to be parked again.
+    pub(super) fn dispatch(&mut self, mut request: Request, server: Server, now: Now) -> bool {
+        let name = self.name_of(server);
+        if matches!(&request.job.goal, Goal::RunAt(cell) if cell != name) || request.job.goal == Goal::Choose {
+            self.finish(&request, Outcome::Chosen(name.clone()));
+            return true;
+        }
+        if let Work::Scan(scan) = &mut request.job.work {
+            scan.stretch = self.table.clip(scan.stretch);
+        }
+        let Server::Peer(peer) = server else { return self.run_here(request, now) };
+        let epoch = self.routes[self.table.index_of(request.job.positions[0])].epoch;
+        self.send(request, peer, Some(epoch), now);
+        true
+    }
+
+    pub(super) fn send(&mut self, request: Request, peer: PeerIndex, epoch: Option<u64>, now: Now) {
+        if !self.sessions.contains_key(&request.session) {
+            return;
+        }
+        for index in self.routes_of(&request.job) {
+            self.routes[index].in_flight += 1;
+        }
+        self.want(peer, now);
+        let user = self.executor.is_field().then(|| &*self.sessions[&request.session].user);
+        self.peers[peer].link.as_mut().expect("a route is open only while its link is up").send(request, epoch, user);
+    }
+
+    fn run_here(&mut self, request: Request, now: Now) -> bool {
+        if !self.sessions.contains_key(&request.session) {
+            return true;
+        }
+        match self.executor.run_own(&request.job, request.protocol, now) {
+            Ok(outcome) => self.finish(&request, outcome),
+            Err(stop) => {
+                if matches!(stop, Stop::NotServed) {
+                    self.routes_of(&request.job).into_iter().for_each(|index| self.leave(index));
+                }
+                self.park(request);
+                return false;
+            }
+        }
+        true
+    }
+
+    pub(super) fn finish(&mut self, request: &Request, outcome: Outcome) {
+        if let Some(session) = self.sessions.get_mut(&request.session) {
+            if session.outcomes.is_empty() {
+                session.waker.wake_by_ref();
+            }
+            session.outcomes.push((request.ticket, outcome));
+        }
+    }
+
+    pub(super) fn fail(&mut self, request: &Request, failure: Failure) {
+        self.finish(request, Outcome::Failed(failure));
+    }
+
+    pub(super) fn peer_index(&mut self, name: &CellId) -> PeerIndex {
+        *self.peer_indexes.entry(name.clone()).or_insert_with(|| {
+            self.peers.push(Peer::new(name.clone()));
+            self.peers.len() - 1
+        })
+    }
+
+    fn name_of(&self, server: Server) -> &CellId {
+        match server {
+            Server::Here => &self.executor.cell,
+            Server::Peer(peer) => &self.peers[peer].name,
+        }
+    }
+
+    pub(super) fn route_at(&self, position: Position) -> usize {
+        self.table.index_of(position)
+    }
+
+    pub(super) fn next_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    pub(super) fn wake_driver(&mut self) {
+        if let Some(driver) = self.driver.take() {
+            driver.wake();
+        }
+    }
+}

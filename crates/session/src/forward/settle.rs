@@ -1,0 +1,298 @@
+//! The rules for giving a range a new server.
+//!
+//! 1. Wait until the old server has answered all that it was sent, or is out of reach.
+//! 2. Ask the replicas in reach what they know.
+//! 3. Open on one that covers all that this cell's clients were answered, as far as any cell in reach has it.
+//! 4. If that leaves a [`Gap`], hold back only the sessions that may have seen into it, and keep asking.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Span, probe};
+
+use super::Failure;
+use super::ledger::meet;
+use super::route::{Gap, Holder, Own, Phase, Route, Server, Survey};
+use super::router::{Request, Router};
+use crate::work::Work;
+
+/// A wait for a peer lasts this many of its round trips more: a probe, a window of frames, and a probe again.
+const ROUND_TRIPS_PER_WAIT: u32 = 4;
+
+impl Router {
+    pub(super) fn advance_all(&mut self, now: Now) {
+        for index in self.unsettled.clone() {
+            self.advance(index, now);
+        }
+        self.advance_spanning(now);
+        self.advance_direct(now);
+        self.wake_driver();
+    }
+
+    /// Takes one route as far as it can go now.
+    pub(super) fn advance(&mut self, index: usize, now: Now) {
+        if self.routes[index].gap().is_some() {
+            self.review_gap(index, now);
+        }
+        if self.routes[index].server().is_none() {
+            self.settle(index, now);
+        }
+        self.release(index, now);
+        let route = &mut self.routes[index];
+        if route.parked.is_empty() && route.wish.is_none() {
+            self.unsettled.remove(&index);
+            if route.server().is_none() {
+                self.leave(index);
+            }
+        } else {
+            self.unsettled.insert(index);
+        }
+    }
+
+    /// Stops using the route's server, and forgets what was learnt for it.
+    pub(super) fn leave(&mut self, index: usize) {
+        let epoch = self.next_number();
+        let route = &mut self.routes[index];
+        let was_here = route.server() == Some(Server::Here);
+        (route.phase, route.epoch, route.survey) = (Phase::Idle, epoch, Survey::default());
+        if !route.parked.is_empty() {
+            self.unsettled.insert(index);
+        }
+        if was_here {
+            // In this order, a command that the note misses finds the new table when it ends.
+            self.publish_table();
+            self.note_answered_here(index);
+        }
+    }
+
+    pub(super) fn note_answered_here(&mut self, index: usize) {
+        self.answered_here.join(&self.own_knowledge(index));
+    }
+
+    fn settle(&mut self, index: usize, now: Now) {
+        let route = &mut self.routes[index];
+        let is_needed = !route.parked.is_empty() || route.wish.is_some();
+        let since = match route.phase {
+            Phase::Settling { since } => since,
+            _ if is_needed || route.own == Own::Serves => now.uptime,
+            _ => return,
+        };
+        route.phase = Phase::Settling { since };
+        if route.in_flight > 0 {
+            return;
+        }
+        let answered = self.answered(index);
+        if self.try_open(index, &answered, &answered, now) || !is_needed {
+            return;
+        }
+        // Ask less often the longer it takes, since the link may be the reason.
+        self.ask_holders(index, self.config.tick.max(now.uptime.saturating_sub(since) / 8), now);
+        if self.is_survey_complete(index, now) {
+            let needed = self.needed(index, &answered);
+            self.try_open(index, &answered, &needed, now);
+        }
+    }
+
+    /// Opens the route on its best candidate that covers `needed`.
+    fn try_open(&mut self, index: usize, answered: &Knowledge, needed: &Knowledge, now: Now) -> bool {
+        let candidates = self.candidates(index, now).into_iter();
+        let mut candidates = candidates.map(|server| (server, self.knowledge_of(index, server)));
+        let is_planted = planted::on(Bug::StaleSessionRead);
+        let Some((server, known)) = candidates.find(|(_, known)| is_planted || known.covers_all(needed)) else {
+            return false;
+        };
+        let gap = (!is_planted && !known.covers_all(answered)).then(|| Gap { answered: answered.clone(), known });
+        if gap.is_some() {
+            probe!("session: a route opens with a gap");
+        }
+        let route = &mut self.routes[index];
+        (route.phase, route.was_refused) = (Phase::Open { server, gap }, false);
+        if route.is_local() {
+            self.publish_table();
+        }
+        true
+    }
+
+    /// The servers that the route may open on, best first.
+    fn candidates(&self, index: usize, now: Now) -> Vec<Server> {
+        let route = &self.routes[index];
+        // Forwarding would raise what this cell must cover before it answers, perhaps by days of backlog.
+        let waits_for_own_disk = route.own == Own::Loading && now.uptime < self.config.loading_wait;
+        if route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves {
+            return vec![Server::Here];
+        }
+        let serves = |holder: &&Holder| match route.survey.sights.get(&holder.peer) {
+            Some(sight) => sight.serves,
+            None => holder.is_active && holder.is_home && !route.was_refused,
+        };
+        let linked = route.holders.iter().filter(|holder| self.peers[holder.peer].link.is_some());
+        let servers = linked.filter(serves).map(|holder| Server::Peer(holder.peer));
+        servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
+    }
+
+    /// Probes each linked holder that has no probe outstanding, if the last round is `interval` old.
+    fn ask_holders(&mut self, index: usize, interval: Duration, now: Now) {
+        let survey = &mut self.routes[index].survey;
+        let is_due = survey.last_round.is_none_or(|last| now.uptime >= last + interval);
+        if is_due {
+            survey.last_round = Some(now.uptime);
+        }
+        for place in 0..self.routes[index].holders.len() {
+            let holder = self.routes[index].holders[place];
+            if holder.is_home {
+                self.want(holder.peer, now);
+            }
+            let Route { survey, stretch, epoch, .. } = &mut self.routes[index];
+            if let Some(link) = &mut self.peers[holder.peer].link
+                && !survey.asked.contains_key(&holder.peer)
+                && (is_due || !survey.sights.contains_key(&holder.peer))
+            {
+                survey.asked.insert(holder.peer, now.uptime);
+                link.probe(*stretch, *epoch);
+            }
+        }
+    }
+
+    /// Whether every holder has answered or is out of reach.
+    fn is_survey_complete(&self, index: usize, now: Now) -> bool {
+        let Route { holders, survey, .. } = &self.routes[index];
+        holders.iter().all(|holder| match survey.asked.get(&holder.peer) {
+            _ if survey.sights.contains_key(&holder.peer) => true,
+            Some(asked) => now.uptime >= *asked + self.config.probe_wait,
+            None => !self.peers[holder.peer].is_dialing(now.uptime),
+        })
+    }
+
+    /// Closes the gap if the server has caught up, or leaves the server if a cell in reach has more of it.
+    fn review_gap(&mut self, index: usize, now: Now) {
+        let route = &self.routes[index];
+        let Some((server, gap)) = route.server().zip(route.gap()) else { return };
+        let mut known = self.knowledge_of(index, server);
+        known.join(&gap.known);
+        if known.covers_all(&gap.answered) {
+            self.routes[index].phase = Phase::Open { server, gap: None };
+            self.publish_table();
+        } else if !known.covers_all(&self.needed(index, &gap.answered)) {
+            probe!("session: a cell in reach can fill a gap");
+            self.leave(index);
+        } else {
+            let gap = Gap { answered: gap.answered.clone(), known };
+            self.routes[index].phase = Phase::Open { server, gap: Some(gap) };
+            self.ask_holders(index, self.config.gap_probe_interval, now);
+        }
+    }
+
+    /// Dispatches the parked requests that can go, and fails those that have waited long enough.
+    fn release(&mut self, index: usize, now: Now) {
+        let mut held_sessions = BTreeSet::new();
+        let mut waiting = std::mem::take(&mut self.routes[index].parked).into_values();
+        let (wait, failure) = self.patience(index, now);
+        while let Some(request) = waiting.next() {
+            let server = self.routes[index].server();
+            let has_waited = now.uptime >= request.since + wait;
+            if let Some(server) = server
+                && !held_sessions.contains(&request.session)
+                && self.is_current_for(&request, index)
+            {
+                if !self.dispatch(request, server, now) {
+                    waiting.by_ref().for_each(|request| self.park(request));
+                    self.expire_refused(index, now);
+                }
+            } else if has_waited {
+                self.fail(&request, failure.clone());
+            } else {
+                held_sessions.insert(request.session);
+                self.park(request);
+            }
+        }
+    }
+
+    /// Gives up on requests that this cell's own replica keeps refusing, because it is overloaded or has stopped serving.
+    fn expire_refused(&mut self, index: usize, now: Now) {
+        let wait = self.config.route_wait;
+        let parked = &mut self.routes[index].parked;
+        let expired: Vec<_> = parked.extract_if(.., |_, request| now.uptime >= request.since + wait).collect();
+        expired.iter().for_each(|(_, request)| self.fail(request, Failure::Loading));
+    }
+
+    /// How long a request may wait on this route, and what it is told then.
+    pub(super) fn patience(&self, index: usize, now: Now) -> (Duration, Failure) {
+        let route = &self.routes[index];
+        let peers = || route.holders.iter().map(|holder| &self.peers[holder.peer]);
+        let slowest = peers().filter_map(|peer| Some(peer.link.as_ref()?.facts.round_trip)).max();
+        let on_links = slowest.unwrap_or_default() * ROUND_TRIPS_PER_WAIT;
+        let is_dialing = peers().any(|peer| peer.is_dialing(now.uptime));
+        let is_served = route.own == Own::Serves || route.survey.sights.values().any(|sight| sight.serves);
+        match route.own {
+            _ if route.gap().is_some() => (self.config.gap_wait + on_links, Failure::Behind),
+            _ if is_served || route.in_flight > 0 => (self.config.route_wait + on_links, Failure::Behind),
+            Own::Loading => (self.config.route_wait.max(self.config.loading_wait), Failure::Loading),
+            _ if slowest.is_some() => (self.config.route_wait + on_links, Failure::Loading),
+            _ if is_dialing || route.survey.last_round.is_none() => (Duration::MAX / 2, Failure::NoReplica),
+            _ => (Duration::ZERO, Failure::NoReplica),
+        }
+    }
+
+    /// Whether the route's server has all that the request's session has seen of its keys.
+    pub(super) fn is_current_for(&self, request: &Request, index: usize) -> bool {
+        let route = &self.routes[index];
+        let Some((gap, session)) = route.gap().zip(self.sessions.get(&request.session)) else { return true };
+        let is_covered = |position, span: Span| {
+            session.trails.iter().all(|(peer, trail)| {
+                let seen = self.peers[*peer].ledger.as_of(trail.stamp(position)).within(&span);
+                // What lies beyond `answered` came from the present server.
+                gap.known.covers_all(&meet(&seen, &gap.answered))
+            })
+        };
+        match request.job.work {
+            Work::Scan(_) => is_covered(None, route.stretch.span()),
+            _ => request.job.positions.iter().all(|at| is_covered(Some(*at), Border::around(*at..=*at))),
+        }
+    }
+
+    /// All that any replica knew of the range when it answered this cell's clients.
+    fn answered(&self, index: usize) -> Knowledge {
+        let span = self.routes[index].stretch.span();
+        let mut answered = self.answered_here.within(&span);
+        for peer in &self.peers {
+            for (piece, vector) in peer.ledger.latest().pieces(&span) {
+                answered.raise(&piece, &vector);
+            }
+        }
+        answered
+    }
+
+    /// The part of `answered` that some cell in reach has.
+    fn needed(&self, index: usize, answered: &Knowledge) -> Knowledge {
+        let route = &self.routes[index];
+        let mut in_reach = self.answered_here.within(&route.stretch.span());
+        in_reach.join(&self.own_knowledge(index));
+        route.survey.sights.values().for_each(|sight| in_reach.join(&sight.known));
+        meet(answered, &in_reach)
+    }
+
+    fn knowledge_of(&self, index: usize, server: Server) -> Knowledge {
+        match server {
+            Server::Here => self.own_knowledge(index),
+            Server::Peer(peer) => {
+                self.routes[index].survey.sights.get(&peer).map(|sight| sight.known.clone()).unwrap_or_default()
+            }
+        }
+    }
+
+    fn own_knowledge(&self, index: usize) -> Knowledge {
+        self.executor.replica.latest(&self.routes[index].stretch.span()).0
+    }
+
+    /// The part of `wanted` that `writer` knew when it answered.
+    pub fn answered_by(&mut self, writer: &CellId, span: &Span, wanted: &Knowledge) -> Knowledge {
+        if *writer != self.executor.cell {
+            let peer = self.peer_index(writer);
+            return meet(wanted, self.peers[peer].ledger.latest());
+        }
+        let mut known = self.executor.replica.latest(span).0;
+        known.join(&self.answered_here.within(span));
+        meet(wanted, &known)
+    }
+}

@@ -1,0 +1,96 @@
+//! Requests that need one cell for keys in several ranges: transactions, and writes such as `RENAME`.
+//!
+//! The ranges may have different servers. The oldest such request then moves them all to one cell that holds them,
+//! by the same rules as any other change of server.
+
+use cellmesh_crdt::{Now, probe};
+
+use super::Failure;
+use super::route::{Own, Server};
+use super::router::{Request, Router};
+
+impl Router {
+    pub(super) fn advance_spanning(&mut self, now: Now) {
+        while let Some(request) = self.spanning.pop_front() {
+            let indexes = self.routes_of(&request.job);
+            let goes_on = match self.gather_routes(&request, &indexes, now) {
+                Ok(None) => return self.spanning.push_front(request),
+                Ok(Some(server)) => self.dispatch(request, server, now),
+                Err(failure) => {
+                    self.fail(&request, failure);
+                    true
+                }
+            };
+            for index in indexes {
+                let route = &mut self.routes[index];
+                route.wish = None;
+                if route.own == Own::Serves && route.server() != Some(Server::Here) {
+                    self.leave(index);
+                    self.unsettled.insert(index);
+                }
+            }
+            if !goes_on {
+                return;
+            }
+        }
+    }
+
+    /// The server that all these routes are open on, once there is one.
+    fn gather_routes(&mut self, request: &Request, indexes: &[usize], now: Now) -> Result<Option<Server>, Failure> {
+        let patience = indexes.iter().map(|index| self.patience(*index, now).0).max().unwrap_or_default();
+        let has_waited = now.uptime >= request.since + patience.max(self.config.route_wait);
+        if indexes.iter().any(|index| self.routes[*index].own == Own::Loading) && now.uptime < self.config.loading_wait
+        {
+            return Ok(None);
+        }
+        let Some(server) = self.common_server(indexes, now)? else { return Ok(None) };
+        if has_waited {
+            return Err(Failure::Behind);
+        }
+        for &index in indexes {
+            let route = &mut self.routes[index];
+            route.wish = Some(server);
+            if route.server().is_some_and(|present| present != server) {
+                probe!("session: a transaction moves a route");
+                self.leave(index);
+            }
+            self.advance(index, now);
+        }
+        let is_ready =
+            |index: &usize| self.routes[*index].server() == Some(server) && self.is_current_for(request, *index);
+        Ok(indexes.iter().all(is_ready).then_some(server))
+    }
+
+    /// The best cell in reach that holds all the ranges, or none while links are being dialed.
+    fn common_server(&mut self, indexes: &[usize], now: Now) -> Result<Option<Server>, Failure> {
+        let routes = || indexes.iter().map(|index| &self.routes[*index]);
+        let served = routes().filter(|route| route.own == Own::Serves).count();
+        if served == indexes.len() {
+            return Ok(Some(Server::Here));
+        }
+        // A range that has answered elsewhere waits for the link before it answers here again. A field cell's link
+        // may be hours behind.
+        if served > 0 && self.executor.is_field() {
+            return Err(Failure::CrossSlot);
+        }
+        let is_home_of_all = |peer: &usize| {
+            routes().all(|route| route.holders.iter().any(|at| at.peer == *peer && at.is_home && at.is_active))
+        };
+        let mut common: Vec<_> =
+            self.routes[indexes[0]].holders.iter().map(|at| at.peer).filter(is_home_of_all).collect();
+        if common.is_empty() {
+            return Err(Failure::CrossSlot);
+        }
+        common.sort_by_cached_key(|peer| {
+            let server = Some(Server::Peer(*peer));
+            let has_refused = routes().any(|route| route.survey.sights.get(peer).is_some_and(|sight| !sight.serves));
+            (has_refused, routes().filter(|route| route.wish.or(route.server()) != server).count())
+        });
+        if let Some(peer) = common.iter().find(|peer| self.peers[**peer].link.is_some()) {
+            return Ok(Some(Server::Peer(*peer)));
+        }
+        common.iter().for_each(|peer| self.want(*peer, now));
+        let is_dialing = common.iter().any(|peer| self.peers[*peer].is_dialing(now.uptime));
+        if is_dialing { Ok(None) } else { Err(Failure::NoReplica) }
+    }
+}

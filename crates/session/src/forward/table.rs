@@ -1,0 +1,38 @@
+//! What connections read without a lock: the borders of the map ranges, and which ranges they may run here.
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Stretch;
+
+/// One immutable edition. The router publishes a new one whenever a range starts or stops running here.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Table {
+    /// The first position of each range, in order. The first is 0.
+    pub starts: Vec<Position>,
+    /// For each range, whether this cell serves it and has all that its clients were ever answered there.
+    pub local: Vec<bool>,
+}
+
+impl Table {
+    /// The table of a cell with no map.
+    pub fn empty() -> Self {
+        Self { starts: vec![Position(0)], local: vec![false] }
+    }
+
+    pub fn index_of(&self, position: Position) -> usize {
+        self.starts.partition_point(|start| *start <= position) - 1
+    }
+
+    pub fn is_local(&self, position: Position) -> bool {
+        self.local[self.index_of(position)]
+    }
+
+    pub fn stretch(&self, index: usize) -> Stretch {
+        let end = self.starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);
+        Stretch { start: self.starts[index], end: Position(end) }
+    }
+
+    /// The start of `stretch`, up to where its first range ends.
+    pub fn clip(&self, stretch: Stretch) -> Stretch {
+        Stretch { end: stretch.end.min(self.stretch(self.index_of(stretch.start)).end), ..stretch }
+    }
+}

@@ -1,0 +1,26 @@
+//! What sessions need from the rest of the cell, beyond its replica and its view.
+
+use std::pin::Pin;
+
+use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_map::Change;
+use cellmesh_mesh::ProposalError;
+use serde_json::{Map, Value};
+
+/// A result that comes later. Sessions poll it themselves, so it must not need a runtime's thread.
+pub type Pending<T> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+/// The cell around the sessions.
+pub trait Host: Send + Sync {
+    /// Proposes an operator's change, and ends once this cell's map has it. Only core cells are asked.
+    fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>>;
+
+    /// The fields of `MESH STATUS` that describe links and backlogs.
+    fn status(&self) -> Map<String, Value>;
+
+    /// The linked cells that have confirmed all this as being on their disks.
+    fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
+
+    /// Asks for saved writes to be sent on at once, because a client waits for that.
+    fn hurry(&self);
+}

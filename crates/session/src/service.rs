@@ -1,0 +1,118 @@
+//! What all connections of a cell share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::task::Waker;
+
+use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_mesh::View;
+use cellmesh_replica::{Refusal, Replica};
+use parking_lot::Mutex;
+use serde_json::{Map, Value, json};
+
+use crate::forward::{Answers, Router};
+use crate::work::Executor;
+use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
+
+/// What a [`Service`] is made from.
+pub struct Setup {
+    /// This cell's name.
+    pub cell: CellId,
+    /// Its tier.
+    pub tier: Tier,
+    /// Limits and waits.
+    pub config: Config,
+    /// Its data.
+    pub replica: Arc<Replica>,
+    /// Who may connect.
+    pub users: Users,
+    /// The rest of the cell.
+    pub host: Arc<dyn Host>,
+}
+
+/// A cell's sessions and its side of forwarding. All methods may be called from any thread.
+pub struct Service {
+    pub(crate) config: Config,
+    pub(crate) executor: Arc<Executor>,
+    pub(crate) router: Mutex<Router>,
+    pub(crate) counts: Counts,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Counts {
+    pub connections: AtomicUsize,
+    /// Also the last session id.
+    pub sessions_opened: AtomicU64,
+    /// What connections buffer beyond their free share.
+    pub buffered_bytes: AtomicUsize,
+    pub commands: AtomicU64,
+    pub forwarded: AtomicU64,
+    pub stale_reads: AtomicU64,
+}
+
+impl Service {
+    /// A service that holds requests until its first view with a map.
+    pub fn new(setup: Setup) -> Result<Arc<Self>, Refusal> {
+        let config = setup.config;
+        let executor = Arc::new(Executor::new(setup)?);
+        let router = Mutex::new(Router::new(config, executor.clone()));
+        Ok(Arc::new(Self { config, executor, router, counts: Counts::default() }))
+    }
+
+    /// Follows a new map, or a change in what the replica serves.
+    pub fn handle_view(&self, view: Arc<View>, now: Now) {
+        let mut router = self.router.lock();
+        let old = self.executor.view.swap(view.clone());
+        let version = |view: &View| view.map.as_ref().map(|map| map.version());
+        if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
+            router.handle_view(&view, now);
+        }
+    }
+
+    /// A link came up.
+    pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
+        self.router.lock().handle_link_up(link, now);
+    }
+
+    /// The link to this cell ended.
+    pub fn handle_link_down(&self, peer: &CellId, now: Now) {
+        self.router.lock().handle_link_down(peer, now);
+    }
+
+    /// The peer has fallen silent with a request outstanding, or is heard again.
+    pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
+        self.router.lock().handle_link_stall(peer, is_stalled, now);
+    }
+
+    /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
+    pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
+        let answers = Answers::decode(message)?;
+        self.router.lock().handle_answers(peer, answers, now)
+    }
+
+    /// Runs the timers of forwarding, and hands over what is to be sent.
+    pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
+        self.router.lock().poll(waker, now)
+    }
+
+    /// Ages and deletes `MESH ONCE` tokens. Call it about once a minute. It reads the disk.
+    pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
+        self.executor.tokens.maintain(now)
+    }
+
+    /// The reply to `MESH STATUS`.
+    pub fn status(&self) -> Map<String, Value> {
+        let (view, counts) = (self.executor.view.load(), &self.counts);
+        let own = [
+            ("name", json!(self.executor.cell)),
+            ("tier", json!(self.executor.tier.to_string())),
+            ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
+            ("attached", json!(view.attached)),
+            ("stale_reads", json!(counts.stale_reads.load(Ordering::Relaxed))),
+            ("connections", json!(counts.connections.load(Ordering::Relaxed))),
+            ("commands", json!(counts.commands.load(Ordering::Relaxed))),
+            ("forwarded", json!(counts.forwarded.load(Ordering::Relaxed))),
+        ];
+        own.into_iter().map(|(name, value)| (name.into(), value)).chain(self.executor.host.status()).collect()
+    }
+}

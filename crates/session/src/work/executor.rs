@@ -1,0 +1,279 @@
+//! Runs work on this cell's replica, for whoever is entitled to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Tier};
+use cellmesh_map::Status;
+use cellmesh_mesh::View;
+use cellmesh_replica::{Access, Executed, Lsn, Refusal, Replica};
+use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
+use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
+use itertools::Itertools;
+use serde::Serialize;
+use serde_json::json;
+use smallvec::{SmallVec, smallvec};
+
+use super::{Script, Step, Tokens, Work};
+use crate::access::User;
+use crate::commands::Builtin;
+use crate::forward::{Failure, Job, Outcome, Table};
+use crate::{Config, Host, Setup, Users};
+
+/// The parts of a cell that work needs.
+pub(crate) struct Executor {
+    pub cell: CellId,
+    pub tier: Tier,
+    pub config: Config,
+    pub replica: Arc<Replica>,
+    pub users: Users,
+    pub host: Arc<dyn Host>,
+    pub tokens: Tokens,
+    pub view: ArcSwap<View>,
+    pub table: ArcSwap<Table>,
+}
+
+/// The cell that asks for work.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caller<'a> {
+    pub cell: &'a CellId,
+    /// This cell and the core cells have checked their clients' rights. A field cell may be in a thief's hands.
+    pub is_trusted: bool,
+    /// The user whose password the cell has shown.
+    pub user: Option<&'a User>,
+}
+
+/// Finished work.
+pub(crate) struct Ran {
+    pub reply: Blob,
+    pub lsn: Lsn,
+    pub dot: Option<Dot>,
+    /// Where the state that the reply shows lies.
+    pub positions: SmallVec<[Position; 2]>,
+}
+
+/// Why work did not run.
+#[derive(Debug)]
+pub(crate) enum Stop {
+    NotServed,
+    /// The disk is behind. The same work can be tried again in a moment.
+    Busy,
+    /// The text of an error reply.
+    Failed(String),
+}
+
+impl From<Refusal> for Stop {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotServed | Refusal::NotAccepted => Self::NotServed,
+            Refusal::Busy => Self::Busy,
+            Refusal::DiskFull | Refusal::Stopped(_) => Self::Failed(format!("MISCONF {refusal}")),
+        }
+    }
+}
+
+impl From<String> for Stop {
+    fn from(reason: String) -> Self {
+        Self::Failed(reason)
+    }
+}
+
+impl Ran {
+    /// Work whose reply is a value for another part of this crate.
+    pub fn value(value: &impl Serialize, lsn: Lsn, positions: &[Position]) -> Self {
+        let reply = postcard::to_stdvec(value).expect("replies are plain data").into();
+        Self { reply, lsn, dot: None, positions: positions.into() }
+    }
+
+    fn of_keys(executed: Executed<Blob>, keys: &[&[u8]]) -> Self {
+        let positions = keys.iter().map(|key| Position::of(key)).collect();
+        Self { reply: executed.value, lsn: executed.lsn, dot: executed.dot, positions }
+    }
+}
+
+/// A data command with its arguments.
+struct Call<'a> {
+    command: &'static Command,
+    args: Args<'a>,
+    keys: KeyNames<'a>,
+}
+
+impl Executor {
+    pub fn new(Setup { cell, tier, config, replica, users, host }: Setup) -> Result<Self, Refusal> {
+        let (view, table) = (ArcSwap::from_pointee(View::empty(cell.clone())), ArcSwap::from_pointee(Table::empty()));
+        let tokens = Tokens::open(replica.clone(), config.token_life)?;
+        Ok(Self { cell, tier, config, replica, users, host, tokens, view, table })
+    }
+
+    pub fn is_field(&self) -> bool {
+        self.tier == Tier::Field
+    }
+
+    /// Runs one data command on its distinct keys.
+    #[inline]
+    pub fn run_command(
+        &self,
+        command: &Command,
+        args: &[&[u8]],
+        keys: &[&[u8]],
+        now: Now,
+    ) -> Result<Executed<Reply>, Refusal> {
+        self.replica.execute(keys, access(command.is_write), now, |locked, _| command.run(args, locked))
+    }
+
+    /// Runs the job of one of this cell's own sessions. It fails only with [`Stop::NotServed`] or [`Stop::Busy`].
+    pub fn run_own(&self, job: &Job, protocol: Protocol, now: Now) -> Result<Outcome, Stop> {
+        match self.run(&job.work, Caller { cell: &self.cell, is_trusted: true, user: None }, protocol, now) {
+            Ok(Ran { reply, lsn, dot, .. }) => Ok(Outcome::Done { reply, lsn, written: job.written(&self.cell, dot) }),
+            Err(Stop::Failed(reason)) => Ok(Outcome::Failed(Failure::Refused(reason))),
+            Err(stop) => Err(stop),
+        }
+    }
+
+    pub fn run(&self, work: &Work, caller: Caller, protocol: Protocol, now: Now) -> Result<Ran, Stop> {
+        match work {
+            Work::Command(request) => {
+                let Call { command, args, keys } = self.call(request, caller)?;
+                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, now)?;
+                Ok(Ran::of_keys(Executed { value: encode_reply(&value, protocol), lsn, dot }, &keys))
+            }
+            Work::Script(script) => self.run_script(script, caller, protocol, now),
+            Work::Recall { token, positions } => {
+                let (recalled, lsn) = self.tokens.recall(caller.cell, token, protocol, &self.view.load())?;
+                Ok(Ran::value(&recalled, lsn, positions))
+            }
+            Work::Scan(scan) => self.scan(scan, caller, now),
+            Work::Copy(key) => self.inspect(key, caller, now, KeyCopy::of),
+            Work::Conflicts(key) => self.inspect(key, caller, now, |key| self.describe_conflicts(key)),
+            Work::Median(stretch) => {
+                self.permit(caller, None, |user| user.check(Builtin::mesh_action(b"split")))?;
+                Ok(Ran::value(&self.replica.median(stretch.start..=stretch.end)?, Lsn::default(), &[]))
+            }
+            Work::Holders(pieces) => {
+                self.host.hurry();
+                let (holders, lsns): (Vec<_>, Vec<_>) = pieces.iter().map(|piece| self.holders(piece)).unzip();
+                Ok(Ran::value(&holders, lsns.into_iter().max().unwrap_or_default(), &[]))
+            }
+            Work::Change(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
+        }
+    }
+
+    /// The cells known to have all this, and the place in the log from which on that is true of this one.
+    pub fn holders(&self, knowledge: &Knowledge) -> (Vec<CellId>, Lsn) {
+        let (mut cells, mut lsn, mut is_here) = (self.host.cells_covering(knowledge), Lsn::default(), true);
+        for (span, vector) in knowledge.iter() {
+            let known;
+            (known, lsn) = self.replica.latest(span);
+            is_here &= known.covers(span, vector);
+        }
+        cells.extend(is_here.then(|| self.cell.clone()));
+        (cells, if is_here { lsn } else { Lsn::default() })
+    }
+
+    /// Lets a field cell do what its user may, or else anything at `positions` if it holds them all.
+    pub fn permit(
+        &self,
+        caller: Caller,
+        positions: Option<&mut dyn Iterator<Item = Position>>,
+        check: impl FnOnce(&User) -> Result<(), String>,
+    ) -> Result<(), String> {
+        if caller.is_trusted {
+            return Ok(());
+        }
+        if let Some(user) = caller.user {
+            return check(user);
+        }
+        let view = self.view.load();
+        let holds = |position| {
+            let member = view.map.as_ref().and_then(|map| map.range_at(position).member(caller.cell));
+            member.is_some_and(|member| member.status != Status::Leaving)
+        };
+        if positions.is_some_and(|mut positions| (&mut positions).all(holds)) {
+            return Ok(());
+        }
+        Err(format!("NOPERM {} does not hold this, and the core did not accept the client's password", caller.cell))
+    }
+
+    fn call<'a>(&self, request: &'a [u8], caller: Caller) -> Result<Call<'a>, String> {
+        let malformed = || "ERR a forwarded command is malformed, or unknown to the cell that holds its key".to_owned();
+        let args = RequestParser::parse_whole(RequestLimits::default(), request).ok_or_else(malformed)?;
+        let command = args.first().and_then(|name| Command::find(name)).ok_or_else(malformed)?;
+        let keys = command.keys(&args);
+        let mut positions = keys.iter().map(|key| Position::of(key));
+        self.permit(caller, Some(&mut positions), |user| user.check_command(command, &keys))?;
+        Ok(Call { command, args, keys })
+    }
+
+    fn run_script(&self, script: &Script, caller: Caller, protocol: Protocol, now: Now) -> Result<Ran, Stop> {
+        let steps = script.steps.iter().map(|step| match step {
+            Step::Command(request) => self.call(request, caller).map(Ok),
+            Step::Answered(reply) => Ok(Err(parse_reply(reply).ok().flatten().map_or(Reply::Null, |(reply, _)| reply))),
+        });
+        let steps: Vec<Result<Call, Reply>> = steps.try_collect()?;
+        let keys: Vec<&[u8]> =
+            steps.iter().flatten().flat_map(|call| call.keys.iter().copied()).sorted().dedup().collect();
+        let is_write = steps.iter().flatten().any(|call| call.command.is_write);
+        let token = script.token.as_ref().filter(|_| is_write);
+
+        let executed = self.replica.execute(&keys, access(is_write), now, |locked, notes| {
+            if let Some(saved) = token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, protocol)) {
+                return saved;
+            }
+            let mut locked: BTreeMap<&[u8], &mut dyn Key> =
+                keys.iter().copied().zip(locked.iter_mut().map(|key| &mut **key as &mut dyn Key)).collect();
+            let mut replies =
+                steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
+            let reply = if script.is_transaction { Reply::Array(replies.collect()) } else { replies.next().into() };
+            if let Some(token) = token {
+                self.tokens.save_reply(notes, caller.cell, token, &reply, now);
+            }
+            encode_reply(&reply, protocol)
+        })?;
+        Ok(Ran::of_keys(executed, &keys))
+    }
+
+    fn inspect<T: Serialize>(
+        &self,
+        key: &[u8],
+        caller: Caller,
+        now: Now,
+        look: impl FnOnce(&mut dyn Key) -> T,
+    ) -> Result<Ran, Stop> {
+        let positions: SmallVec<[Position; 1]> = smallvec![Position::of(key)];
+        self.permit(caller, Some(&mut positions.iter().copied()), |user| user.check_key(key, true, false))?;
+        let executed = self.replica.execute(&[key], Access::Read, now, |locked, _| look(locked[0]))?;
+        Ok(Ran::value(&executed.value, executed.lsn, &positions))
+    }
+
+    fn describe_conflicts(&self, key: &mut dyn Key) -> String {
+        let view = self.view.load();
+        let described = conflicts(key).into_iter().map(|conflict| {
+            let mut cells = view.map.iter().flat_map(|map| map.cells()).map(|cell| cell.name());
+            let cell = cells.find(|cell| conflict.actor.is_of(cell));
+            let (kind, time) = (conflict.kind.name(), conflict.time_ms);
+            json!({"path": conflict.path, "value": conflict.value, "cell": cell, "time": time, "type": kind})
+        });
+        serde_json::Value::from_iter(described).to_string()
+    }
+}
+
+impl<'a> Call<'a> {
+    /// Runs the command on its own keys among those of a script.
+    fn run(self, locked: &mut BTreeMap<&'a [u8], &mut dyn Key>) -> Reply {
+        let mut own: SmallVec<[_; 2]> = self.keys.iter().filter_map(|name| locked.remove(name)).collect();
+        let reply = self.command.run(&self.args, &mut own);
+        locked.extend(self.keys.into_iter().zip(own));
+        reply
+    }
+}
+
+fn access(is_write: bool) -> Access {
+    if is_write { Access::Write } else { Access::Read }
+}
+
+pub(crate) fn encode_reply(reply: &Reply, protocol: Protocol) -> Blob {
+    let mut bytes = Vec::with_capacity(reply.as_bytes().map_or(0, <[u8]>::len) + 32);
+    reply.write(protocol, &mut bytes);
+    bytes.into()
+}

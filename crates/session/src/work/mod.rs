@@ -1,0 +1,81 @@
+//! The work that a replica does for a session, whether the session is on this cell or another.
+
+mod executor;
+mod scan;
+mod tokens;
+
+use cellmesh_crdt::{Blob, Knowledge, Position};
+use cellmesh_map::Stretch;
+use cellmesh_resp::write_request;
+pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
+pub(crate) use scan::{Filter, Page, Purpose, Scan};
+use serde::{Deserialize, Serialize};
+pub(crate) use tokens::{Binding, Recalled, Tokens};
+
+/// The reply to the first two is RESP, ready for the client. The others name the type that their reply encodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Work {
+    /// One data command, as its RESP request.
+    Command(Blob),
+    Script(Box<Script>),
+    /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
+    Recall {
+        token: Blob,
+        positions: Vec<Position>,
+    },
+    /// A [`Page`].
+    Scan(Box<Scan>),
+    /// All of a key, so that a read over keys of several cells can run at one: a `KeyCopy`.
+    Copy(Blob),
+    /// The JSON text for `MESH CONFLICTS`: a `String`.
+    Conflicts(Blob),
+    /// The position that halves a slot's data: an `Option<Position>`.
+    Median(Stretch),
+    /// For each piece of knowledge, the cells known to have it on disk: a `Vec<Vec<CellId>>`.
+    Holders(Vec<Knowledge>),
+    /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
+    Change(Vec<Blob>),
+}
+
+/// Commands that run with all their keys locked, and are saved as one record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Script {
+    pub steps: Vec<Step>,
+    /// Whether the reply is the array of all replies, or that of the only step.
+    pub is_transaction: bool,
+    /// With a token, the reply is saved in the same record, and a repeat only returns it.
+    pub token: Option<Blob>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// A data command, as its RESP request.
+    Command(Blob),
+    /// The RESP3 reply of a command that the connection answered itself, such as `PING`.
+    Answered(Blob),
+}
+
+/// A command as its RESP request.
+pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
+    let mut request = Vec::with_capacity(args.iter().map(|arg| arg.len() + 16).sum());
+    write_request(args, &mut request);
+    request.into()
+}
+
+impl Work {
+    /// The bytes of the client's commands in it.
+    pub fn request_bytes(&self) -> usize {
+        match self {
+            Self::Command(request) => request.len(),
+            Self::Script(script) => script.steps.iter().map(Step::bytes).sum(),
+            _ => 0,
+        }
+    }
+}
+
+impl Step {
+    pub fn bytes(&self) -> usize {
+        let (Self::Command(bytes) | Self::Answered(bytes)) = self;
+        bytes.len()
+    }
+}

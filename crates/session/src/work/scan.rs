@@ -1,0 +1,108 @@
+//! One step of a walk over the ring: the keys at the start of one range.
+
+use cellmesh_crdt::{Blob, Key, Now, Position};
+use cellmesh_map::Stretch;
+use cellmesh_replica::{Access, Lsn};
+use cellmesh_types::{Command, conflicts, glob_matches, kind_of};
+use serde::{Deserialize, Serialize};
+
+use super::{Caller, Executor, Ran, Stop};
+use crate::access::User;
+use crate::commands::Builtin;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    /// The step ends with this, or earlier.
+    pub stretch: Stretch,
+    /// About how many keys to look at.
+    pub count: usize,
+    pub filter: Filter,
+    pub purpose: Purpose,
+}
+
+/// Which of the keys that exist are wanted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Filter {
+    pub pattern: Option<Blob>,
+    /// A reply of `TYPE`, in any case.
+    pub kind: Option<Blob>,
+    pub has_conflicts: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    List,
+    Count,
+    Delete,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// The wanted keys, if they were to be listed.
+    pub keys: Vec<Blob>,
+    pub wanted_count: usize,
+    /// The keys that exist, or that were passed over by their names.
+    pub seen_count: usize,
+    /// Where the next step starts, unless the ring has ended.
+    pub next: Option<Position>,
+}
+
+impl Purpose {
+    /// A user may walk the ring with any command that does.
+    fn check(self, user: &User) -> Result<(), String> {
+        let names: &[&str] = match self {
+            Self::List => &["scan", "keys", "randomkey"],
+            Self::Count => &["dbsize"],
+            Self::Delete if user.may_use_all_keys(true) => &["flushall", "flushdb"],
+            Self::Delete => &[],
+        };
+        let mut builtins = Builtin::all().filter(|builtin| names.contains(&builtin.name));
+        let is_allowed = builtins.any(|builtin| user.check(builtin.action(b"")).is_ok());
+        if is_allowed { Ok(()) } else { Err("NOPERM No permissions to access all keys".into()) }
+    }
+}
+
+impl Filter {
+    fn wants_value(&self, key: &mut dyn Key) -> Option<bool> {
+        let kind = kind_of(key)?.name().as_bytes();
+        let is_of_kind = self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind));
+        Some(is_of_kind && !(self.has_conflicts && conflicts(key).is_empty()))
+    }
+}
+
+impl Executor {
+    pub(super) fn scan(&self, scan: &Scan, caller: Caller, now: Now) -> Result<Ran, Stop> {
+        let stretch = self.table.load().clip(scan.stretch);
+        self.permit(caller, Some(&mut [stretch.start].into_iter()), |user| scan.purpose.check(user))?;
+        let count = scan.count.clamp(1, self.config.scan_page_keys_max);
+        let found = self.replica.scan_keys(stretch.start..=stretch.end, count)?;
+        // Checked after the read, so that a range that was dropped meanwhile does not pass for an empty one.
+        if !self.view.load().serves(stretch.start) {
+            return Err(Stop::NotServed);
+        }
+        let (mut page, mut lsn) = (Page { next: found.next.or(stretch.next()), ..Page::default() }, Lsn::default());
+        for (_, key) in found.keys {
+            if scan.filter.pattern.as_ref().is_some_and(|pattern| !glob_matches(pattern, &key)) {
+                page.seen_count += 1;
+                continue;
+            }
+            let look =
+                self.replica.execute(&[&key], Access::Read, now, |locked, _| scan.filter.wants_value(locked[0]))?;
+            lsn = lsn.max(look.lsn);
+            page.seen_count += usize::from(look.value.is_some());
+            if look.value != Some(true) {
+                continue;
+            }
+            page.wanted_count += 1;
+            match scan.purpose {
+                Purpose::List => page.keys.push(key),
+                Purpose::Count => {}
+                Purpose::Delete => {
+                    let delete = Command::find(b"del").expect("DEL is a data command");
+                    lsn = lsn.max(self.run_command(delete, &[b"del", &key], &[&key], now)?.lsn);
+                }
+            }
+        }
+        Ok(Ran::value(&page, lsn, &[stretch.start]))
+    }
+}
