@@ -2,10 +2,30 @@
 
 use std::env::current_exe;
 use std::fmt::Display;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cellmesh_drill::blackout;
+use cellmesh_drill::{bench, blackout};
+use cellmesh_harness::verify;
+use cellmesh_settings::{ClusterFile, Secret};
 use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    /// The cluster file, which gives each cell's client address
+    #[arg(default_value = "cellmesh-data/cluster.toml")]
+    file: PathBuf,
+    /// The password [default: the one in the cluster file]
+    #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
+    /// How long keys that differ may take to come to agree
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    patience: Duration,
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+}
 
 pub fn drill(options: blackout::Options) -> Result<()> {
     let as_json = options.json;
@@ -18,6 +38,21 @@ pub fn faults(options: cellmesh_faults::Options) -> Result<()> {
     let as_json = options.json;
     let report = run_and_print(cellmesh_faults::run(current_exe()?, options), as_json)?;
     ensure!(report.passed, "a promise was broken");
+    Ok(())
+}
+
+pub fn bench(options: bench::Options) -> Result<()> {
+    let as_json = options.json;
+    ensure!(run_and_print(bench::run(options), as_json)?.passed, "some answers were wrong");
+    Ok(())
+}
+
+pub fn verify(arguments: &VerifyArguments) -> Result<()> {
+    let cluster = ClusterFile::load(&arguments.file)?;
+    let cells = cluster.cells.iter().map(|cell| (cell.name.to_string(), cell.client.to_string())).collect();
+    let password = arguments.password.as_deref().or(cluster.password.as_ref().map(Secret::expose));
+    let report = run_and_print(verify::run(&cells, password, arguments.patience), arguments.json)?;
+    ensure!(report.passed, "the replicas were not all shown to agree");
     Ok(())
 }
 

@@ -36,6 +36,10 @@ enum Command {
     Drill(cellmesh_drill::blackout::Options),
     /// Kill, pause, cut and wipe cells under load, and check what clients saw against each promise
     Faults(cellmesh_faults::Options),
+    /// Measure a cell, or any Redis server, and check its answers
+    Bench(cellmesh_drill::bench::Options),
+    /// Compare the replicas of a running cluster, and name the keys that differ
+    Verify(checks::VerifyArguments),
     /// Show a cell's links and backlog
     Status(admin::Arguments),
     /// List the slots and their homes
@@ -70,6 +74,8 @@ fn main() -> ExitCode {
         Command::Serve(arguments) => serve::run(arguments),
         Command::Drill(options) => checks::drill(options),
         Command::Faults(options) => checks::faults(options),
+        Command::Bench(options) => checks::bench(options),
+        Command::Verify(arguments) => checks::verify(&arguments),
         Command::Up(arguments) => up::run(&arguments),
         Command::Status(arguments) => admin::status(&arguments),
         Command::Slots(arguments) => admin::slots(&arguments),

@@ -4,6 +4,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
+use itertools::Itertools;
 
 /// A write's own mark in its key: a member, an increment of 4 to that power, or a value.
 pub type Element = u8;
@@ -129,9 +130,11 @@ impl Key {
     pub fn command(&self, action: Action) -> Command {
         match (action, self.model) {
             (Action::Clear, _) => command!["DEL", self],
-            (Action::Add(element), Model::Set) => command!["SADD", self, element],
+            (Action::Add(element), Model::Set) => {
+                command!["SADD", self, element, filler(element, 1), filler(element, 2)]
+            }
             (Action::Add(element), Model::Hash) => command!["HSET", self, element, "x"],
-            (Action::Add(element), Model::Ranking) => command!["ZADD", self, element, element],
+            (Action::Add(element), Model::Ranking) => command!["ZADD", self, element, element, 0, filler(element, 1)],
             (Action::Add(element), Model::Graph) => command!["EDGE.ADD", self, "hub", element, 1],
             (Action::Add(element), Model::Counter) => command!["INCRBY", self, amount(element)],
             (Action::Add(element), Model::FieldCounter) => command!["HINCRBY", self, "count", amount(element)],
@@ -161,7 +164,7 @@ impl Key {
             (_, Reply::Null) => Vec::new(),
             (Family::Members, _) => {
                 let name = |member: &Reply| member.as_list().and_then(<[_]>::first).unwrap_or(member).number();
-                reply.elements()?.iter().map(name).collect::<Result<_>>()?
+                reply.elements()?.iter().map(name).filter_ok(|number| *number >= 0).try_collect()?
             }
             (Family::Increments, _) => {
                 let total = reply.number()?;
@@ -178,6 +181,11 @@ impl Key {
             Ok(Shown { elements: shown.elements | bit, repeated: shown.repeated | (shown.elements & bit) })
         })
     }
+}
+
+/// A member that is not checked. With these a key grows from one stored row into many during its life.
+fn filler(element: Element, nth: i64) -> i64 {
+    -2 * i64::from(element) - nth
 }
 
 /// Written in base 4, a total shows how often each increment was applied.

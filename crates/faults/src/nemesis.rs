@@ -179,13 +179,13 @@ impl<'a> Nemesis<'a> {
         };
         try_join_all(cells.iter().map(end)).await?;
         self.linger(FAULT_MS_MAX / 3).await;
-        try_join_all(cells.iter().map(|cell| self.serve(*cell, stopped))).await.map(drop)
+        try_join_all(cells.iter().map(|cell| self.cluster.serve(self.name(*cell)))).await?;
+        cells.iter().for_each(|cell| self.note_outage(*cell, stopped));
+        Ok(())
     }
 
-    async fn serve(&self, cell: usize, stopped: Time) -> Result<()> {
-        self.cluster.serve(self.name(cell)).await?;
+    fn note_outage(&self, cell: usize, stopped: Time) {
         self.suite.conditions.lock().outages.push((cell, stopped..self.suite.now() + START_GRACE));
-        Ok(())
     }
 
     async fn disturb_links(&self, fault: Fault, cell: usize) {
@@ -257,10 +257,9 @@ impl<'a> Nemesis<'a> {
     async fn back_up(&self) -> Result<()> {
         let (cell, made) = (self.any_cell(), self.suite.now());
         self.suite.log(format_args!("copying the disk of {}", self.name(cell)));
-        self.cluster.kill(self.name(cell)).await?;
-        let folder = self.cluster.copy_disk(self.name(cell)).await?;
+        let folder = self.cluster.back_up(self.name(cell)).await?;
         *self.backup.lock() = Some(Backup { cell, folder, made });
-        self.serve(cell, made).await?;
+        self.note_outage(cell, made);
         sleep(Duration::from_secs(2)).await;
         Ok(())
     }
@@ -273,14 +272,16 @@ impl<'a> Nemesis<'a> {
         let cell = usable.map_or_else(|| self.any_cell(), |backup| backup.cell);
         let name = self.name(cell);
         self.announce(if usable.is_some() { fault } else { Fault::Wipe }, name);
-        self.cluster.kill(name).await?;
+        match usable {
+            Some(backup) => self.cluster.restore(name, &backup.folder).await?,
+            None => {
+                self.cluster.kill(name).await?;
+                self.cluster.wipe(name)?;
+                self.cluster.serve(name).await?;
+            }
+        }
         self.suite.conditions.lock().lost_disks.push((cell, round_start..self.suite.now()));
         self.suite.conditions.lock().outages.push((cell, round_start..round_end + START_GRACE));
-        match usable {
-            Some(backup) => self.cluster.restore_disk(name, &backup.folder).await?,
-            None => self.cluster.wipe(name)?,
-        }
-        self.cluster.serve(name).await?;
         if usable.is_some() {
             // An old disk that reaches nobody may serve without knowing, so no link is cut until it has asked.
             let is_current = || async {

@@ -10,6 +10,7 @@ mod findings;
 mod mesh;
 mod relay;
 mod reply;
+pub mod verify;
 mod wait;
 
 pub use cellmesh_resp::Reply;

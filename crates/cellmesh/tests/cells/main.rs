@@ -1,8 +1,14 @@
 //! Tests of the real program: each cell is a process, and each link goes through a relay.
 
 mod bad_input;
-mod drill;
+mod checkers;
+mod clocks;
+mod data;
+mod disks;
+mod growth;
+mod links;
 mod merge_table;
+mod moves;
 
 use anyhow::Result;
 use cellmesh_harness::{Cluster, ClusterPlan};

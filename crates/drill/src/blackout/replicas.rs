@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cellmesh_harness::{Client, Findings};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
@@ -13,10 +13,9 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::Drill;
-use crate::mix::{Contents, Key, Tag};
+use crate::mix::{BATCH_KEYS, Contents, Key, Tag, read_keys};
 use crate::oracle::{Moment, Reader};
 
-pub const BATCH_KEYS: usize = 256;
 const WORKERS_MAX: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -28,16 +27,6 @@ pub struct Checked {
     pub exact_items: usize,
     pub wrong: Findings,
     wrong_keys: Vec<Key>,
-}
-
-/// Reads each of `keys` whole. The inner error is a reply that makes no sense.
-pub async fn read_keys(client: &mut Client, keys: &[Key]) -> Result<Vec<Result<Contents>>> {
-    let reads: Vec<_> = keys.iter().map(Key::whole_reads).collect();
-    let mut replies = client.pipeline(&reads.concat()).await?.into_iter();
-    let contents = |(key, reads): (&Key, &Vec<_>)| {
-        key.contents(&replies.by_ref().take(reads.len()).collect_vec()).with_context(|| key.to_string())
-    };
-    Ok(keys.iter().zip(&reads).map(contents).collect())
 }
 
 impl Drill {

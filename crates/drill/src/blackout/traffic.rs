@@ -42,11 +42,11 @@ impl Running {
 impl Drill {
     /// Writes the data that every tag starts with, through the first core cell.
     pub(super) fn start_seeding(self: &Arc<Self>) -> Running {
-        let tags = (0..self.options.field).flat_map(Tag::held_by).chain([Tag::Core]).unique().collect_vec();
         let recipe = self.options.recipe();
+        let tags = (0..self.options.field).flat_map(Tag::held_by).chain([recipe.core_tag]).unique().collect_vec();
         let mut running = Running::default();
         let writes = tags.into_iter().flat_map(move |tag| recipe.seed_writes(tag));
-        running.cells.spawn(Arc::clone(self).load(0, writes.map(with_command), None));
+        running.cells.spawn(Arc::clone(self).load(0, writes.map(Operation::with_command), None));
         running
     }
 
@@ -84,7 +84,7 @@ impl Drill {
     }
 
     fn next(&self, cell: u16, reads_per_write: u32) -> (Operation, Command) {
-        with_command(self.mixes[usize::from(cell)].lock().next(reads_per_write))
+        self.mixes[usize::from(cell)].lock().next(reads_per_write).with_command()
     }
 
     async fn load(
@@ -98,8 +98,4 @@ impl Drill {
         let load = Load { oracle: Arc::clone(&self.oracle), cell, name: name.clone(), holds_its_keys: is_field };
         Ok((is_field, load.run(clients, requests, per_second).await?))
     }
-}
-
-fn with_command(operation: Operation) -> (Operation, Command) {
-    (operation, operation.command())
 }

@@ -18,8 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 
 use super::Drill;
-use super::replicas::{BATCH_KEYS, read_keys};
-use crate::mix::Key;
+use crate::mix::{BATCH_KEYS, Key, read_keys};
 use crate::oracle::Reader;
 
 const SAMPLE_KEYS: usize = 500;

@@ -1,12 +1,14 @@
 //! The commands for the operations of the mix, and what their replies say.
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_harness::{Command, Reply, ReplyExt, command};
+use cellmesh_harness::{Client, Command, Reply, ReplyExt, command};
 use itertools::Itertools;
 
 use super::document::{self, FIELDS};
 use super::{Contents, Effect, Item, Key, MEMBERS_MAX, Model, Operation};
 
+/// How many keys to read in one pipeline.
+pub const BATCH_KEYS: usize = 256;
 /// Edges start at this many hubs, and a graph is read hub by hub.
 const HUBS: Item = 4;
 
@@ -42,6 +44,10 @@ impl Operation {
             (Model::Graph, Some(Assign(weight) | Add(weight))) => on_item("EDGE.ADD").with(weight.to_string()),
             (Model::Graph, Some(Remove)) => on_item("EDGE.DEL"),
         }
+    }
+
+    pub fn with_command(self) -> (Self, Command) {
+        (self, self.command())
     }
 
     /// Whether `reply` says that this edit found no document, or no such field, to apply to.
@@ -115,6 +121,16 @@ impl Key {
         ensure!(items.iter().map(|(item, _)| item).all_unique(), "it lists an item twice");
         Ok(items.into_iter().collect())
     }
+}
+
+/// Reads each of `keys` whole. The inner error is a reply that makes no sense.
+pub async fn read_keys(client: &mut Client, keys: &[Key]) -> Result<Vec<Result<Contents>>> {
+    let reads: Vec<_> = keys.iter().map(Key::whole_reads).collect();
+    let mut replies = client.pipeline(&reads.concat()).await?.into_iter();
+    let contents = |(key, reads): (&Key, &Vec<_>)| {
+        key.contents(&replies.by_ref().take(reads.len()).collect_vec()).with_context(|| key.to_string())
+    };
+    Ok(keys.iter().zip(&reads).map(contents).collect())
 }
 
 fn member(item: Item) -> String {

@@ -9,8 +9,8 @@ pub const REGION_CELLS: u16 = 6;
 /// Who holds a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Tag {
-    /// Only the core. These keys have no hash tag, so they spread over the ring.
-    Core,
+    /// Only the core. These keys have no hash tag, so they spread over the ring. The number keeps runs apart.
+    Core(u32),
     /// One field cell, counted from 0.
     Own(u16),
     /// The field cells of one region.
@@ -29,7 +29,7 @@ impl Tag {
 impl fmt::Display for Tag {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Core => write!(formatter, "depot"),
+            Self::Core(run) => write!(formatter, "depot-{run}"),
             Self::Own(field) => write!(formatter, "{{field-{}}}", field + 1),
             Self::Region(region) => write!(formatter, "{{region-{}}}", region + 1),
             Self::Stock => write!(formatter, "{{stock}}"),

@@ -4,7 +4,7 @@
 //! lists, 8% to route edges, and 2% remove or reset something. Keys are drawn by zipf 0.99.
 
 mod commands;
-mod document;
+pub mod document;
 mod key;
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
+pub use self::commands::{BATCH_KEYS, read_keys};
 pub use self::key::{Contents, Effect, Item, Key, MEMBERS_MAX, Model, Operation, REGION_CELLS, Tag};
 
 /// The reads that foreground load sends for each write.
@@ -41,6 +42,7 @@ pub struct Recipe {
     pub keys_per_tag: u64,
     /// Leaves out new documents.
     pub small_items_only: bool,
+    pub core_tag: Tag,
     pub seed: u64,
 }
 
@@ -187,7 +189,7 @@ impl Mix {
     }
 
     fn tag(&mut self, model: Model) -> Tag {
-        let Some([own, region, stock]) = self.field.map(Tag::held_by) else { return Tag::Core };
+        let Some([own, region, stock]) = self.field.map(Tag::held_by) else { return self.recipe.core_tag };
         if model == Model::Counter && self.random.random_bool(STOCK_SHARE) {
             stock
         } else if self.random.random_bool(REGION_SHARE) {
@@ -222,7 +224,11 @@ mod tests {
 
     #[test]
     fn the_shares_are_those_of_the_relief_mix() {
-        let mut mix = Mix::new(Recipe { keys_per_tag: 500, small_items_only: false, seed: 1 }, 3, Some(0));
+        let mut mix = Mix::new(
+            Recipe { keys_per_tag: 500, small_items_only: false, core_tag: Tag::Core(1), seed: 1 },
+            3,
+            Some(0),
+        );
         let operations: Vec<_> = (0..500_000).map(|_| mix.next(READS_PER_WRITE)).collect();
         let thousands =
             |wanted: fn(&Operation) -> bool| (operations.iter().filter(|op| wanted(op)).count() + 500) / 1000;

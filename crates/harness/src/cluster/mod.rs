@@ -82,7 +82,7 @@ impl Cluster {
     }
 
     async fn add_to_file(&self, cells: Vec<CellPlan>) -> Result<()> {
-        let path = self.directory.join("cluster.toml");
+        let path = self.file_path();
         self.file.lock().add(cells, &self.relay)?;
         fs::write(&path, toml::to_string(&*self.file.lock())?)?;
         let mut command = tokio::process::Command::new(&self.plan.program);
@@ -107,6 +107,11 @@ impl Cluster {
     pub fn address(&self, cell: &str) -> Result<SocketAddr> {
         let file = self.file.lock();
         Ok(file.cells.iter().find(|entry| entry.plan.name == cell).with_context(|| format!("no cell {cell}"))?.client)
+    }
+
+    /// Where the cluster file is.
+    pub fn file_path(&self) -> PathBuf {
+        self.directory.join("cluster.toml")
     }
 
     /// The folder that `cell` is served from.
@@ -148,9 +153,22 @@ impl Cluster {
         .await
     }
 
+    /// Waits until `read` gives `expected` at every running cell.
+    pub async fn wait_for_reply_everywhere(&self, read: impl Into<Command>, expected: &str) -> Result<()> {
+        let read = read.into();
+        for cell in self.running() {
+            self.wait_for_reply(&cell, &read, expected).await?;
+        }
+        Ok(())
+    }
+
+    fn running(&self) -> Vec<String> {
+        self.names().into_iter().filter(|cell| self.process_id(cell).is_some()).collect()
+    }
+
     /// Waits until every running cell says that it has caught up, all on the same map.
     pub async fn wait_until_caught_up(&self) -> Result<()> {
-        let running: Vec<_> = self.names().into_iter().filter(|cell| self.process_id(cell).is_some()).collect();
+        let running = self.running();
         self.wait_for("the cells to catch up", || async {
             let ask = |cell| async move { self.connect(cell).await?.status().await };
             let statuses = try_join_all(running.iter().map(String::as_str).map(ask)).await?;
@@ -177,6 +195,11 @@ impl Cluster {
             }
         })
         .await?
+    }
+
+    /// Like [`Cluster::wait_for`], for a plain condition.
+    pub async fn wait_until(&self, what: &str, condition: impl Fn() -> bool) -> Result<()> {
+        self.wait_for(what, || async { condition().then_some(()).context("it did not happen") }).await
     }
 
     /// Fails, with the end of its log, if a cell has ended by itself.
@@ -248,18 +271,21 @@ impl Cluster {
         Ok(fs::remove_dir_all(self.folder(cell).join("data"))?)
     }
 
-    /// Copies the disk of a cell that is not running, and returns where the copy is.
-    pub async fn copy_disk(&self, cell: &str) -> Result<PathBuf> {
-        ensure!(self.process_id(cell).is_none(), "{cell} is running");
+    /// Kills `cell`, copies its disk, starts it again, and returns where the copy is.
+    pub async fn back_up(&self, cell: &str) -> Result<PathBuf> {
+        self.kill(cell).await?;
         let copy = TempDir::with_prefix_in(format!("{cell}-disk-"), &self.directory)?.keep();
         copy_folder(&self.folder(cell).join("data"), &copy).await?;
+        self.serve(cell).await?;
         Ok(copy)
     }
 
-    /// Replaces the disk of a cell that is not running by a copy.
-    pub async fn restore_disk(&self, cell: &str, copy: &Path) -> Result<()> {
+    /// Kills `cell`, replaces its disk by a copy, and starts it again.
+    pub async fn restore(&self, cell: &str, copy: &Path) -> Result<()> {
+        self.kill(cell).await?;
         self.wipe(cell)?;
-        copy_folder(copy, &self.folder(cell).join("data")).await
+        copy_folder(copy, &self.folder(cell).join("data")).await?;
+        self.serve(cell).await
     }
 }
 

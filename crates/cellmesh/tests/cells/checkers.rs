@@ -1,0 +1,137 @@
+//! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
+
+use anyhow::{Context, Result};
+use cellmesh_harness::Cut;
+use serde_json::Value;
+
+use crate::{cellmesh, start};
+
+const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
+const FAULTS: &str = "faults --core 3 --copies 2 --field 2 --rate 2000";
+
+/// Runs a subcommand with a planted bug, or with none, and returns its report.
+async fn report(arguments: &str, bug: &str) -> Result<Value> {
+    let output = cellmesh().args(arguments.split(' ')).arg("--json").env("CELLMESH_PLANT", bug).output().await?;
+    let log = String::from_utf8_lossy(&output.stderr).into_owned();
+    println!("{log}");
+    let report: Value = serde_json::from_slice(&output.stdout).context("there is no report")?;
+    assert_eq!(report["passed"], output.status.success());
+    Ok(report)
+}
+
+#[tokio::test]
+async fn the_drill_passes_with_every_held_slot_split_and_moved() -> Result<()> {
+    let report = report(DRILL, "").await?;
+    assert!(report["passed"] == true && report["wrong_answers"] == 0, "{report:#}");
+    assert_eq!(report["splits"], 4);
+    assert!(report["moves"].as_u64() >= Some(2 * 5) && report["items_checked_exactly"].as_u64() > Some(3000));
+    Ok(())
+}
+
+async fn the_drill_catches(bug: &str) -> Result<()> {
+    let report = report(&format!("{DRILL} --patience 10s"), bug).await?;
+    assert!(report["passed"] == false && report["wrong_answers"].as_u64() > Some(0), "{report:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_drill_catches_a_lost_delta() -> Result<()> {
+    the_drill_catches("lost-delta").await
+}
+
+#[tokio::test]
+async fn the_drill_catches_a_doubled_increment() -> Result<()> {
+    the_drill_catches("doubled-increment").await
+}
+
+#[tokio::test]
+async fn every_promise_holds_in_a_short_run_of_faults() -> Result<()> {
+    let report = report(&format!("{FAULTS} --round 5s --duration 30s"), "").await?;
+    assert!(report["passed"] == true && report["requests"]["saved"].as_u64() > Some(1000), "{report:#}");
+    Ok(())
+}
+
+/// The suite stops at the first round that shows the bug, long before the duration is up.
+async fn the_fault_suite_catches(bug: &str, faults: &str, promises: &[&str]) -> Result<()> {
+    let report = report(&format!("{FAULTS} --round 5s --duration 5m --patience 10s --only {faults}"), bug).await?;
+    assert!(promises.iter().any(|promise| report["broken"].get(promise).is_some()), "{report:#}");
+    Ok(())
+}
+
+const LOSS: [&str; 4] =
+    ["saved_writes_survive", "replicas_agree", "sessions_see_their_past", "pools_see_answered_writes"];
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_reply_before_the_sync() -> Result<()> {
+    the_fault_suite_catches("reply-before-sync", "kill-all", &LOSS).await
+}
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_lost_delta() -> Result<()> {
+    the_fault_suite_catches("lost-delta", "isolate", &LOSS).await
+}
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_doubled_increment() -> Result<()> {
+    the_fault_suite_catches("doubled-increment", "isolate", &["increments_count_once"]).await
+}
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_revived_removal() -> Result<()> {
+    let promises = ["removals_stay", "replicas_agree", "sessions_see_their_past"];
+    the_fault_suite_catches("revived-removal", "isolate,kill", &promises).await
+}
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_stale_session_read() -> Result<()> {
+    the_fault_suite_catches("stale-session-read", "strand,partition", &["sessions_see_their_past"]).await
+}
+
+#[tokio::test]
+async fn the_fault_suite_catches_a_drop_before_the_handover() -> Result<()> {
+    the_fault_suite_catches("drop-before-handover", "strand,isolate,hold", &LOSS).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_names_the_keys_that_differ() -> Result<()> {
+    let cluster = start(2, 1).await?;
+    let writes = |value: u32| {
+        [
+            format!("SET text {value}"),
+            format!("HSET hash f {value}"),
+            format!("SADD set {value}"),
+            format!("ZADD ranks {value} m"),
+            format!("EDGE.ADD graph a b {value}"),
+            format!("JSON.SET document $ {value}"),
+            format!("EXPIRE expiring 100{value}"),
+        ]
+    };
+    for write in ["MSET same 1 expiring 1 removed 1".to_owned()].into_iter().chain(writes(1)) {
+        cluster.run("field-1", write).await?;
+    }
+    let verify = |patience| format!("verify {} --patience {patience}", cluster.file_path().display());
+    let agreeing = report(&verify("60s"), "").await?;
+    assert!(agreeing["passed"] == true && agreeing["keys_compared"] == 9, "{agreeing:#}");
+
+    cluster.relay.isolate("field-1", Cut::Reset);
+    for write in ["SET added 1".to_owned(), "DEL removed".to_owned()].into_iter().chain(writes(2)) {
+        cluster.run("field-1", write).await?;
+    }
+    let differing = report(&verify("0s"), "").await?;
+    let keys: Vec<_> = differing["differing"].as_object().context("no keys")?.keys().collect();
+    assert_eq!(keys, ["added", "document", "expiring", "graph", "hash", "ranks", "removed", "set", "text"]);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bench_checks_its_answers() -> Result<()> {
+    let cluster = start(2, 0).await?;
+    let addresses = format!("{},{}", cluster.address("core-1")?, cluster.address("core-2")?);
+    let tests = "set,get,incr,hset,sadd,zadd,json-set,json-get,mix";
+    let bench = format!("bench --address {addresses} --tests {tests} --duration 200ms --connections 4 --keys 50");
+    for pace in ["--pipeline 4", "--rate 500"] {
+        let report = report(&format!("{bench} {pace}"), "").await?;
+        assert!(report["passed"] == true && report["tests"][8]["latency"]["count"].as_u64() > Some(0), "{report:#}");
+    }
+    Ok(())
+}

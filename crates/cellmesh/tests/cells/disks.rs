@@ -1,0 +1,164 @@
+//! Disks that are old, cloned, empty, full or damaged.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{Cluster, Cut, Reply, ReplyExt, command, render};
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
+
+use crate::data::{Crates, noise, run_when_ready};
+use crate::{plan, start};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_or_cloned_disk_loses_and_doubles_no_write() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.run("field-1", "INCRBY stock 1").await?;
+    let old = cluster.back_up("field-1").await?;
+    run_when_ready(&cluster, "field-1", "INCRBY stock 10").await?;
+    cluster.wait_for_reply("core-1", "GET stock", "11").await?;
+
+    // Two lives go on from the old disk, and neither knows of the other or of the 10.
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.restore("field-1", &old).await?;
+    run_when_ready(&cluster, "field-1", "INCRBY stock 100").await?;
+    let clone = cluster.back_up("field-1").await?;
+    cluster.restore("field-1", &old).await?;
+    run_when_ready(&cluster, "field-1", "INCRBY stock 1000").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET stock", "1011").await?;
+    cluster.restore("field-1", &clone).await?;
+    cluster.wait_for_reply_everywhere("GET stock", "1111").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_home_is_refilled_by_a_field_cell() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let old = cluster.back_up("core-1").await?;
+    let crates = Crates { count: 500, size_bytes: 100 };
+    crates.write(&cluster, "field-1").await?;
+    crates.wait_for_all(&cluster, "core-1").await?;
+    cluster.restore("core-1", &old).await?;
+    crates.wait_for_all(&cluster, "core-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_catches_up_before_it_answers() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    for (cell, writer) in [("core-2", "core-1"), ("field-1", "core-1"), ("core-1", "field-1")] {
+        let old = cluster.back_up(cell).await?;
+        run_when_ready(&cluster, writer, &format!("SET last {cell}")).await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.wait_for_reply_everywhere("GET last", cell).await?;
+        cluster.restore(cell, &old).await?;
+        assert_eq!(run_when_ready(&cluster, cell, "GET last").await?, cell);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confirmed() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    for cell in ["field-1", "core-1"] {
+        let mut client = cluster.connect(cell).await?;
+        client.run(command!["SET", "last", cell]).await?;
+        assert!(client.run("WAIT 1 0").await?.number()? >= 1);
+        cluster.relay.isolate(cell, Cut::Reset);
+        client.run("SET unsent 1").await?;
+        assert_eq!(client.show("WAIT 1 100").await?, "0");
+
+        cluster.kill(cell).await?;
+        cluster.wipe(cell)?;
+        cluster.serve(cell).await?;
+        let reply = cluster.connect_local(cell).await?.call("GET last").await?;
+        assert!(matches!(reply.error_code(), Some("NOREPLICA" | "LOADING" | "TRYAGAIN")), "{reply:?}");
+        cluster.relay.heal();
+        assert_ne!(run_when_ready(&cluster, cell, "EXISTS last").await?, "0");
+        cluster.wait_until_caught_up().await?;
+        cluster.wait_for_reply_everywhere("GET last", cell).await?;
+    }
+    Ok(())
+}
+
+/// Mounts a small file system in a namespace of its own, which needs no root. It lasts as long as the process.
+async fn small_disk(size: &str, at: &Path) -> Result<(Child, PathBuf)> {
+    let script = format!("mount -t tmpfs -o size={size} none \"$0\" && echo && read -r _");
+    let mut command = Command::new("unshare");
+    command.args(["-rm", "sh", "-c", &script]).arg(at).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut holder = command.spawn()?;
+    holder.stdout.as_mut().context("no output")?.read_u8().await.context("this test needs user namespaces")?;
+    let path = format!("/proc/{}/root{}", holder.id().context("no process")?, at.display());
+    Ok((holder, path.into()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_refuses_writes_serves_reads_and_keeps_what_it_saved() -> Result<()> {
+    const SIZE_BYTES: usize = 20_000;
+    let mount_point = tempfile::tempdir()?;
+    let (_holder, disk) = small_disk("96m", mount_point.path()).await?;
+    let cluster = Cluster::provision(plan(1, 0)).await?;
+    let data = cluster.folder("core-1").join("data");
+    _ = fs::remove_dir(&data);
+    symlink(&disk, data)?;
+    let ballast = disk.join("ballast");
+    fs::write(&ballast, vec![0; 48 << 20])?;
+    cluster.serve_all().await?;
+
+    let (mut client, mut count) = (cluster.connect("core-1").await?, 0);
+    let refusal = loop {
+        match client.call(command!["SET", Crates::key(count), noise(count, SIZE_BYTES)]).await? {
+            reply if reply == Reply::OK => count += 1,
+            refusal => break render(&refusal),
+        }
+    };
+    assert!(count > 100 && refusal.contains("disk is full"), "after {count} writes: {refusal}");
+    let crates = Crates { count, size_bytes: SIZE_BYTES };
+    crates.check(&cluster, "core-1", |_| true).await?;
+    cluster.kill("core-1").await?;
+    cluster.serve("core-1").await?;
+    crates.wait_for_all(&cluster, "core-1").await?;
+    assert_eq!(cluster.run("core-1", command!["EXISTS", Crates::key(count)]).await?, "0");
+    fs::remove_file(ballast)?;
+    run_when_ready(&cluster, "core-1", "SET room again").await.map(drop)
+}
+
+fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    Ok(files)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_is_never_served_or_spread_and_is_refilled() -> Result<()> {
+    let cluster = start(3, 0).await?;
+    let crates = Crates { count: 300, size_bytes: 2000 };
+    crates.write(&cluster, "core-1").await?;
+    crates.wait_for_all(&cluster, "core-2").await?;
+    cluster.kill("core-1").await?;
+    let (victim, mut hit_count) = (noise(7, crates.size_bytes), 0);
+    for file in files_under(&cluster.folder("core-1").join("data"))? {
+        let mut bytes = fs::read(&file)?;
+        if let Some(offset) = bytes.windows(32).position(|window| window == &victim.as_bytes()[100..132]) {
+            bytes[offset] ^= 1;
+            fs::write(file, bytes)?;
+            hit_count += 1;
+        }
+    }
+    assert!(hit_count > 0);
+
+    cluster.serve("core-1").await?;
+    let first_answer = run_when_ready(&cluster, "core-1", &format!("GET {}", Crates::key(7))).await?;
+    ensure!(first_answer == victim, "core-1 served damage");
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("core-1", Cut::Reset);
+    for cell in cluster.names() {
+        crates.wait_for_all(&cluster, &cell).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! Costs that must not grow with the size of a key, or with what was deleted.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{CellPlan, Cluster, command};
+use tokio::process::Command;
+
+use crate::data::{noise, run_all};
+use crate::start;
+
+/// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
+fn processor_ticks(cluster: &Cluster, cell: &str) -> Result<u64> {
+    let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.process_id(cell).context("it is not running")?))?;
+    Ok(stat.split(' ').skip(13).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?)
+}
+
+async fn disk_bytes(cluster: &Cluster, cell: &str) -> Result<u64> {
+    let output = Command::new("du").arg("-sB1").arg(cluster.folder(cell)).output().await?;
+    Ok(String::from_utf8(output.stdout)?.split('\t').next().unwrap_or_default().parse()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn adding_to_a_set_of_a_million_costs_what_adding_to_a_small_one_does() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let mut costs = Vec::new();
+    for fifth in 0..5 {
+        let before = processor_ticks(&cluster, "core-1")?;
+        let members = fifth * 200_000..(fifth + 1) * 200_000;
+        run_all(&cluster, "core-1", members.map(|member| command!["SADD", "register", noise(member, 12)])).await?;
+        costs.push(processor_ticks(&cluster, "core-1")? - before);
+    }
+    assert_eq!(cluster.run("core-1", "SCARD register").await?, "1000000");
+    // A cost in step with the size would make the last fifth nine times as dear as the first.
+    assert!(costs[4] < 3 * costs[0], "the fifths took {costs:?} ticks");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_documents_free_their_space_and_are_not_sent_to_a_new_cell() -> Result<()> {
+    const COUNT: usize = 200_000;
+    const SIZE_BYTES: usize = 1200;
+    let cluster = start(1, 0).await?;
+    let make =
+        |index| command!["JSON.SET", format!("shipment:{index}"), "$", format!("\"{}\"", noise(index, SIZE_BYTES))];
+    run_all(&cluster, "core-1", (0..=COUNT).map(make)).await?;
+    run_all(&cluster, "core-1", (0..COUNT).map(|index| command!["DEL", format!("shipment:{index}")])).await?;
+
+    cluster.add(CellPlan::field("newcomer", ["*"])).await?;
+    cluster.wait_until_caught_up().await?;
+    let survivor = format!("\"{}\"", noise(COUNT, SIZE_BYTES));
+    cluster.wait_for_reply("newcomer", format!("JSON.GET shipment:{COUNT}"), &survivor).await?;
+    let received_bytes = cluster.relay.traffic("newcomer").received_bytes;
+    assert!(received_bytes < 100_000, "the new cell was sent {received_bytes} bytes");
+
+    let is_freed = || async {
+        let used_bytes = disk_bytes(&cluster, "core-1").await?;
+        ensure!(used_bytes < (COUNT * SIZE_BYTES / 2) as u64, "it still takes {used_bytes} bytes");
+        Ok(())
+    };
+    cluster.wait_for("the space to be freed", is_freed).await
+}

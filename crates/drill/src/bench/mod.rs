@@ -1,0 +1,138 @@
+//! The benchmark: single commands or the relief mix against any RESP server, with every answer checked.
+
+mod relief;
+mod single;
+
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytesize::ByteSize;
+use cellmesh_harness::{Client, Findings};
+use clap::{ValueEnum, value_parser};
+use futures_util::future::try_join_all;
+use humantime::parse_duration;
+use serde::Serialize;
+
+use self::single::Single;
+use crate::{Latencies, Percentiles};
+
+/// What to measure, and where.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The servers to load; connections are spread over them
+    #[arg(long, default_value = "127.0.0.1:7379", value_delimiter = ',')]
+    pub address: Vec<String>,
+    /// Their password
+    #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
+    pub password: Option<String>,
+    /// The tests to run, each on new keys, which stay on the server
+    #[arg(long, value_delimiter = ',', default_value = "set,get,incr,hset,sadd,zadd")]
+    pub tests: Vec<Test>,
+    /// How long each test runs
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    pub duration: Duration,
+    /// Connections, over all servers
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(1..))]
+    pub connections: u32,
+    /// Single commands that a connection sends before it reads their replies
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub pipeline: u32,
+    /// Send this many requests a second, and count latency from when each was due [default: as fast as answered]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub rate: Option<u32>,
+    /// Keys to draw from
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    pub keys: u32,
+    /// The zipf exponent of that draw for single commands; 0 is even
+    #[arg(long, default_value_t = 0.99)]
+    pub skew: f64,
+    /// The size of a value in set, get and hset
+    #[arg(long, default_value = "256B")]
+    pub value_size: ByteSize,
+    /// How much of the mix to write before it is measured
+    #[arg(long, default_value = "0B")]
+    pub preload: ByteSize,
+    /// Print the result as JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// One kind of load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Test {
+    /// SET of a random value
+    Set,
+    /// GET of such a value
+    Get,
+    /// INCR
+    Incr,
+    /// HSET of a new field
+    Hset,
+    /// SADD of a new member
+    Sadd,
+    /// ZADD of a new member
+    Zadd,
+    /// JSON.SET of a 5 KB document
+    JsonSet,
+    /// JSON.GET of such a document
+    JsonGet,
+    /// The relief mix, as a core cell gets it
+    Mix,
+}
+
+/// The results of all tests.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    /// No answer was wrong.
+    pub passed: bool,
+    tests: Vec<Measured>,
+}
+
+#[derive(Debug, Serialize)]
+struct Measured {
+    test: Test,
+    requests_per_second: f64,
+    latency: Percentiles,
+    wrong_answers: Findings,
+}
+
+impl Measured {
+    fn new(test: Test, latencies: &Latencies, elapsed: Duration, wrong_answers: Findings) -> Self {
+        let latency = latencies.percentiles();
+        Self { test, requests_per_second: latency.count as f64 / elapsed.as_secs_f64(), latency, wrong_answers }
+    }
+}
+
+/// Runs the tests one after another.
+pub async fn run(options: Options) -> Result<Report> {
+    let mut tests = Vec::new();
+    for &test in &options.tests {
+        tests.push(match test {
+            Test::Mix => relief::run(&options).await?,
+            _ => Single::new(test, &options)?.run().await?,
+        });
+    }
+    Ok(Report { passed: tests.iter().all(|test| test.wrong_answers.count == 0), tests })
+}
+
+impl Options {
+    async fn connect(&self, server: usize) -> Result<Client> {
+        Client::connect(&self.address[server % self.address.len()], self.password.as_deref()).await
+    }
+
+    async fn connect_all(&self, servers: impl Iterator<Item = usize>) -> Result<Vec<Client>> {
+        try_join_all(servers.map(|server| self.connect(server))).await
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let line = |Measured { test, requests_per_second, latency, wrong_answers }: &Measured| {
+            let name = format!("{test:?}");
+            format!("{name:<8} {requests_per_second:>9.0} a second, {latency}; wrong answers: {wrong_answers}")
+        };
+        write!(formatter, "{}", self.tests.iter().map(line).collect::<Vec<_>>().join("\n"))
+    }
+}

@@ -1,0 +1,220 @@
+//! Compares the replicas of a running cluster key by key, and names the keys that differ.
+//!
+//! A key that is being written may differ for a moment, so one counts only when some replica has stood still with
+//! another value than the rest for as long as the caller allows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellmesh_resp::Protocol;
+use futures_util::future::{join_all, try_join_all};
+use itertools::Itertools;
+use serde::Serialize;
+use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Client, Command, Reply, ReplyExt, render};
+
+const PAGE_SIZE: usize = 256;
+const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// With more keys than this in doubt, the scan stops, to stay within bounded memory.
+const SUSPECTS_MAX: usize = 100_000;
+
+type Key = Vec<u8>;
+/// What each replica shows of one key.
+type Views = BTreeMap<String, String>;
+
+/// The result of a comparison.
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// Every cell was reached, and no key differs.
+    pub passed: bool,
+    keys_compared: u64,
+    /// Keys that never stood still long enough to be compared.
+    keys_in_flux: usize,
+    /// Too many keys differed to go on.
+    stopped_early: bool,
+    /// For each cell that was left out, why.
+    unreachable: BTreeMap<String, String>,
+    /// For each key that differs, the type, digest and expiry that each replica shows.
+    differing: BTreeMap<String, Views>,
+}
+
+/// Compares the cells with these names and client addresses. Keys that differ get `patience` to come to agree.
+pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patience: Duration) -> Result<Report> {
+    let mut report = Report::default();
+    let mut replicas = Replicas(BTreeMap::new());
+    let connect = async |(name, address): (&String, &String)| {
+        let mut client = Client::connect(address, password).await?;
+        let found = client.status().await?.name;
+        ensure!(found == *name, "{address} is {found}");
+        client.run("MESH READS LOCAL").await?;
+        Ok(client)
+    };
+    for (name, client) in
+        cells.keys().zip(join_all(cells.iter().map(|cell| timeout(CONNECT_PATIENCE, connect(cell)))).await)
+    {
+        match client.context("it did not answer").flatten() {
+            Ok(client) => _ = replicas.0.insert(name.clone(), client),
+            Err(error) => _ = report.unreachable.insert(name.clone(), format!("{error:#}")),
+        }
+    }
+
+    let first_views = replicas.find_suspects(&mut report).await?;
+    let (mut suspects, deadline) = (first_views.clone(), Instant::now() + patience);
+    while !suspects.is_empty() && Instant::now() < deadline {
+        sleep(RETRY_PAUSE).await;
+        for keys in std::mem::take(&mut suspects).into_keys().collect_vec().chunks(PAGE_SIZE) {
+            suspects.extend(replicas.compare(keys).await?);
+        }
+    }
+    for (key, views) in suspects {
+        if views.iter().any(|(cell, view)| first_views[&key].get(cell) == Some(view)) {
+            report.differing.insert(key.escape_ascii().to_string(), views);
+        } else {
+            report.keys_in_flux += 1;
+        }
+    }
+    report.passed = report.differing.is_empty() && report.unreachable.is_empty() && !report.stopped_early;
+    Ok(report)
+}
+
+struct Replicas(BTreeMap<String, Client>);
+
+impl Replicas {
+    /// Scans every cell, since a key may be missing from any of its replicas.
+    async fn find_suspects(&mut self, report: &mut Report) -> Result<BTreeMap<Key, Views>> {
+        let mut suspects = BTreeMap::new();
+        for cell in self.0.keys().cloned().collect_vec() {
+            let mut cursor = "0".to_owned();
+            loop {
+                let client = self.0.get_mut(&cell).context("the cell is connected")?;
+                let reply = client
+                    .run(format!("SCAN {cursor} COUNT {PAGE_SIZE}"))
+                    .await
+                    .with_context(|| format!("at {cell}"))?;
+                let (next, keys) = page(&reply)?;
+                let keys = keys.iter().filter_map(|key| Some(key.as_bytes()?.to_vec())).collect_vec();
+                let keys = self.first_met_at(&cell, keys).await?;
+                report.keys_compared += keys.len() as u64;
+                suspects.extend(self.compare(&keys).await?);
+                report.stopped_early = suspects.len() > SUSPECTS_MAX;
+                if report.stopped_early {
+                    return Ok(suspects);
+                }
+                cursor = next.to_owned();
+                if cursor == "0" {
+                    break;
+                }
+            }
+        }
+        Ok(suspects)
+    }
+
+    /// Those of `keys` that `cell` keeps and that no replica scanned before it has.
+    async fn first_met_at(&mut self, cell: &str, keys: Vec<Key>) -> Result<Vec<Key>> {
+        let mut by_cell = self.keys_by_cell(&keys).await?;
+        let mut fresh = by_cell.remove(cell).unwrap_or_default();
+        for (earlier, client) in self.0.iter_mut().take_while(|(name, _)| *name != cell) {
+            let shared = by_cell.remove(earlier).unwrap_or_default().intersection(&fresh).cloned().collect_vec();
+            let replies = client.pipeline(&shared.iter().map(|key| on_key("EXISTS", key)).collect_vec()).await?;
+            for (key, _) in shared.iter().zip(replies).filter(|(_, exists)| *exists == Reply::Integer(1)) {
+                fresh.remove(key);
+            }
+        }
+        Ok(fresh.into_iter().collect())
+    }
+
+    async fn keys_by_cell(&mut self, keys: &[Key]) -> Result<BTreeMap<String, BTreeSet<Key>>> {
+        let client = self.0.values_mut().next().context("no cell is connected")?;
+        let mut by_cell: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        for (key, location) in keys.iter().zip(client.locate_all(keys).await?) {
+            location.replicas.into_iter().for_each(|cell| _ = by_cell.entry(cell).or_default().insert(key.clone()));
+        }
+        Ok(by_cell)
+    }
+
+    /// Those of `keys` that differ now.
+    async fn compare(&mut self, keys: &[Key]) -> Result<Vec<(Key, Views)>> {
+        let by_cell = self.keys_by_cell(keys).await?;
+        let reads = self.0.iter_mut().filter_map(|(cell, client)| {
+            let keys = by_cell.get(cell)?;
+            Some(async move {
+                let views = view(client, keys).await.with_context(|| format!("at {cell}"))?;
+                anyhow::Ok(keys.iter().zip(views).map(|(key, view)| (key.clone(), (cell.clone(), view))).collect_vec())
+            })
+        });
+        let by_key = try_join_all(reads).await?.into_iter().flatten().into_grouping_map().collect::<Views>();
+        Ok(by_key.into_iter().filter(|(_, views)| !views.values().all_equal()).collect())
+    }
+}
+
+/// For each key, its type, a digest of its value, and its expiry.
+async fn view(client: &mut Client, keys: &BTreeSet<Key>) -> Result<Vec<String>> {
+    let headers = keys.iter().flat_map(|key| [on_key("TYPE", key), on_key("PEXPIRETIME", key)]).collect_vec();
+    let headers = client.pipeline(&headers).await?.iter().map(render).tuples::<(_, _)>().collect_vec();
+    let first_reads = keys.iter().zip(&headers).map(|(key, (kind, _))| read(kind, key, "0")).collect_vec();
+    let mut views = Vec::new();
+    for (key, (kind, expiry), mut reply) in itertools::izip!(keys, headers, client.pipeline(&first_reads).await?) {
+        let mut digest = 0;
+        // Pages may end anywhere, so the digest runs over their elements and not over the pages.
+        while let Ok((cursor, elements)) = page(&reply) {
+            digest = elements.iter().fold(digest, absorb);
+            reply = if cursor == "0" { Reply::Null } else { client.call(read(&kind, key, cursor)).await? };
+        }
+        let expiry = if expiry.starts_with('-') { String::new() } else { format!(" until {expiry}") };
+        views.push(match &reply {
+            Reply::Error(error) if !error.starts_with("WRONGTYPE") => bail!("{}: {error}", key.escape_ascii()),
+            _ if kind == "none" => "nothing".to_owned(),
+            _ => format!("{kind} {:016x}{expiry}", absorb(digest, &reply)),
+        });
+    }
+    Ok(views)
+}
+
+fn read(kind: &str, key: &[u8], cursor: &str) -> Command {
+    let scan = |name| on_key(name, key).with(cursor).with("COUNT").with(PAGE_SIZE.to_string());
+    match kind {
+        "hash" => scan("HSCAN"),
+        "set" => scan("SSCAN"),
+        "zset" => scan("ZSCAN"),
+        "graph" => scan("EDGE.SCAN"),
+        "ReJSON-RL" => on_key("JSON.GET", key),
+        _ => on_key("GET", key),
+    }
+}
+
+fn on_key(name: &str, key: &[u8]) -> Command {
+    Command::default().with(name).with(key)
+}
+
+fn page(reply: &Reply) -> Result<(&str, &[Reply])> {
+    let Some([cursor, elements]) = reply.as_list() else { bail!("the reply is no page of a scan") };
+    Ok((cursor.text()?, elements.elements()?))
+}
+
+fn absorb(digest: u64, element: &Reply) -> u64 {
+    let mut bytes = digest.to_le_bytes().to_vec();
+    element.write(Protocol::Resp2, &mut bytes);
+    xxh3_64(&bytes)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (cell, reason) in &self.unreachable {
+            writeln!(formatter, "{cell} was left out: {reason}")?;
+        }
+        for (key, views) in &self.differing {
+            writeln!(formatter, "{key} differs")?;
+            views.iter().try_for_each(|(cell, view)| writeln!(formatter, "  {cell}: {view}"))?;
+        }
+        if self.stopped_early {
+            writeln!(formatter, "Too many keys differed to compare the rest.")?;
+        }
+        let (compared, differing, in_flux) = (self.keys_compared, self.differing.len(), self.keys_in_flux);
+        write!(formatter, "Compared {compared} keys: {differing} differ, and {in_flux} kept changing.")
+    }
+}
