@@ -53,6 +53,7 @@ impl Map {
             Change::Announce { spec, disk, replaces } => self.announce(spec, *disk, *replaces)?,
             Change::Activate(cell, claims) => self.activate(cell, claims),
             Change::Remove(cell, claims) => self.remove(cell, claims),
+            Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }
         Ok(())

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Position, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::{CellSpec, DiskId, SlotId, Step, Stretch, Version};
+use crate::{CellSpec, DiskId, RoundStep, SlotId, Step, Stretch, Version};
 
 /// Some map ranges, and the version of them that a cell's request rests on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +82,9 @@ pub enum Change {
     /// A cell has data for ranges that do not list it, and asks to be listed as leaving. Each claim has the range's
     /// [`list_version`](crate::Range::list_version).
     Relist(CellId, Vec<Claim>),
+    /// A keeper takes steps in its ranges' collection rounds. Each claim has the range's
+    /// [`list_version`](crate::Range::list_version).
+    Collect(CellId, Vec<(Claim, RoundStep)>),
 }
 
 impl Change {

@@ -12,6 +12,7 @@ mod map;
 mod membership;
 mod placement;
 mod range;
+mod rounds;
 mod slots;
 mod stretch;
 
@@ -22,4 +23,5 @@ pub use diff::{Diff, DiffError};
 pub use map::{ClusterId, Map, Slot, SlotId, VOTERS_MAX, Version};
 pub use placement::first_voters;
 pub use range::{Member, Range, Status};
+pub use rounds::{RoundStep, Rounds};
 pub use stretch::{Stretch, StretchError};

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{CellId, Span};
 use serde::{Deserialize, Serialize};
 
-use crate::{Stretch, Version};
+use crate::{Rounds, Stretch, Version};
 
 /// How far a replica has come in its life. Homes rank in this order in a range's tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +53,8 @@ pub struct Range {
     pub list_version: Version,
     /// The version that last announced another disk for one of its replicas.
     pub wiped: Version,
+    /// How far collection has come.
+    pub rounds: Rounds,
     /// Whether it has ever had an active home.
     pub(crate) founded: bool,
     /// The version that last changed anything here.
@@ -65,8 +67,17 @@ pub struct Range {
 
 impl Range {
     pub(crate) fn new(stretch: Stretch, version: Version) -> Self {
-        let members = Vec::new();
-        Self { stretch, list_version: version, wiped: 0, founded: false, changed: version, rebuilt: version, members }
+        let (members, rounds) = Default::default();
+        Self {
+            stretch,
+            list_version: version,
+            wiped: 0,
+            rounds,
+            founded: false,
+            changed: version,
+            rebuilt: version,
+            members,
+        }
     }
 
     /// Its positions, as a span between borders.

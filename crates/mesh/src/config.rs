@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use cellmesh_map::BalanceConfig;
 
+use crate::RoundsConfig;
+
 /// The mesh's waits and limits. A cell that is told nothing uses the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -46,6 +48,8 @@ pub struct Config {
     pub rest_after_move: Duration,
     /// The balancer's thresholds.
     pub balance: BalanceConfig,
+    /// Those of collection.
+    pub rounds: RoundsConfig,
 }
 
 impl Default for Config {
@@ -70,6 +74,7 @@ impl Default for Config {
             lost_after: Duration::from_secs(600),
             rest_after_move: Duration::from_secs(600),
             balance: BalanceConfig::default(),
+            rounds: RoundsConfig::default(),
         }
     }
 }

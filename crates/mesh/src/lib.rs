@@ -15,10 +15,12 @@ mod message;
 mod notebook;
 mod peers;
 mod proposals;
+mod rounds;
 mod view;
 
 pub use config::Config;
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;
+pub use rounds::{RoundStatus, RoundsConfig};
 pub use view::{ProposalError, View};

@@ -18,6 +18,7 @@ use crate::message::Message;
 use crate::notebook::Notebook;
 use crate::peers::{Dials, Peer};
 use crate::proposals::Proposals;
+use crate::rounds::Collection;
 use crate::{Config, NotebookError, ProposalError, Ticket, View};
 
 /// Who a cell is, from its settings.
@@ -67,6 +68,7 @@ pub struct Mesh {
     pub(crate) balancing: Balancing,
     pub(crate) marks: Marks,
     pub(crate) proposals: Proposals,
+    pub(crate) collection: Collection,
     /// The map ranges that list this cell.
     pub(crate) listed: Vec<Stretch>,
     pub(crate) next_push_at: Duration,
@@ -85,6 +87,7 @@ impl Mesh {
         let marks = Marks::start(&mut notebook.state, &replica);
         let mut mesh = Self {
             view: Arc::new(View::empty(identity.spec.name.clone())),
+            collection: Collection::open(&replica)?,
             config,
             identity,
             replica,
@@ -137,6 +140,7 @@ impl Mesh {
         self.handovers.forget(cell);
         self.proposals.forget(cell);
         self.balancing.forget(cell);
+        self.collection.forget(cell);
     }
 
     /// An attempt to dial this cell has failed.
@@ -168,6 +172,7 @@ impl Mesh {
             Ok(Message::Report(report)) => self.on_report(from, report),
             Ok(Message::Propose(id, change)) => self.on_propose(from, id, change),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
+            Ok(Message::Reports(reports)) => self.on_reports(from, reports),
             Err(error) => self.close(from, error.to_string()),
         }
     }
@@ -197,6 +202,7 @@ impl Mesh {
             self.propose_own_change();
         }
         self.balance();
+        self.collect();
         self.pursue_proposals();
         self.push_map();
         self.publish();
@@ -212,6 +218,7 @@ impl Mesh {
     pub fn watches_replica(&self) -> bool {
         !self.notebook.is_saved(&self.replica)
             || !self.marks.is_pending()
+            || self.collection.watches_replica()
             || self.catch_up.is_waiting()
             || self.peers.values().any(|peer| !peer.covers.is_empty())
     }
@@ -224,6 +231,7 @@ impl Mesh {
             loading: self.catch_up.loading_spans(),
             linked: self.peers.keys().cloned().collect(),
             attached: self.is_attached(),
+            rounds: self.collection.status.clone(),
         };
         if view != *self.view {
             self.view = Arc::new(view);

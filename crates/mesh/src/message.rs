@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
 use crate::marks::Mark;
+use crate::rounds;
 
 /// The first byte of a message gives its format's version, and whether the rest is compressed.
 const PLAIN_V1: u8 = 1;
@@ -54,6 +55,8 @@ pub(crate) enum Message {
     Propose(u64, Change),
     /// What became of that proposal.
     Outcome(u64, Result<Version, ProposalError>),
+    /// Answers to roll calls, on their way to the keepers.
+    Reports(Vec<rounds::Report>),
 }
 
 /// A request for a replica's knowledge of one map range.

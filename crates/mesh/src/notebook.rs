@@ -170,11 +170,14 @@ fn note(name: &str, value: Option<Vec<u8>>) -> Note {
     Note { name: name.into(), value: value.map(Into::into) }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("a note can always be encoded")
 }
 
 fn read<T: DeserializeOwned>(replica: &Replica, name: &'static str) -> Result<Option<T>, NotebookError> {
-    let decode = |bytes: &[u8]| postcard::from_bytes(bytes.strip_prefix(&[FORMAT])?).ok();
-    replica.note(name.as_bytes())?.map(|bytes| decode(&bytes).ok_or(NotebookError::Format(name))).transpose()
+    replica.note(name.as_bytes())?.map(|bytes| decode(&bytes, name)).transpose()
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8], name: &'static str) -> Result<T, NotebookError> {
+    bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes(rest).ok()).ok_or(NotebookError::Format(name))
 }

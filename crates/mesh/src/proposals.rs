@@ -41,6 +41,8 @@ pub(crate) enum Origin {
     /// One of this cell's duties, which looks at the map instead.
     Duty,
     Balancer,
+    /// This cell's collection rounds, which look at the map too.
+    Rounds,
     Peer(CellId, u64),
 }
 

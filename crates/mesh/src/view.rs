@@ -8,6 +8,8 @@ use cellmesh_map::{Map, Range, Refusal};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::RoundStatus;
+
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct View {
@@ -24,13 +26,15 @@ pub struct View {
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
     pub attached: bool,
+    /// The collection that is under way in the ranges that it is the keeper of.
+    pub rounds: Vec<RoundStatus>,
 }
 
 impl View {
     /// The view of a cell that knows nothing yet.
     pub fn empty(cell: CellId) -> Self {
         let (served, loading, linked) = (Spans::new(), Spans::new(), BTreeSet::new());
-        Self { cell, map: None, served, loading, linked, attached: false }
+        Self { cell, map: None, served, loading, linked, attached: false, rounds: Vec::new() }
     }
 
     /// Whether this cell answers for the position from its own disk.

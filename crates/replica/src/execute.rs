@@ -76,7 +76,7 @@ impl Replica {
         let position = Position::of(key);
         let mut shard = self.cache.lock(position);
         let _stop_on_panic = StopOnPanic(&self.health);
-        let served = shard.ledger.layout.served(position).ok_or(Refusal::NotServed)?;
+        let served = shard.ledger.layout.served(position, key).ok_or(Refusal::NotServed)?;
         shard.ledger.count_use(position);
         self.admit(access)?;
         let (entry, ledger) =
@@ -100,7 +100,7 @@ impl Replica {
         let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
         let mut shards = self.cache.lock_many(positions.iter().copied());
         let _stop_on_panic = StopOnPanic(&self.health);
-        let served = positions.iter().map(|&position| shards.shard(position).ledger.layout.served(position));
+        let served = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key));
         let served: Vec<_> = served.collect::<Option<_>>().ok_or(Refusal::NotServed)?;
         self.admit(access)?;
         positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position));

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
-use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version};
 use smallvec::{SmallVec, smallvec};
 
 use crate::cache::Epoch;
@@ -121,6 +121,10 @@ impl Key for OpenKey<'_> {
 
     fn round(&mut self) -> u64 {
         self.served.round
+    }
+
+    fn closings(&mut self) -> Closings {
+        self.served.closings.clone()
     }
 
     fn seen(&mut self) -> Vector {

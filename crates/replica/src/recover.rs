@@ -40,6 +40,7 @@ impl Replica {
         (published.knowledge, published.history, published.lsn) = (Arc::new(knowledge.clone()), 1..1, lsn);
         replica.publisher.get_mut().resume(knowledge, 1);
         replica.finish_last_run().and_then(|()| replica.recall_damage()).map_err(cause)?;
+        replica.load_closings()?;
         Ok(replica)
     }
 }

@@ -8,6 +8,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::{Backing, Cache};
+use crate::closings::ClosingLedger;
 use crate::health::Health;
 use crate::history::History;
 use crate::log::segments::Segments;
@@ -30,6 +31,7 @@ pub struct Replica {
     pub(crate) accepted: RwLock<Spans>,
     /// The knowledge at the end of the log, but for the tail's rises: use [`Replica::lock_knowledge`].
     pub(crate) knowledge: Mutex<Knowledge>,
+    pub(crate) closings: RwLock<ClosingLedger>,
     pub(crate) notes: Mutex<UnstoredNotes>,
     pub(crate) tail: CachePadded<Mutex<Tail>>,
     pub(crate) log_writer: Mutex<LogWriter>,
@@ -75,6 +77,7 @@ impl Replica {
             span_lock: SpanLock::default(),
             accepted: RwLock::default(),
             knowledge: Mutex::new(knowledge),
+            closings: RwLock::default(),
             notes: Mutex::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),

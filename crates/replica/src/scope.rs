@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, RING, Span, Spans, Vector, overlap, probe};
+use cellmesh_crdt::{Actor, Border, Closings, Dot, Knowledge, Position, RING, Span, Spans, Vector, overlap, probe};
 use parking_lot::MutexGuard;
 
 use crate::cache::Epoch;
 use crate::cache::shard::Shard;
+use crate::closings::ClosingIndex;
 use crate::log::entry::{Head, WrittenRange};
 use crate::log::tail::Rises;
 use crate::{Lsn, Note, Positions, Refusal, Replica};
@@ -22,6 +23,7 @@ pub(crate) struct Layout {
     served: Vec<(Positions, u64)>,
     /// The dropped ranges whose rows the store may still have, each with the epoch that deletes them.
     pub dropped: Vec<(Positions, Epoch)>,
+    pub closings: ClosingIndex,
 }
 
 /// The served range that a key lies in.
@@ -30,18 +32,19 @@ pub(crate) struct Served {
     pub index: usize,
     pub range: WrittenRange,
     pub round: u64,
+    pub closings: Closings,
 }
 
 impl Layout {
     pub fn new(actor: Actor) -> Self {
-        Self { actor, served: Vec::new(), dropped: Vec::new() }
+        Self { actor, served: Vec::new(), dropped: Vec::new(), closings: ClosingIndex::default() }
     }
 
-    pub fn served(&self, position: Position) -> Option<Served> {
+    pub fn served(&self, position: Position, key: &[u8]) -> Option<Served> {
         let index = self.served.partition_point(|(range, _)| *range.end() < position);
         let (range, round) = self.served.get(index).filter(|(range, _)| range.contains(&position))?;
         let range = WrittenRange { first: range.start().0, last: range.end().0 };
-        Some(Served { actor: self.actor, index, range, round: *round })
+        Some(Served { actor: self.actor, index, range, round: *round, closings: self.closings.of_key(position, key) })
     }
 
     /// Whether the store's rows at this position are left over from before a drop.
@@ -62,7 +65,7 @@ fn meets(range: &Positions, span: &Span) -> bool {
     overlap(&Border::around(range.clone()), span).is_some()
 }
 
-fn change_layout(shards: &mut [MutexGuard<Shard>], change: impl FnOnce(&mut Layout)) {
+pub(crate) fn change_layout(shards: &mut [MutexGuard<Shard>], change: impl FnOnce(&mut Layout)) {
     let mut layout = Layout::clone(&shards[0].ledger.layout);
     change(&mut layout);
     let layout = Arc::new(layout);

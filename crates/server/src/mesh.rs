@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use cellmesh_map::{Change, Map, Version};
-use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, Ticket, View};
+use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, RoundsConfig, Ticket, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_settings::CellSettings;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -65,7 +65,8 @@ impl MeshHandle {
         let cores = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core);
         let seeds = cores.map(|cell| cell.name.clone()).collect();
         let identity = Identity { spec: spec_of(settings.cell())?, seeds, entropy: rand::random() };
-        let mesh = Mesh::open(Config::default(), identity, storage.replica().clone(), clock.now())
+        let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
+        let mesh = Mesh::open(config, identity, storage.replica().clone(), clock.now())
             .context("reading the map from the data folder")?;
         let known = watch::Sender::new(mesh.map().cloned());
         let consensus = match settings.cell().tier {

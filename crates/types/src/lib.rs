@@ -4,6 +4,7 @@
 //! and reads them the same way at every cell, so equal versions give equal answers. `docs/merging.md` has the rules.
 
 mod arguments;
+pub mod collect;
 mod command;
 mod commands;
 mod copy;

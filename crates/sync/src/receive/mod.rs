@@ -8,7 +8,7 @@ mod removals;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Frame, Knowledge, Now, Span, Spans, probe};
+use cellmesh_crdt::{Closing, Frame, Knowledge, Now, Span, Spans, probe};
 use cellmesh_replica::{Lsn, Refusal, Replica, Snapshot, Source, Verdict};
 use parking_lot::Mutex;
 
@@ -30,6 +30,7 @@ pub(crate) enum Event {
 struct Held {
     id: FrameId,
     frame: Frame,
+    closings: Vec<(Span, Closing)>,
     search: Search,
     /// Whether its `base` was not yet covered, so that it must wait for the frames before it.
     early: bool,
@@ -200,7 +201,8 @@ impl Receiver {
         for (index, parcel) in parcels.into_iter().enumerate() {
             peer.hear(batch, &parcel.frame);
             let search = Search::new(parcel.summary);
-            self.held.push_back(Held { id: FrameId { batch, index }, frame: parcel.frame, search, early: false });
+            let (id, closings) = (FrameId { batch, index }, parcel.closings);
+            self.held.push_back(Held { id, frame: parcel.frame, closings, search, early: false });
         }
         Ok(true)
     }
@@ -229,6 +231,13 @@ impl Receiver {
     fn attempt(&mut self, held: &mut Held, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Refusal> {
         if !self.is_wanted(&held.frame.span) {
             return Ok(Attempt::Rejected);
+        }
+        if !held.closings.is_empty() {
+            if !replica.latest(&held.frame.span).0.covers(&held.frame.span, &held.frame.base) {
+                return Ok(Attempt::Rejected);
+            }
+            replica.add_closings(&held.closings)?;
+            held.closings.clear();
         }
         if held.search.can_compare() || matches!(held.search, Search::Listed(_)) {
             let (known, _) = replica.latest(&held.frame.span);

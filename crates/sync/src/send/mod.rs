@@ -232,10 +232,12 @@ impl Sender {
         let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
         let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
         self.sweep_is_next = !sweeps;
-        let load = if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
+        let mut load =
+            if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
         // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
         step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
         if !load.is_empty() {
+            load.add_closings(replica);
             let wire_bytes = self.launch(load, path, now, step);
             self.timer.note_sent(if sweeps { 0 } else { wire_bytes });
         }

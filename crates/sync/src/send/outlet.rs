@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Frame, Knowledge};
+use cellmesh_replica::Replica;
 
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
@@ -41,7 +42,7 @@ impl Load {
     /// Adds a frame. One that merely continues the last joins it, so that their keys are sorted together.
     pub fn add(&mut self, mut frame: Frame, weight: usize) {
         self.weight += weight;
-        if let (Some(Parcel { frame: last, summary: None }), Some(sent)) =
+        if let (Some(Parcel { frame: last, summary: None, .. }), Some(sent)) =
             (self.parcels.last_mut(), self.sent.last_mut())
             && (&last.span.end, last.swept, &last.base, &last.upto)
                 == (&frame.span.start, frame.swept, &frame.base, &frame.upto)
@@ -57,12 +58,22 @@ impl Load {
     /// Adds a chunk whose removals the peer must find.
     pub fn add_compared(&mut self, frame: Frame, weight: usize, fingerprints: Vec<u64>, symbols: usize) {
         self.weight += weight + size_of_val(&fingerprints[..]);
-        self.push(Parcel { frame, summary: Some(Summary::of(&fingerprints, symbols)) }, Some(fingerprints.into()));
+        self.push(
+            Parcel { summary: Some(Summary::of(&fingerprints, symbols)), ..frame.into() },
+            Some(fingerprints.into()),
+        );
     }
 
     fn push(&mut self, parcel: Parcel, fingerprints: Option<Arc<[u64]>>) {
         self.sent.push(SentFrame { span: parcel.frame.span.clone(), upto: parcel.frame.upto.clone(), fingerprints });
         self.parcels.push(parcel);
+    }
+
+    /// Gives each frame the closings that go with its knowledge.
+    pub fn add_closings(&mut self, replica: &Replica) {
+        for Parcel { frame, closings, .. } in &mut self.parcels {
+            *closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
+        }
     }
 
     /// Raises the knowledge by all that the batch tells.

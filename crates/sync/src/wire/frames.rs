@@ -1,6 +1,6 @@
 //! A batch of frames as columns. Each batch builds on the ones before it, so they must be read in order.
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
+use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
 
 use super::Malformed;
 use super::column::{Column, Cursor};
@@ -14,11 +14,13 @@ use crate::sketch::Summary;
 pub(crate) struct Parcel {
     pub frame: Frame,
     pub summary: Option<Summary>,
+    /// The closings of collection rounds that the frame adds to the knowledge: nearly always none.
+    pub closings: Vec<(Span, Closing)>,
 }
 
 impl From<Frame> for Parcel {
     fn from(frame: Frame) -> Self {
-        Self { frame, summary: None }
+        Self { frame, summary: None, closings: Vec::new() }
     }
 }
 
@@ -45,12 +47,12 @@ impl FrameCodec {
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
         let (mut headers, mut items) = (Column::default(), ItemWriter::default());
         headers.count(parcels.len());
-        for Parcel { frame, summary } in parcels {
+        for Parcel { frame, summary, closings } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
             let last_here = self.uptos.at(&frame.span.start);
             put_vector(&frame.base, &[&last_here, &self.base], &mut self.actors, &mut headers);
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
-            headers.put(&(frame.swept, summary));
+            headers.put(&(frame.swept, summary, closings));
             self.remember(frame);
             items.put_keys(&frame.keys);
         }
@@ -70,19 +72,19 @@ impl FrameCodec {
             let span = get_span(&self.span, &mut input)?;
             let base = get_vector(&[&self.uptos.at(&span.start), &self.base], &mut self.actors, &mut input)?;
             let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input)?;
-            let (swept, summary) = input.get()?;
+            let (swept, summary, closings) = input.get()?;
             let frame = Frame { span, base, upto, swept, keys: Vec::new() };
             self.remember(&frame);
-            parcels.push(Parcel { frame, summary });
+            parcels.push(Parcel { frame, summary, closings });
         }
         let mut columns = [Cursor::default(); COLUMNS];
         for (column, length) in columns.iter_mut().zip(lengths) {
             *column = Cursor(input.bytes(length)?);
         }
         let mut items = ItemReader::new(columns, &mut self.actors, &mut self.time_ms)?;
-        for Parcel { frame, .. } in &mut parcels {
+        for Parcel { frame, closings, .. } in &mut parcels {
             frame.keys = items.get_keys()?;
-            check(frame)?;
+            check(frame, closings)?;
         }
         Ok(parcels)
     }
@@ -94,7 +96,13 @@ impl FrameCodec {
 }
 
 /// Refuses a frame that would leave the replica with data that its knowledge does not account for.
-fn check(frame: &Frame) -> Result<(), Malformed> {
+fn check(frame: &Frame, closings: &[(Span, Closing)]) -> Result<(), Malformed> {
+    let belongs = |(span, closing): &(Span, Closing)| {
+        overlap(span, &frame.span).as_ref() == Some(span) && frame.upto.has(closing.dot)
+    };
+    if !closings.iter().all(belongs) {
+        return Err(Malformed("a frame carries a closing that it does not cover"));
+    }
     let inside = |delta: &KeyDelta| {
         let mut ends = delta.units.first().into_iter().chain(delta.units.last());
         overlap(&frame.span, &Border::around_key(delta.position, &delta.key)).is_some()

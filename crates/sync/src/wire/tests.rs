@@ -48,7 +48,7 @@ fn parcel() -> impl Strategy<Value = Parcel> {
         let upto = parts.flat_map(|part| &part.versions).map(|version| version.dot).collect();
         let span = if keys.is_empty() { Border::before(Position(start))..Border::End } else { RING.clone() };
         let summary = summary.map(|(set, symbols)| Summary::of(&set, symbols));
-        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys }, summary }
+        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys }, summary, closings: Vec::new() }
     })
 }
 

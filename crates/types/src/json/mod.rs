@@ -20,7 +20,7 @@ mod text;
 mod visit;
 mod write;
 
-use cellmesh_crdt::{Blob, Closing, Unit};
+use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::conflicts::conflicts;
 use crate::Kind;
@@ -63,6 +63,11 @@ pub(crate) const COMMANDS: &[Command] = &[
 /// Whether a read would show anything of the document.
 pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
     unit.find(&stored::Role::Assigned.at(&[])).is_ok() || node::Node::root(&stored::spots(unit, closings)).is_some()
+}
+
+/// Whether the part's versions are concurrent values, of which the latest shows.
+pub(crate) fn is_assignment(part: &Part) -> bool {
+    *part.name == *stored::Role::Assigned.at(place::place_of(part))
 }
 
 /// The whole document as JSON, unless it shows nothing.

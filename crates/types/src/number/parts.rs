@@ -45,6 +45,11 @@ impl Role {
         debug_assert_eq!(id.len(), self.id_bytes());
         payload::join(&[&[NUMBER_PREFIX], place, id, &[self as u8]])
     }
+
+    /// The name of an anchor or a fold.
+    pub(crate) fn part_of_round(self, place: &[u8], round: u64) -> Buffer {
+        self.part_name(place, &u32::try_from(round).unwrap_or(u32::MAX).to_be_bytes())
+    }
 }
 
 /// One version of one of a number's parts, with the part's name taken apart.
@@ -78,7 +83,7 @@ impl<'a> Item<'a> {
         Some(Self { part, place, role, id, version })
     }
 
-    fn round_in_id(&self) -> Option<u64> {
+    pub(crate) fn round_in_id(&self) -> Option<u64> {
         Some(u32::from_be_bytes(self.id.try_into().ok()?).into())
     }
 }
@@ -150,6 +155,8 @@ pub(crate) struct Cut<'a> {
     pub(crate) item: Item<'a>,
     /// The run's first dot.
     pub(crate) run: Dot,
+    /// The round that the run began in.
+    pub(crate) round: u64,
     /// The sequence number of the run's last increment that was seen. It orders cuts as a count of steps would.
     pub(crate) seen_sequence: u64,
     pub(crate) total: Amount,
@@ -159,8 +166,8 @@ impl<'a> Cut<'a> {
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
         let (&[actor, sequence], []) = item.id.as_chunks() else { return None };
         let run = Dot { actor: Actor(u64::from_be_bytes(actor)), sequence: u64::from_be_bytes(sequence) };
-        let (_round, seen_sequence, total): (u64, _, _) = payload::decode(item.version)?;
-        Some(Self { item, run, seen_sequence, total })
+        let (round, seen_sequence, total) = payload::decode(item.version)?;
+        Some(Self { item, run, round, seen_sequence, total })
     }
 
     pub(super) fn highest(part: &'a Part) -> Option<Self> {
@@ -181,5 +188,9 @@ impl<'a> Fold<'a> {
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
         let (anchor, total) = (item.role == Role::Fold).then(|| payload::decode(item.version))??;
         Some(Self { item, round: item.round_in_id()?, anchor, total })
+    }
+
+    pub(crate) fn payload(anchor: Dot, total: &Amount) -> Blob {
+        payload::encode(&(anchor, total))
     }
 }

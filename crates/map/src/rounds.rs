@@ -1,0 +1,63 @@
+//! The map's part in collection: it numbers each range's rounds, lets one home run them, and carries its roll calls.
+
+use cellmesh_crdt::{CellId, Dot};
+use serde::{Deserialize, Serialize};
+
+use crate::{Claim, Map, Member, Range};
+
+/// How far collection has come in one map range. Both halves of a split keep it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rounds {
+    /// The home that last took a step.
+    pub keeper: Option<CellId>,
+    /// The number of the latest round, or 0.
+    pub latest: u64,
+    /// Whether that round can still close.
+    pub is_open: bool,
+    /// A write of the keeper's. Each replica reports to the keeper once it has that write.
+    pub roll_call: Option<Dot>,
+}
+
+/// One step that a range's keeper asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoundStep {
+    /// Opens this round if it is the next, which cancels an open one.
+    Open(u64),
+    /// Starts or ends a roll call.
+    Call(Option<Dot>),
+    /// Closes this round if it is still open, and the replica list is the one that the keeper heard from.
+    Close(u64),
+}
+
+impl Map {
+    /// The home that collects in this range: the last one to have done so while it is active, or else the first.
+    pub fn keeper<'a>(&self, range: &'a Range) -> Option<&'a CellId> {
+        let last = range.rounds.keeper.as_ref().and_then(|keeper| range.member(keeper));
+        let first = || self.homes(range).into_iter().find(|home| home.is_active_home());
+        last.filter(|last| Member::is_active_home(last)).or_else(first).map(|keeper| &keeper.cell)
+    }
+
+    pub(crate) fn step_rounds(&mut self, home: &CellId, steps: &[(Claim, RoundStep)]) {
+        for (claim, step) in steps {
+            let range = self.range_at(claim.stretch.start);
+            if range.stretch != claim.stretch || self.keeper(range) != Some(home) {
+                continue;
+            }
+            let Rounds { keeper, latest, is_open, .. } = &range.rounds;
+            // Only the home that opened a round can close it.
+            let is_open = *is_open && keeper.as_ref() == Some(home);
+            let (latest, is_open, roll_call) = match *step {
+                RoundStep::Open(round) if round == latest + 1 => (round, true, None),
+                RoundStep::Call(roll_call) => (*latest, is_open, roll_call),
+                RoundStep::Close(round) if is_open && round == *latest && claim.version == range.list_version => {
+                    (round, false, None)
+                }
+                RoundStep::Open(_) | RoundStep::Close(_) => continue,
+            };
+            let rounds = Rounds { keeper: Some(home.clone()), latest, is_open, roll_call };
+            if rounds != range.rounds {
+                self.range_mut(claim.stretch.start).rounds = rounds;
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! The steps that a range's keeper takes, in their order.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Dot, probe};
+use cellmesh_map::{Claim, Range, RoundStep, Stretch};
+use cellmesh_replica::Refusal;
+
+use super::RoundStatus;
+use super::pass::{Findings, Pass, Work};
+use super::progress::Progress;
+use crate::Mesh;
+
+/// The wait is saved this many times on its way, so a restart makes it only a little longer.
+const SAVES_PER_WAIT: u32 = 64;
+
+pub(super) struct Keeper {
+    pub stretch: Stretch,
+    pub progress: Option<Progress>,
+    /// Lost at a restart. So a round that has closed is folded at most once, by the run that closed it.
+    pub step: Step,
+    /// Since when running time has not been added to the wait.
+    waiting_since: Duration,
+    next_survey_at: Duration,
+    next_round_at: Duration,
+    /// What the last survey found.
+    surveyed: Option<Findings>,
+}
+
+pub(super) enum Step {
+    Resting,
+    Passing(Box<Pass>),
+    Opening(u64),
+    Calling(RollCall),
+}
+
+pub(super) struct RollCall {
+    purpose: Purpose,
+    dot: Dot,
+    waiting_for: Vec<CellId>,
+    has_all_reports: bool,
+    has_asked_to_close: bool,
+}
+
+/// What follows a roll call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Expire,
+    Anchor,
+    Wait,
+    Close,
+}
+
+impl Keeper {
+    /// Whether only this cell's own knowledge is missing for the next step.
+    pub fn is_covering(&self) -> bool {
+        matches!(&self.step, Step::Calling(call) if call.has_all_reports)
+    }
+
+    pub fn status(&self) -> Option<RoundStatus> {
+        let round = self.progress.as_ref().map(|progress| progress.round);
+        let (step, waiting_for) = match &self.step {
+            Step::Calling(call) => ("waiting for reports", call.waiting_for.clone()),
+            Step::Passing(pass) if pass.work != Work::Survey => ("collecting", Vec::new()),
+            _ => (round.map(|_| "waiting for the horizon")?, Vec::new()),
+        };
+        Some(RoundStatus { stretch: self.stretch, round, step, waiting_for })
+    }
+}
+
+impl Mesh {
+    pub(super) fn begin_keeping(&self, range: &Range) -> Keeper {
+        Keeper {
+            stretch: range.stretch,
+            progress: self.saved_progress(range),
+            step: Step::Resting,
+            waiting_since: self.now.uptime,
+            next_survey_at: self.now.uptime + self.config.rounds.survey_gap,
+            next_round_at: self.started_at + self.config.rounds.rest,
+            surveyed: None,
+        }
+    }
+
+    /// Takes the steps that are due, and returns the one that the map must take next.
+    pub(super) fn keep(&mut self, keeper: &mut Keeper, range: &Range) -> Option<(Claim, RoundStep)> {
+        self.follow_map(keeper, range);
+        if !self.catch_up.serves(range.stretch) {
+            keeper.step = Step::Resting;
+            return None;
+        }
+        self.count_wait(keeper);
+        let step = self.advance(keeper, range).unwrap_or_else(|_| {
+            self.wake_by(self.now.uptime + self.config.retry_pause_max);
+            None
+        });
+        let roll_call = if let Step::Calling(call) = &keeper.step { Some(call.dot) } else { None };
+        let step = step.or((range.rounds.roll_call != roll_call).then_some(RoundStep::Call(roll_call)))?;
+        Some((Claim { stretch: range.stretch, version: range.list_version }, step))
+    }
+
+    /// Takes up the round that this run asked for, and gives up one that the map no longer bears out.
+    fn follow_map(&mut self, keeper: &mut Keeper, range: &Range) {
+        let since = range.member(self.name()).expect("a keeper is listed").since;
+        let rounds = &range.rounds;
+        let is_own = |round: u64| rounds.latest == round && rounds.keeper.as_ref() == Some(self.name());
+        if let Step::Opening(round) = keeper.step
+            && rounds.latest >= round
+        {
+            let progress = Progress { stretch: range.stretch, round, since, stable: None, waited: None };
+            (keeper.progress, keeper.step) = (Some(progress), Step::Resting);
+        }
+        let may_be_closed = match &keeper.step {
+            Step::Calling(call) => call.has_asked_to_close,
+            Step::Passing(pass) => matches!(pass.work, Work::Fold { .. }),
+            Step::Resting | Step::Opening(_) => false,
+        };
+        let is_valid = |own: &Progress| is_own(own.round) && own.since == since && (rounds.is_open || may_be_closed);
+        if keeper.progress.take_if(|progress| !is_valid(progress)).is_some() {
+            probe!("rounds: gave up a round");
+            keeper.step = Step::Resting;
+        }
+    }
+
+    fn count_wait(&mut self, keeper: &mut Keeper) {
+        let horizon = self.config.rounds.horizon;
+        let waited = keeper.progress.as_mut().and_then(|progress| progress.waited.as_mut());
+        if let Some(waited) = waited.filter(|waited| **waited < horizon) {
+            let stride = (horizon / SAVES_PER_WAIT).max(self.config.rounds.survey_gap);
+            if self.now.uptime >= keeper.waiting_since + stride.min(horizon - *waited) {
+                *waited += self.now.uptime - std::mem::replace(&mut keeper.waiting_since, self.now.uptime);
+            }
+            self.wake_by(keeper.waiting_since + stride.min(horizon.saturating_sub(*waited)));
+        }
+    }
+
+    fn advance(&mut self, keeper: &mut Keeper, range: &Range) -> Result<Option<RoundStep>, Refusal> {
+        if let Step::Resting = keeper.step {
+            keeper.step = self.next_step(keeper, range)?;
+        }
+        let call = match &mut keeper.step {
+            Step::Resting | Step::Passing(_) => return Ok(None),
+            Step::Opening(round) => return Ok(Some(RoundStep::Open(*round))),
+            Step::Calling(call) => call,
+        };
+        if let Some(Progress { round, stable: Some(stable), .. }) = &keeper.progress
+            && !range.rounds.is_open
+        {
+            if self.replica.close_round(&range.stretch.positions(), *round)? {
+                probe!("rounds: closed a round");
+                keeper.step = self.begin_pass(range, Work::Fold { round: *round, stable: stable.clone() });
+            }
+            return Ok(None);
+        }
+        let Some(settled_ms) = self.hear_roll_call(call, range) else { return Ok(None) };
+        keeper.step = match (call.purpose, &mut keeper.progress) {
+            (Purpose::Expire, _) | (_, None) => self.begin_pass(range, Work::Expire { settled_ms }),
+            (Purpose::Anchor, Some(progress)) => self.begin_pass(range, Work::Anchor { round: progress.round }),
+            (Purpose::Wait, Some(progress)) => {
+                (progress.waited, keeper.waiting_since) = (Some(Duration::ZERO), self.now.uptime);
+                self.wake_by(self.now.uptime);
+                Step::Resting
+            }
+            (Purpose::Close, Some(progress)) => {
+                call.has_asked_to_close = true;
+                return Ok(Some(RoundStep::Close(progress.round)));
+            }
+        };
+        Ok(None)
+    }
+
+    /// What a resting keeper does next.
+    fn next_step(&mut self, keeper: &mut Keeper, range: &Range) -> Result<Step, Refusal> {
+        match &keeper.progress {
+            Some(Progress { stable: None, round, .. }) => {
+                self.replica.open_round(&range.span(), *round)?;
+                return self.call_roll(range, Purpose::Anchor);
+            }
+            Some(Progress { waited: None, .. }) => return self.call_roll(range, Purpose::Wait),
+            Some(Progress { waited: Some(waited), .. }) if *waited >= self.config.rounds.horizon => {
+                return self.call_roll(range, Purpose::Close);
+            }
+            _ => {}
+        }
+        if let Some(findings) = &mut keeper.surveyed {
+            let is_due = |at_ms: u64| at_ms < self.now.unix_ms;
+            let is_round_due = keeper.progress.is_none() && findings.round_due_ms.is_some_and(is_due);
+            if findings.deadline_ms.is_some_and(is_due) && !std::mem::replace(&mut findings.is_acted_on, true) {
+                return self.call_roll(range, Purpose::Expire);
+            }
+            if is_round_due && self.has_passed(keeper.next_round_at) {
+                return Ok(Step::Opening(range.rounds.latest + 1));
+            }
+        }
+        if !self.has_passed(keeper.next_survey_at) {
+            return Ok(Step::Resting);
+        }
+        keeper.next_survey_at = self.now.uptime + self.config.rounds.survey_gap;
+        self.wake_by(keeper.next_survey_at);
+        let known = self.replica.published().knowledge.within(&range.span());
+        if keeper.surveyed.as_ref().is_some_and(|findings| findings.known == known && !findings.is_acted_on) {
+            return Ok(Step::Resting);
+        }
+        Ok(self.begin_pass(range, Work::Survey))
+    }
+
+    fn call_roll(&mut self, range: &Range, purpose: Purpose) -> Result<Step, Refusal> {
+        let dot = self.replica.write_nothing(&range.stretch.positions())?;
+        let waiting_for = Vec::new();
+        Ok(Step::Calling(RollCall { purpose, dot, waiting_for, has_all_reports: false, has_asked_to_close: false }))
+    }
+
+    /// Once every replica has reported and this cell covers the reports, returns the earliest of their clocks.
+    fn hear_roll_call(&self, call: &mut RollCall, range: &Range) -> Option<u64> {
+        let report_of = |cell| self.collection.reports.get(range, cell).filter(|report| report.roll_call == call.dot);
+        let cells = range.members().iter().map(|member| &member.cell);
+        call.waiting_for = cells.clone().filter(|cell| report_of(cell).is_none()).cloned().collect();
+        call.has_all_reports = call.waiting_for.is_empty();
+        if call.has_all_reports {
+            let known = self.replica.published().knowledge;
+            let uncovered = cells.clone().filter_map(report_of).filter(|report| !known.covers_all(&report.known));
+            call.waiting_for = uncovered.map(|report| report.cell.clone()).collect();
+        }
+        cells.filter_map(report_of).map(|report| report.clock_ms).min().filter(|_| call.waiting_for.is_empty())
+    }
+
+    pub(super) fn end_pass(&mut self, keeper: &mut Keeper, pass: Pass) {
+        match (pass.work, &mut keeper.progress) {
+            (Work::Survey, _) => keeper.surveyed = Some(pass.findings),
+            (Work::Anchor { .. }, Some(progress)) => {
+                let span = keeper.stretch.span();
+                progress.stable = Some(self.replica.latest(&span).0.least(&span));
+            }
+            (Work::Fold { .. }, _) => {
+                (keeper.progress, keeper.surveyed) = (None, None);
+                keeper.next_round_at = self.now.uptime + self.config.rounds.rest;
+            }
+            _ => {}
+        }
+        self.wake_by(self.now.uptime);
+    }
+}

@@ -1,0 +1,146 @@
+//! Answers roll calls, and passes the answers up each range's tree to its keeper.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{CellId, Dot, Knowledge, Position, Vector, probe};
+use cellmesh_map::{Map, Range, Stretch, Version};
+use cellmesh_replica::Lsn;
+use serde::{Deserialize, Serialize};
+
+use crate::Mesh;
+use crate::message::Message;
+
+/// What one replica knew of one range at some time after it had the roll call's dot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub cell: CellId,
+    pub stretch: Stretch,
+    pub roll_call: Dot,
+    pub map_version: Version,
+    /// Every write that the replica made before its clock showed this is in `known`.
+    pub clock_ms: u64,
+    pub known: Knowledge,
+}
+
+impl Report {
+    /// A report from before an empty disk was announced says nothing of writes that the lost disk passed on later.
+    /// One from under a newer map may come from a cell that has vouched for a replica which this cell has not listed.
+    fn counts(&self, map: &Map, range: &Range) -> bool {
+        (self.stretch, Some(self.roll_call)) == (range.stretch, range.rounds.roll_call)
+            && (range.wiped..=map.version()).contains(&self.map_version)
+            && range.member(&self.cell).is_some()
+    }
+}
+
+struct Held {
+    report: Report,
+    /// It may leave once this place in the log is synced.
+    lsn: Lsn,
+    /// The linked cells that have it.
+    told: BTreeSet<CellId>,
+}
+
+/// This cell's own reports and those that it was passed, for as long as they count.
+#[derive(Default)]
+pub(super) struct Reports {
+    held: BTreeMap<(Position, CellId), Held>,
+    reviewed_version: Version,
+    is_waiting: bool,
+}
+
+impl Reports {
+    pub fn get(&self, range: &Range, cell: &CellId) -> Option<&Report> {
+        self.held.get(&(range.stretch.start, cell.clone())).map(|held| &held.report)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    pub fn forget(&mut self, cell: &CellId) {
+        self.held.values_mut().for_each(|held| _ = held.told.remove(cell));
+    }
+
+    fn review(&mut self, map: &Map) {
+        if std::mem::replace(&mut self.reviewed_version, map.version()) != map.version() {
+            self.held.retain(|(start, _), held| held.report.counts(map, map.range_at(*start)));
+        }
+    }
+}
+
+impl Mesh {
+    pub(super) fn answer_roll_calls(&mut self, map: &Map) {
+        let (name, reports) = (&self.identity.spec.name, &mut self.collection.reports);
+        reports.review(map);
+        reports.is_waiting = false;
+        for range in self.listed.iter().map(|stretch| map.range_at(stretch.start)) {
+            let Some(roll_call) = range.rounds.roll_call.filter(|_| reports.get(range, name).is_none()) else {
+                continue;
+            };
+            let (stretch, span) = (range.stretch, range.span());
+            // A leaver takes no frames, so it would never have the dot. It writes nothing either, and soon is gone.
+            if !self.replica.published().knowledge.covers(&span, &Vector::from_iter([roll_call])) {
+                reports.is_waiting = true;
+                continue;
+            }
+            let ((known, lsn), clock_ms) = (self.replica.latest(&span), self.now.unix_ms);
+            let report = Report { cell: name.clone(), stretch, roll_call, map_version: map.version(), clock_ms, known };
+            reports.held.insert((stretch.start, name.clone()), Held { report, lsn, told: BTreeSet::new() });
+        }
+    }
+
+    pub(super) fn pass_reports_on(&mut self, map: &Map) {
+        let mut held = std::mem::take(&mut self.collection.reports.held);
+        let mut batches: BTreeMap<CellId, Vec<Report>> = BTreeMap::new();
+        let mut ways = BTreeMap::new();
+        // A cell that forgot the map under which it reported could serve a range that it has left.
+        let is_map_saved = self.notebook.is_saved(&self.replica);
+        for ((start, _), Held { report, lsn, told }) in &mut held {
+            if *lsn > self.replica.synced() || !is_map_saved {
+                self.collection.reports.is_waiting = true;
+                continue;
+            }
+            for cell in ways.entry(*start).or_insert_with(|| self.ways_to_keeper(map, map.range_at(*start))).iter() {
+                // A cell whose map is older would not count it.
+                if self.peers[cell].version() >= report.map_version && told.insert(cell.clone()) {
+                    batches.entry(cell.clone()).or_default().push(report.clone());
+                }
+            }
+        }
+        self.collection.reports.held = held;
+        for (cell, reports) in batches {
+            self.send(&cell, &Message::Reports(reports));
+        }
+    }
+
+    /// The keeper if it is linked, or else the cells that this one attaches to for the range.
+    fn ways_to_keeper(&self, map: &Map, range: &Range) -> Vec<CellId> {
+        match map.keeper(range) {
+            Some(keeper) if keeper == self.name() => Vec::new(),
+            Some(keeper) if self.is_trusted(map, keeper) => vec![keeper.clone()],
+            _ => {
+                let parents = self.peers.iter().filter(|(_, peer)| peer.attached_out.0.contains(&range.span().start));
+                parents.map(|(cell, _)| cell.clone()).collect()
+            }
+        }
+    }
+
+    pub(crate) fn on_reports(&mut self, from: &CellId, reports: Vec<Report>) {
+        let Some(map) = self.own_map() else { return };
+        self.collection.reports.review(&map);
+        for mut report in reports {
+            let range = map.range_at(report.stretch.start);
+            // Keeping only later ones ends any cycle of neighbours.
+            let age = |report: &Report| (report.map_version, report.clock_ms);
+            let is_news = self.collection.reports.get(range, &report.cell).is_none_or(|held| age(held) < age(&report));
+            if is_news && report.counts(&map, range) && report.cell != *self.name() && range.member(from).is_some() {
+                if report.cell != *from {
+                    probe!("rounds: a report came by way of another cell");
+                }
+                report.known = report.known.within(&range.span());
+                let (key, told) = ((range.stretch.start, report.cell.clone()), BTreeSet::from([from.clone()]));
+                self.collection.reports.held.insert(key, Held { report, lsn: Lsn::default(), told });
+            }
+        }
+    }
+}

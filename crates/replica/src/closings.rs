@@ -1,0 +1,163 @@
+//! The closings of collection rounds. A range keeps every one, and they travel with the knowledge that covers them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Closing, Closings, Dot, Knowledge, Position, Span, Vector, overlap};
+use rangemap::RangeMap;
+use smallvec::smallvec;
+
+use crate::log::entry::Head;
+use crate::scope::change_layout;
+use crate::store::{damaged, put, take};
+use crate::{Note, Positions, Refusal, Replica, StorageError};
+
+const NOTE_PREFIX: &[u8] = b"closing/";
+const FORMAT_VERSION: u8 = 1;
+
+/// What the home knew at each closing, by the closing's round and dot, wherever this cell has heard of it.
+#[derive(Default)]
+pub(crate) struct ClosingLedger(BTreeMap<(u64, Dot), Knowledge>);
+
+/// The same by place, for commands.
+#[derive(Clone, Default)]
+pub(crate) struct ClosingIndex(Arc<RangeMap<Border, Closings>>);
+
+impl ClosingIndex {
+    pub fn of_key(&self, position: Position, key: &[u8]) -> Closings {
+        let found = (!self.0.is_empty()).then(|| self.0.get(&Border::at(position, key, &[])));
+        found.flatten().cloned().unwrap_or_default()
+    }
+
+    fn add(&mut self, span: &Span, closing: &Closing) {
+        let index = Arc::make_mut(&mut self.0);
+        let known = index.overlapping(span).filter_map(|(piece, known)| Some((overlap(piece, span)?, known.clone())));
+        let pieces: Vec<_> = known.chain(index.gaps(span).map(|gap| (gap, Closings::default()))).collect();
+        for (piece, known) in pieces.into_iter().filter(|(_, known)| !known.contains(closing)) {
+            index.insert(piece, known.iter().chain([closing]).cloned().collect());
+        }
+    }
+}
+
+impl ClosingLedger {
+    fn pieces(&self) -> impl Iterator<Item = (Span, Closing)> {
+        self.0.iter().flat_map(|(&(round, dot), known)| pieces_of(round, dot, known))
+    }
+}
+
+fn pieces_of(round: u64, dot: Dot, known: &Knowledge) -> impl Iterator<Item = (Span, Closing)> {
+    known.iter().map(move |(span, known)| (span.clone(), Closing { round, dot, known: known.clone() }))
+}
+
+fn note_of(round: u64, dot: Dot, known: &Knowledge) -> Note {
+    let (mut name, mut value) = (NOTE_PREFIX.to_vec(), vec![FORMAT_VERSION]);
+    put(&mut name, &(round, dot));
+    put(&mut value, known);
+    Note { name: name.into(), value: Some(value.into()) }
+}
+
+impl Replica {
+    /// The closings over one key.
+    pub fn closings_of(&self, position: Position, key: &[u8]) -> Closings {
+        self.cache.lock(position).ledger.layout.closings.of_key(position, key)
+    }
+
+    /// The closings that a frame must carry: those in its span that `upto` covers and `base` does not.
+    pub fn closings_between(&self, span: &Span, base: &Vector, upto: &Vector) -> Vec<(Span, Closing)> {
+        let ledger = self.closings.read();
+        let carried = ledger.0.iter().filter(|((_, dot), _)| upto.has(*dot) && !base.has(*dot));
+        let mut pieces = Vec::new();
+        for (&(round, dot), known) in carried {
+            pieces.extend(pieces_of(round, dot, &known.within(span)));
+        }
+        pieces
+    }
+
+    /// Keeps the closings that came with a frame. Call it before the frame is merged, so that no fold is ever read
+    /// without its closing.
+    pub fn add_closings(&self, closings: &[(Span, Closing)]) -> Result<(), Refusal> {
+        if closings.is_empty() {
+            return Ok(());
+        }
+        let mut ledger = self.closings.write();
+        let mut changed: BTreeMap<(u64, Dot), Knowledge> = BTreeMap::new();
+        for (span, Closing { round, dot, known }) in closings {
+            let earlier = ledger.0.get(&(*round, *dot));
+            if earlier.is_none_or(|earlier| !earlier.covers(span, known)) {
+                changed
+                    .entry((*round, *dot))
+                    .or_insert_with(|| earlier.cloned().unwrap_or_default())
+                    .raise(span, known);
+            }
+        }
+        if !changed.is_empty() {
+            self.put_notes(changed.iter().map(|(&(round, dot), known)| note_of(round, dot, known)).collect())?;
+            ledger.0.extend(changed);
+            self.index_closings(closings.iter().cloned());
+        }
+        Ok(())
+    }
+
+    /// Makes a write to a served range that touches no item. Whoever covers its dot covers all that is known here now.
+    pub fn write_nothing(&self, range: &Positions) -> Result<Dot, Refusal> {
+        self.write_notes_with_dot(range, |_| Vec::new())
+    }
+
+    /// Writes a round's closing over a served range, with all that is known there now.
+    ///
+    /// A key has one closing for all its units, so this does nothing, and says so, while the knowledge differs
+    /// within a key.
+    pub fn close_round(&self, range: &Positions, round: u64) -> Result<bool, Refusal> {
+        let mut ledger = self.closings.write();
+        let (known, _) = self.latest(&Border::around(range.clone()));
+        if known.iter().any(|(piece, _)| matches!(&piece.start, Border::At { unit, .. } if !unit.is_empty())) {
+            return Ok(false);
+        }
+        let dot = self.write_notes_with_dot(range, |dot| vec![note_of(round, dot, &known)])?;
+        self.index_closings(pieces_of(round, dot, &known));
+        ledger.0.insert((round, dot), known);
+        Ok(true)
+    }
+
+    fn write_notes_with_dot(
+        &self,
+        range: &Positions,
+        notes_for: impl FnOnce(Dot) -> Vec<Note>,
+    ) -> Result<Dot, Refusal> {
+        self.health()?;
+        // Any one shard keeps the layout from changing.
+        let shard = self.cache.lock(*range.start());
+        let served = shard.ledger.layout.served(*range.start(), &[]);
+        let served = served
+            .filter(|served| (served.range.first, served.range.last) == (range.start().0, range.end().0))
+            .ok_or(Refusal::NotServed)?;
+        let mut unstored_notes = self.notes.lock();
+        let mut tail = self.tail.lock();
+        let dot = tail.next_dot([served.index].into_iter());
+        let notes = notes_for(dot);
+        let head = Head::Write { actor: dot.actor, ranges: smallvec![served.range], notes: notes.clone() };
+        let lsn = self.append_head(tail, &head).lsn;
+        unstored_notes.record(notes, lsn);
+        Ok(dot)
+    }
+
+    fn index_closings(&self, closings: impl Iterator<Item = (Span, Closing)>) {
+        change_layout(&mut self.cache.lock_all(), |layout| {
+            closings.for_each(|(span, closing)| layout.closings.add(&span, &closing));
+        });
+    }
+
+    /// Reads the closings back, once the log is replayed.
+    pub(crate) fn load_closings(&self) -> Result<(), StorageError> {
+        let notes =
+            self.notes(NOTE_PREFIX, &[], usize::MAX).map_err(|error| StorageError::Failed(error.to_string()))?;
+        let mut ledger = self.closings.write();
+        for (name, value) in notes {
+            let value = value.strip_prefix(&[FORMAT_VERSION]);
+            let mut value = value.ok_or_else(|| damaged("a closing has an unknown format"))?;
+            ledger.0.insert(take(&mut &name[NOTE_PREFIX.len()..])?, take(&mut value)?);
+        }
+        self.index_closings(ledger.pieces());
+        Ok(())
+    }
+}

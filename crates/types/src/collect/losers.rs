@@ -1,0 +1,34 @@
+//! Concurrent assignments that lost. Once every replica has seen the winner, whoever removes it removes them too.
+
+use cellmesh_crdt::{Blob, Dot, Part, Unit, Version};
+
+use super::Stable;
+use crate::value::{self, ASSIGNMENT};
+use crate::{Kind, json};
+
+/// How long `MESH CONFLICTS` lists a value that lost.
+const KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1_000;
+
+pub(super) struct Loser<'a> {
+    pub part: &'a Blob,
+    pub dot: Dot,
+    /// When it may go. One that equals the winner is no conflict, and may go at once.
+    pub due_at_ms: u64,
+}
+
+/// The stable versions that lost to a stable one.
+pub(super) fn find<'a>(unit: &'a Unit, stable: &'a Stable) -> impl Iterator<Item = Loser<'a>> {
+    let is_assignment = |part: &&Part| match Kind::of(unit) {
+        Some(Kind::Document) => json::is_assignment(part),
+        kind => kind.is_some() && *part.name == *ASSIGNMENT,
+    };
+    unit.parts.iter().filter(|part| part.versions.len() > 1).filter(is_assignment).flat_map(|part| {
+        let rivals: Vec<Version> = part.versions.iter().filter(|version| (stable.has)(version.dot)).cloned().collect();
+        let winner = value::winner(&rivals).cloned();
+        rivals.into_iter().filter_map(move |rival| {
+            let winner = winner.as_ref().filter(|winner| winner.dot != rival.dot)?;
+            let due_at_ms = if rival.payload == winner.payload { 0 } else { winner.time_ms.saturating_add(KEPT_MS) };
+            Some(Loser { part: &part.name, dot: rival.dot, due_at_ms })
+        })
+    })
+}

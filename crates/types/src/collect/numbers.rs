@@ -1,0 +1,76 @@
+//! Swaps the runs of many writers for one fold, and clears away the cuts and stubs that removals leave.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
+
+use super::{Plan, Stable};
+use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run};
+
+/// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
+fn undoubted<'a>(unit: &'a Unit, closings: &'a [Closing]) -> impl Iterator<Item = (&'a [u8], Number<'a>)> {
+    let numbers = number::places(unit).into_iter().map(|place| (place, Number::read(unit, place, closings)));
+    numbers.filter(|(_, number)| number.doubted().next().is_none())
+}
+
+fn old_runs<'n, 'a>(number: &'n Number<'a>, round: u64) -> impl Iterator<Item = &'n Run<'a>> {
+    number.runs.iter().filter(move |run| run.round < round)
+}
+
+/// What a fold of this round would take in.
+fn old_parts<'a>(number: &Number<'a>, round: u64) -> Vec<Item<'a>> {
+    old_runs(number, round).map(|run| run.item).chain(number.counted_folds().map(|fold| fold.item)).collect()
+}
+
+pub(super) fn anchor(unit: &Unit, closings: &[Closing], round: u64, plan: &mut Plan) {
+    for (place, number) in undoubted(unit, closings) {
+        let has_cut = old_runs(&number, round).any(|run| run.highest(Role::Cut, unit).is_some());
+        if has_cut || old_parts(&number, round).len() > 1 {
+            plan.puts.push((Role::Anchor.part_of_round(place, round), Blob::default()));
+        }
+    }
+}
+
+pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: &mut Plan) {
+    for (place, number) in undoubted(unit, closings) {
+        let new_anchor = usable_anchor(&number, stable);
+        let mut live_runs: BTreeSet<Dot> = number.runs.iter().map(|run| run.first).collect();
+        let mut kept_folds: Vec<&Fold> = number.counted_folds().collect();
+        let mut kept_anchors: Vec<Dot> = kept_folds.iter().map(|fold| fold.anchor).collect();
+        if let Some(anchor) = new_anchor {
+            probe!("rounds: folded a number");
+            let worths = old_runs(&number, stable.round).filter_map(|run| number.worth(run));
+            // Runs that were cut to the end show nothing, while a fold of zero would.
+            let total = worths.chain(kept_folds.drain(..).map(|fold| fold.total.clone())).reduce(add);
+            kept_anchors = total.iter().map(|_| anchor).collect();
+            let name = Role::Fold.part_of_round(place, stable.round);
+            plan.puts.extend(total.map(|total| (name, Fold::payload(anchor, &total))));
+            old_runs(&number, stable.round).for_each(|run| _ = live_runs.remove(&run.first));
+        }
+        let is_garbage = |item: &Item| match item.role {
+            Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
+            // A run that is younger, or that some replica never saw, may go on somewhere and come back.
+            Role::Cut | Role::Mark => Cut::decode(*item)
+                .is_some_and(|cut| !live_runs.contains(&cut.run) && cut.round < stable.round && (stable.has)(cut.run)),
+            Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
+            Role::Anchor => !kept_anchors.contains(&item.version.dot),
+            Role::Fold => kept_folds.iter().all(|fold| fold.item.version.dot != item.version.dot),
+        };
+        let garbage = Item::at(unit, place, b"").filter(is_garbage);
+        plan.removals.extend(garbage.map(|item| (item.part.clone(), item.version.dot)));
+    }
+}
+
+/// This round's anchor, if every replica has seen it and all that the fold would take in. A concurrent delete then
+/// removes the anchor, and so voids the fold, only if it saw all that the fold holds.
+fn usable_anchor(number: &Number, stable: &Stable) -> Option<Dot> {
+    let is_stable = |item: &Item| (stable.has)(item.version.dot);
+    let anchor =
+        number.anchors.iter().find(|anchor| anchor.round_in_id() == Some(stable.round) && is_stable(anchor))?;
+    let parts = old_parts(number, stable.round);
+    (!parts.is_empty() && parts.iter().all(is_stable)).then_some(anchor.version.dot)
+}
+
+fn add(sum: Amount, worth: Amount) -> Amount {
+    &sum + &worth
+}
