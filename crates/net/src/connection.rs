@@ -70,11 +70,21 @@ impl Connection {
             }
             tokio::select! {
                 biased;
-                result = poll_fn(|context| self.poll_io(context)) => result?,
+                result = poll_fn(|context| self.poll_io(context)) => result.map_err(|error| self.explain(error))?,
                 () = link.changed() => {}
                 () = &mut timer => {}
                 Ok(()) = wants.changed() => {}
             }
+        }
+    }
+
+    fn explain(&self, error: NetError) -> NetError {
+        match error {
+            NetError::Io(_) if self.flow.is_released() => NetError::Unused,
+            NetError::Io(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                NetError::Closed("by the peer".into())
+            }
+            error => error,
         }
     }
 
@@ -122,7 +132,7 @@ impl Connection {
         while let Some(piece) = self.decoder.next(&mut self.input)? {
             any_piece = true;
             match piece {
-                Piece::Ping => self.flow.handle_ping(now),
+                Piece::Ping | Piece::Release => self.flow.handle_ping(now, piece == Piece::Ping),
                 Piece::Ack(ack) => self.flow.handle_ack(now, ack),
                 Piece::Data { wire_bytes, lane, message } => {
                     self.flow.handle_data(now, wire_bytes, lane == Lane::Forward);
@@ -149,14 +159,14 @@ impl Connection {
             _ if now < due_at => {}
             Due::Ack => ack_now = true,
             Due::Ping => {
-                wire::put_ping(&mut self.output);
-                self.flow.handle_sent(now, wire::HEADER_BYTES, false);
+                wire::put_ping_or_release(&mut self.output, wanted);
+                self.flow.handle_ping_sent(now, wanted);
             }
             Due::Stalled => self.flow.handle_stall(),
             Due::Doubtful => self.flow.handle_doubt(),
             Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}
             Due::Silent => return Err(NetError::Silent),
-            Due::Unused => return Err(NetError::Closed("neither cell needs the link".into())),
+            Due::Unused => return Err(NetError::Unused),
         }
         if ack_now && let Some(ack) = self.flow.poll_ack(now) {
             wire::put_ack(&mut self.output, ack);

@@ -23,6 +23,9 @@ pub enum NetError {
     /// The peer stopped answering.
     #[error("the peer does not answer")]
     Silent,
+    /// The link ended without a fault.
+    #[error("neither cell needs the link")]
+    Unused,
     /// One side ended the link on purpose.
     #[error("closed: {0}")]
     Closed(String),

@@ -25,7 +25,7 @@ const DOUBT_ROUND_TRIPS: u32 = 3;
 const STALL_AFTER: Duration = Duration::from_millis(500);
 /// Enough for TCP to repair two losses of the same packet.
 const SILENCE_ROUND_TRIPS: u32 = 4;
-/// A link that nothing is heard on is one that neither side pings, so neither wants it.
+/// How long a link that neither side wants may carry nothing.
 const UNUSED_AFTER: Duration = Duration::from_secs(20);
 
 /// What is due on the link.
@@ -41,6 +41,9 @@ pub(crate) enum Due {
 
 pub(crate) struct Flow {
     ping_interval: Duration,
+    /// Whether each side wants the link, as far as the other was told. At first only the dialer does.
+    told_wanted: bool,
+    peer_wants: bool,
     heard_at: Instant,
     /// The start of the last silence that was put down to a pause of this process.
     forgiven_silence: Option<Instant>,
@@ -66,6 +69,8 @@ impl Flow {
     pub(crate) fn new(now: Instant, dialed: bool, round_trip: Duration) -> Self {
         Self {
             ping_interval: if dialed { PING_INTERVAL } else { PING_INTERVAL_ACCEPTOR + round_trip },
+            told_wanted: dialed,
+            peer_wants: !dialed,
             heard_at: now,
             forgiven_silence: None,
             stalled_silence: None,
@@ -99,7 +104,13 @@ impl Flow {
         }
     }
 
-    pub(crate) fn handle_ping(&mut self, now: Instant) {
+    pub(crate) fn handle_ping_sent(&mut self, now: Instant, wanted: bool) {
+        self.told_wanted = wanted;
+        self.handle_sent(now, wire::HEADER_BYTES, false);
+    }
+
+    pub(crate) fn handle_ping(&mut self, now: Instant, peer_wants: bool) {
+        self.peer_wants = peer_wants;
         self.handle_data(now, wire::HEADER_BYTES, false);
         self.ack_due_at = Some(now);
     }
@@ -146,6 +157,11 @@ impl Flow {
         self.doubtful_silence == Some(self.heard_at)
     }
 
+    /// Whether the end of the link would be no loss to either side.
+    pub(crate) fn is_released(&self) -> bool {
+        !self.told_wanted && !self.peer_wants
+    }
+
     /// Takes the acknowledgement that is owed, due or not.
     pub(crate) fn poll_ack(&mut self, now: Instant) -> Option<Ack> {
         self.ack_due_at.take()?;
@@ -157,8 +173,13 @@ impl Flow {
     pub(crate) fn next_due(&self, wanted: bool, writable: bool) -> (Instant, Due) {
         let liveness = if self.pacer.acked_bytes < self.pacer.sent_bytes {
             self.next_verdict()
-        } else if wanted && writable {
+        } else if (wanted || self.told_wanted) && writable {
             (self.heard_at + self.ping_interval, Due::Ping)
+        } else if self.peer_wants {
+            (
+                self.heard_at + self.ping_interval + SILENCE_MAX + self.pacer.round_trip * SILENCE_ROUND_TRIPS,
+                Due::Silent,
+            )
         } else {
             (self.heard_at + UNUSED_AFTER, Due::Unused)
         };
@@ -215,10 +236,17 @@ mod tests {
     }
 
     #[test]
-    fn only_a_cell_that_wants_an_idle_link_pings_it() {
+    fn an_idle_link_is_pinged_until_it_is_released_and_then_ends_as_unused() {
         let start = Instant::now();
-        let flow = Flow::new(start, true, ROUND_TRIP);
-        assert_eq!(flow.next_due(true, true), (start + PING_INTERVAL, Due::Ping));
-        assert_eq!(flow.next_due(false, true), (start + UNUSED_AFTER, Due::Unused));
+        let (mut dialer, mut acceptor) = (Flow::new(start, true, ROUND_TRIP), Flow::new(start, false, ROUND_TRIP));
+        assert_eq!(dialer.next_due(true, true), (start + PING_INTERVAL, Due::Ping));
+        assert_eq!(acceptor.next_due(false, true).1, Due::Silent);
+
+        dialer.handle_ping_sent(start, false);
+        acceptor.handle_ping(start, false);
+        dialer.handle_ack(start, acceptor.poll_ack(start).unwrap());
+        for flow in [dialer, acceptor] {
+            assert_eq!(flow.next_due(false, true), (start + UNUSED_AFTER, Due::Unused));
+        }
     }
 }

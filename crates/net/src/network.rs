@@ -56,7 +56,7 @@ pub struct PeerStatus {
     pub wanted: bool,
     /// When the link last came up or went down.
     pub since: Instant,
-    /// Why there is no link.
+    /// Why there is no link, unless the reason is that none is needed.
     pub failure: Option<String>,
 }
 
@@ -277,7 +277,8 @@ impl Shared {
         link.close(cause);
         self.with_peer(link.peer(), |entry| {
             entry.link.send_replace(None);
-            (entry.since, entry.failure) = (Instant::now(), Some(cause.to_string()));
+            (entry.since, entry.failure) =
+                (Instant::now(), (!matches!(cause, NetError::Unused)).then(|| cause.to_string()));
         });
         handlers.all().for_each(|handler| handler.link_down(link));
     }

@@ -18,12 +18,13 @@ const MESSAGE_BYTES_MAX: usize = 1 << 30;
 const LAST: u8 = 0x08;
 const PING: u8 = 0x10;
 const ACK: u8 = 0x11;
+const RELEASE: u8 = 0x12;
 const ACK_BYTES: u16 = 12;
 
 /// The receiver's report on its progress.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Ack {
-    /// All the bytes of data and ping pieces that it has read, headers included.
+    /// All the bytes of all pieces but acknowledgements that it has read, headers included.
     pub(crate) received_bytes: u64,
     /// How long it held this report back.
     pub(crate) delay: Duration,
@@ -38,7 +39,10 @@ pub(crate) enum Piece {
         lane: Lane,
         message: Option<Bytes>,
     },
+    /// The sender wants the link, and an acknowledgement.
     Ping,
+    /// The sender no longer wants the link, so its silence will be no failure.
+    Release,
     Ack(Ack),
 }
 
@@ -48,8 +52,8 @@ pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8
     out.put_slice(payload);
 }
 
-pub(crate) fn put_ping(out: &mut BytesMut) {
-    out.put_u8(PING);
+pub(crate) fn put_ping_or_release(out: &mut BytesMut, wanted: bool) {
+    out.put_u8(if wanted { PING } else { RELEASE });
     out.put_u16(0);
 }
 
@@ -75,6 +79,7 @@ impl Decoder {
         let Some(mut payload) = input.get(HEADER_BYTES..wire_bytes) else { return Ok(None) };
         let piece = match (kind, length) {
             (PING, 0) => Piece::Ping,
+            (RELEASE, 0) => Piece::Release,
             (ACK, ACK_BYTES) => Piece::Ack(Ack {
                 received_bytes: payload.get_u64(),
                 delay: Duration::from_micros(payload.get_u32().into()),
