@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Border, Now, Position};
+use itertools::Itertools;
 
 use crate::store::row::Content;
 use crate::store::{Table, row_key};
@@ -92,6 +93,14 @@ impl Replica {
     /// A sample of the keys that commands used since the last call, each with the number of uses that it stands for.
     pub fn take_heat(&self) -> Vec<(Position, u32)> {
         self.cache.take_heat()
+    }
+
+    /// The keys that stood out in the last whole second, the most used first, each with at least how often it was used.
+    pub fn hot_keys(&self, now: Now) -> Vec<(Blob, u32)> {
+        const USES_MIN: u32 = 10;
+        let second = (now.uptime.as_secs() as u32).saturating_sub(1);
+        let hot = self.cache.hot_keys(second).filter(|(_, uses)| *uses >= USES_MIN);
+        hot.sorted_by_key(|(_, uses)| std::cmp::Reverse(*uses)).collect()
     }
 
     /// About how many bytes the store holds in a range. The latest writes may be missing.

@@ -77,7 +77,7 @@ impl Replica {
         let mut shard = self.cache.lock(position);
         let _stop_on_panic = StopOnPanic(&self.health);
         let served = shard.ledger.layout.served(position, key).ok_or(Refusal::NotServed)?;
-        shard.ledger.count_use(position);
+        shard.ledger.count_use(position, now);
         self.admit(access)?;
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
@@ -103,7 +103,7 @@ impl Replica {
         let served = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key));
         let served: Vec<_> = served.collect::<Option<_>>().ok_or(Refusal::NotServed)?;
         self.admit(access)?;
-        positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position));
+        positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
         let taken = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).take(&self.cache, at, key, None));
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);

@@ -8,7 +8,8 @@ use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
 use crate::control::Control;
-use crate::listen::listen;
+use crate::http::Site;
+use crate::listen::{listen, listen_if_set};
 use crate::status::CellHost;
 use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward};
 
@@ -43,10 +44,8 @@ impl Cell {
         let entry = settings.cell();
         let users = clients::users(&settings)?;
         let client_listener = listen(&entry.client, "clients").await?;
-        let peer_listener = match entry.peer_bind_address() {
-            Some(address) => Some(listen(&address, "other cells").await?),
-            None => None,
-        };
+        let peer_listener = listen_if_set(entry.peer_bind_address().as_ref(), "other cells").await?;
+        let http_listener = listen_if_set(entry.http.as_ref(), "HTTP").await?;
 
         let storage = Storage::start(&options.folder.data_path(), &entry.name, options.memory_bytes, options.threads)?;
         if options.accept_data_loss {
@@ -62,11 +61,22 @@ impl Cell {
             config: cellmesh_session::Config::default(),
             replica: storage.replica().clone(),
             users,
-            host: Arc::new(CellHost { network: network.clone(), mesh: mesh.clone(), syncer: syncer.clone() }),
+            host: Arc::new(CellHost {
+                network: network.clone(),
+                mesh: mesh.clone(),
+                syncer: syncer.clone(),
+                storage: storage.clone(),
+                data_path: options.folder.data_path(),
+                clock,
+            }),
         })?;
         forward::start(&service, &network, &storage, &mesh, clock);
 
         network.start(peer_listener);
+        if let Some(listener) = http_listener {
+            let (service, storage, has_users) = (service.clone(), storage.clone(), !settings.users.is_empty());
+            tokio::spawn(Site { service, storage, view: mesh.view(), clock, has_users }.serve(listener));
+        }
         tokio::spawn(clients::accept(client_listener, service, storage.clone(), clock));
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
         Ok(Self { folder: options.folder.clone(), network, storage, _lock: lock })

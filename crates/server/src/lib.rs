@@ -7,6 +7,7 @@ mod clock;
 mod consensus;
 mod control;
 mod forward;
+mod http;
 mod listen;
 mod mesh;
 mod spec;

@@ -26,6 +26,12 @@ pub(crate) async fn listen(address: &Address, purpose: &str) -> Result<TcpListen
     })
 }
 
+/// The same for a port that a cell need not have.
+pub(crate) async fn listen_if_set(address: Option<&Address>, purpose: &str) -> Result<Option<TcpListener>> {
+    let Some(address) = address else { return Ok(None) };
+    listen(address, purpose).await.map(Some)
+}
+
 async fn bind(address: &Address) -> io::Result<TcpListener> {
     let resolved = lookup_host((address.host(), address.port())).await?.min_by_key(SocketAddr::is_ipv6);
     let resolved = resolved.ok_or(ErrorKind::AddrNotAvailable)?;

@@ -1,6 +1,8 @@
 //! What sessions are told of the rest of the cell: its links, its backlogs, and a way to change the map.
 
-use cellmesh_crdt::{CellId, Knowledge};
+use std::path::PathBuf;
+
+use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
 use cellmesh_mesh::ProposalError;
 use cellmesh_net::{Network, PeerStatus};
@@ -8,12 +10,31 @@ use cellmesh_session::{Host, Pending};
 use cellmesh_sync::Status;
 use serde_json::{Map, Value, json};
 
-use crate::{MeshHandle, Syncer};
+use crate::{Clock, MeshHandle, Storage, Syncer};
 
 pub(crate) struct CellHost {
     pub network: Network,
     pub mesh: MeshHandle,
     pub syncer: Syncer,
+    pub storage: Storage,
+    pub data_path: PathBuf,
+    pub clock: Clock,
+}
+
+impl CellHost {
+    fn describe_disk(&self) -> [(&str, Value); 6] {
+        let replica = self.storage.replica();
+        let health = replica.health();
+        let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
+        [
+            ("writable", json!(health.is_ok())),
+            ("disk", json!(health.map_or_else(|refusal| refusal.to_string(), |()| "ok".into()))),
+            ("disk_free_bytes", json!(free_bytes)),
+            ("damaged_spans", json!(replica.damaged().len())),
+            ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),
+            ("cache_bytes", json!(replica.cache_bytes())),
+        ]
+    }
 }
 
 impl Host for CellHost {
@@ -31,14 +52,18 @@ impl Host for CellHost {
             .peers()
             .into_iter()
             .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some());
+        let map = self.mesh.view().borrow().map.clone();
         let fields = [
             ("caught_up", json!(caught_up)),
             ("backlog_bytes", json!(backlog_bytes)),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),
+            ("uptime_seconds", json!(self.clock.now().uptime.as_secs())),
+            ("moving_slots", json!(map.as_ref().map(|map| map.slots().filter(|slot| map.is_moving(slot)).count()))),
+            ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
             ("links", peers.map(|peer| describe_link(&peer, syncs.get(&peer.name))).collect()),
         ];
-        fields.into_iter().map(|(name, value)| (name.into(), value)).collect()
+        fields.into_iter().chain(self.describe_disk()).map(|(name, value)| (name.into(), value)).collect()
     }
 
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {

@@ -5,6 +5,7 @@
 //! the batch shows every key exactly as of that place. A key is evicted only once the store has its last change.
 
 pub(crate) mod entry;
+mod hot;
 mod overlay;
 pub(crate) mod shard;
 
@@ -12,7 +13,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Blob, Position};
 use crossbeam_utils::CachePadded;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
@@ -113,6 +114,11 @@ impl Cache {
     pub fn take_heat(&self) -> Vec<(Position, u32)> {
         let heat = self.shards.iter().map(|shard| std::mem::take(&mut shard.lock().ledger.heat));
         heat.filter(|(_, uses)| *uses > 0).collect()
+    }
+
+    /// Each shard's most used key in that second of uptime.
+    pub fn hot_keys(&self, second: u32) -> impl Iterator<Item = (Blob, u32)> {
+        self.shards.iter().filter_map(move |shard| shard.lock().hot_key(second))
     }
 
     /// Locks the shards of these positions.

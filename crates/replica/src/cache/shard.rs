@@ -3,10 +3,11 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Position, probe};
+use cellmesh_crdt::{Blob, Now, Position, probe};
 use hashbrown::{HashTable, hash_table};
 
 use super::entry::Entry;
+use super::hot::HotKey;
 use super::{Backing, Cache, Epoch};
 use crate::scope::Layout;
 use crate::store::Batch;
@@ -39,6 +40,7 @@ pub(crate) struct Ledger {
     reported_bytes: usize,
     /// The position of the last command, and the number of commands since that was last taken.
     pub heat: (Position, u32),
+    hot: HotKey,
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
@@ -49,7 +51,8 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     /// Counts one command's use of a key.
-    pub fn count_use(&mut self, position: Position) {
+    pub fn count_use(&mut self, position: Position, now: Now) {
+        self.hot.count_use(position, now.uptime.as_secs() as u32);
         self.heat = (position, self.heat.1.saturating_add(1));
     }
 
@@ -88,9 +91,14 @@ fn hash(position: Position) -> u64 {
 
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
-        let (heat, changed, cut, batch) = Default::default();
-        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, heat, changed, cut, batch };
+        let (heat, hot, changed, cut, batch) = Default::default();
+        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, heat, hot, changed, cut, batch };
         Self { entries: HashTable::new(), ledger, hand: 0 }
+    }
+
+    pub fn hot_key(&self, second: u32) -> Option<(Blob, u32)> {
+        let (position, uses) = self.ledger.hot.during(second)?;
+        Some((self.entries.find(hash(position), |entry| entry.position == position)?.key.clone(), uses))
     }
 
     /// A key, ready to be changed, and the ledger to account for it in.

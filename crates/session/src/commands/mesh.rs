@@ -35,6 +35,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     let reply = match (&*subcommand, &args[1..]) {
         ("status", []) => as_json(session.service.status()),
         ("slots", []) => as_json(slots(&*current_map(session)?)),
+        ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
         ("reads", [mode]) => {
@@ -82,6 +83,13 @@ fn slots(map: &Map) -> Value {
         json!({"id": slot.id, "start": start, "end": end, "homes": slot.homes, "moving": map.is_moving(slot)})
     });
     described.collect()
+}
+
+fn hot_keys(session: &Session, now: Now) -> Value {
+    const KEYS_MAX: usize = 10;
+    let hot = session.service.executor.replica.hot_keys(now).into_iter();
+    let shown = hot.filter(|(key, _)| check_readable(session, key).is_ok()).take(KEYS_MAX);
+    shown.map(|(key, uses)| json!({"key": String::from_utf8_lossy(&key), "uses_per_second": uses})).collect()
 }
 
 fn locate(map: &Map, key: &[u8]) -> Value {
