@@ -9,14 +9,17 @@ use cellmesh_map::{CellSpec, Map};
 use cellmesh_mesh::{Identity, Mesh};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
+use cellmesh_session::Service;
 use cellmesh_sync::Budget;
 use rand::RngExt;
 
 use crate::Script;
+use crate::clients::Session;
 use crate::driver::Task;
 use crate::generate::Random;
 use crate::keys::Keys;
 use crate::network::End;
+use crate::serving::Surroundings;
 use crate::world::World;
 
 const START_UNIX_MS: i64 = 1_800_000_000_000;
@@ -59,10 +62,18 @@ pub struct Process {
     pub budget: Arc<Budget>,
     /// By the index of the peer.
     pub ends: BTreeMap<usize, End>,
+    pub service: Arc<Service>,
+    pub surroundings: Arc<Surroundings>,
+    pub sessions: BTreeMap<usize, Session>,
+    /// What each session's client has sent since the session's last poll.
+    pub inputs: BTreeMap<usize, Vec<u8>>,
+    /// The cells that the mesh wants links to, and those that forwarding does.
     pub dials: BTreeSet<CellId>,
+    pub forwards_to: BTreeSet<CellId>,
     /// When each scheduled task is due.
     pub due: BTreeMap<Task, Duration>,
     pub replica_events: mpsc::Receiver<cellmesh_replica::Event>,
+    pub woken: mpsc::Receiver<Task>,
     /// The oracle's operations that wait for their sync.
     pub unsaved: Vec<(Lsn, usize)>,
     pub paused_until: Duration,
@@ -138,7 +149,15 @@ impl World {
         let identity = Identity { spec: cell.spec.clone(), seeds, entropy: self.random.random() };
         let mesh = Mesh::open(self.limits.mesh.clone(), identity, replica.clone(), cell.now(self.now));
         cell.disk.durable = replica.published().knowledge;
+        let (wake, woken) = mpsc::channel();
+        let surroundings = Surroundings::new(wake);
         cell.process = Some(Process {
+            service: surroundings.service(&cell.spec, replica.clone(), self.limits.session),
+            surroundings,
+            sessions: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            forwards_to: BTreeSet::new(),
+            woken,
             run: self.random.random(),
             mesh: mesh.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)),
             replica,
@@ -156,7 +175,7 @@ impl World {
             self.cells[index].spec.name,
             self.awake(index).map(|process| process.replica.actor())
         ));
-        for task in [Task::Mesh, Task::PrepareLog, Task::WriteLog, Task::WriteBack] {
+        for task in [Task::Mesh, Task::Route, Task::PrepareLog, Task::WriteLog, Task::WriteBack] {
             self.run_soon(index, task);
         }
         self.wake_voter(index);
@@ -173,6 +192,7 @@ impl World {
         }
         cell.disk.device.crash(self.random.random());
         cell.set_fault(if cell.fault == Fault::Full { Fault::Full } else { Fault::None });
+        process.sessions.into_values().for_each(|session| self.clients.hang_up(index, session));
         self.doubt_connections();
     }
 }

@@ -28,6 +28,9 @@ pub enum Task {
     Send(usize),
     Receive(usize),
     Dial(usize),
+    Route,
+    Home(usize),
+    Session(usize),
 }
 
 impl Task {
@@ -57,6 +60,13 @@ impl World {
         self.run_within(cell, task, Duration::from_micros(300));
     }
 
+    /// Has the task run at the uptime that its last poll asked for, but lets a moment pass first.
+    pub fn run_again(&mut self, cell: usize, task: Task, uptime: Option<Duration>) {
+        if let Some(at) = uptime.map(|uptime| self.process(cell).time_at(uptime)) {
+            self.run_at(cell, task, at.max(self.now + Duration::from_micros(50)));
+        }
+    }
+
     pub fn run_task(&mut self, cell: usize, run: u64, task: Task, due: Duration) {
         let is_wanted = |process: &&mut Process| process.run == run && process.due.get(&task) == Some(&due);
         let Some(process) = self.cells[cell].process.as_mut().filter(is_wanted) else { return };
@@ -77,6 +87,9 @@ impl World {
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
             Task::Dial(peer) => self.dial(cell, peer),
+            Task::Route => self.poll_router(cell),
+            Task::Home(peer) => self.poll_home(cell, peer),
+            Task::Session(session) => self.poll_session(cell, session),
         }
         if outcome == Err(Refusal::DiskFull) {
             self.run_at(cell, task, self.now + FULL_DISK_RETRY);
@@ -84,7 +97,7 @@ impl World {
         self.follow_replica(cell);
     }
 
-    /// Schedules whatever the replica has announced.
+    /// Schedules whatever the replica has announced, and whatever has been woken.
     pub fn follow_replica(&mut self, cell: usize) {
         let disk_time = self.limits.disk_time_max;
         let replica = self.process(cell).replica.clone();
@@ -111,6 +124,9 @@ impl World {
                 }
             }
         }
+        for task in self.process(cell).woken.try_iter().collect_vec() {
+            self.run_soon(cell, task);
+        }
         let saved = self.process(cell).unsaved.extract_if(.., |(lsn, _)| *lsn <= replica.synced()).collect_vec();
         saved.into_iter().for_each(|(_, operation)| self.oracle.require(operation));
     }
@@ -119,7 +135,10 @@ impl World {
         let process = self.process(cell);
         let synced = process.replica.synced();
         let mut tasks = Vec::from_iter(process.mesh.watches_replica().then_some(Task::Mesh));
+        let sessions = process.sessions.iter().filter(|(_, session)| session.awaits_sync());
+        tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
         for (&peer, end) in &process.ends {
+            tasks.extend(end.home.awaited_lsn().map(|_| Task::Home(peer)));
             for (half, wait) in [Half::Send, Half::Receive].into_iter().zip(&end.waits) {
                 if (has_published && wait.on_history) || wait.on_synced.is_some_and(|lsn| lsn <= synced) {
                     tasks.push(Task::of(half, peer));
@@ -145,20 +164,15 @@ impl World {
             }
             self.carry_out(cell, effect);
         }
-        let process = self.process(cell);
-        if let Some(at) = process.mesh.wake_at().map(|uptime| process.time_at(uptime)) {
-            self.run_at(cell, Task::Mesh, at);
-        }
+        let again = self.process(cell).mesh.wake_at();
+        self.run_again(cell, Task::Mesh, again);
     }
 
     fn carry_out(&mut self, cell: usize, effect: Effect) {
         match effect {
             Effect::Send(to, bytes) => self.send(cell, self.index_of(&to), Lane::Control, bytes.into()),
             Effect::Dial(names) => {
-                for name in &names - &self.process(cell).dials {
-                    let at = self.arrival();
-                    self.run_at(cell, Task::Dial(self.index_of(&name)), at);
-                }
+                self.dial_newcomers(cell, &names);
                 self.process(cell).dials = names;
             }
             Effect::Sync(name, spans) => {
@@ -173,6 +187,8 @@ impl World {
             Effect::Outcome(..) => {}
             Effect::Publish(view) => {
                 self.cells[cell].disk.map.clone_from(&view.map);
+                let now = self.cells[cell].now(self.now);
+                self.process(cell).service.handle_view(view.clone(), now);
                 let priorities = view.map.iter().flat_map(|map| map.priorities());
                 let priorities = priorities.map(|(span, priority)| (span.clone(), priority)).collect_vec();
                 for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {
@@ -206,9 +222,7 @@ impl World {
         let is_synced = step.on_synced.is_some_and(|lsn| lsn <= process.replica.synced());
         let again = step.again.or(is_synced.then_some(now.uptime));
         end.waits[usize::from(half == Half::Receive)] = step;
-        if let Some(at) = again.map(|uptime| process.time_at(uptime)) {
-            self.run_at(cell, Task::of(half, peer), at.max(self.now + Duration::from_micros(50)));
-        }
+        self.run_again(cell, Task::of(half, peer), again);
         for (lane, bytes) in messages {
             self.send(
                 cell,

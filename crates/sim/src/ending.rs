@@ -37,7 +37,9 @@ impl World {
             }
         }
         self.demand_convergence();
+        self.ask_everywhere();
         self.run_for(SETTLING);
+        self.check_last_answers();
         let bytes_before = self.network.bytes_sent;
         self.run_for(IDLING);
         let idle_bytes = self.network.bytes_sent - bytes_before;

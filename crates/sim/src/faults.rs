@@ -19,6 +19,7 @@ impl World {
     pub fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
         let other = second % self.cells.len();
         let others = (0..self.cells.len()).filter(move |&other| other != cell);
+        self.clients.had_faults |= !matches!(action, Action::Stray | Action::Tidy | Action::Clock | Action::Backup);
         match action {
             Action::Cut => self.block([(cell, other), (other, cell)]),
             Action::CutOneWay => self.block([(cell, other)]),
@@ -93,6 +94,7 @@ impl World {
     /// A write may go with a disk only if no replica that is to stay has it. Those on the new disk must arrive.
     fn swap_disk(&mut self, index: usize, disk: Disk) {
         self.crash(index);
+        self.clients.had_disk_loss = true;
         let lost = std::mem::replace(&mut self.cells[index].disk, disk);
         self.cells[index].set_fault(Fault::None);
         let (cells, map) = (&self.cells, &self.map);

@@ -6,6 +6,7 @@
 //! Raft is the one part that is not run: [`voters`] stands in for it.
 
 mod cell;
+mod clients;
 mod data;
 mod driver;
 mod ending;
@@ -17,6 +18,7 @@ mod network;
 mod operator;
 mod oracle;
 mod script;
+mod serving;
 mod voters;
 mod world;
 

@@ -10,6 +10,7 @@ pub struct Limits {
     pub replica: cellmesh_replica::Config,
     pub sync: cellmesh_sync::Config,
     pub mesh: cellmesh_mesh::Config,
+    pub session: cellmesh_session::Config,
     /// The longest that a message is on its way, and that a step of the disk takes.
     pub delay_max: Duration,
     pub disk_time_max: Duration,
@@ -37,6 +38,9 @@ impl Limits {
         shrink(&mut sync.share_bytes_max, 4000..=40_000);
         shrink(&mut sync.waste_bytes_free, 0..=200);
         shrink(&mut sync.records_per_read, 1..=8);
+        let mut session = cellmesh_session::Config { tick: Duration::from_millis(20), ..Default::default() };
+        shrink(&mut session.recent_keys_max, 1..=2);
+        shrink(&mut session.awaited_replies_max, 1..=4);
         sync.batch_bytes_min = sync.batch_bytes_min.min(sync.batch_bytes_max);
         sync.share_bytes_min = sync.share_bytes_min.min(sync.share_bytes_max);
         if random.random() {
@@ -44,6 +48,17 @@ impl Limits {
         }
         let [delay_max, disk_time_max] =
             [[1, 5, 40, 150], [1, 2, 10, 40]].map(|choices| Duration::from_millis(choices[random.random_range(0..4)]));
-        Self { replica, sync, mesh: cellmesh_mesh::Config::default(), delay_max, disk_time_max }
+        Self { replica, sync, mesh: Self::draw_mesh(random), session, delay_max, disk_time_max }
+    }
+
+    /// In a quarter of the runs the balancer acts on a few commands or bytes, and gives up on a cell within seconds.
+    fn draw_mesh(random: &mut Random) -> cellmesh_mesh::Config {
+        let mut mesh = cellmesh_mesh::Config::default();
+        if random.random_ratio(1, 4) {
+            (mesh.hot_looks_min, mesh.lost_after) = (1, Duration::from_secs(random.random_range(2..20)));
+            mesh.rest_after_move = Duration::from_secs(1);
+            mesh.balance.heat_min = Default::default();
+        }
+        mesh
     }
 }

@@ -2,9 +2,12 @@
 //! break at different times. Lanes overtake each other freely.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellmesh_crdt::CellId;
+use cellmesh_session::{Home, LinkFacts};
 use cellmesh_sync::{Link, Pace, Step};
 use rand::RngExt;
 
@@ -13,22 +16,26 @@ use crate::world::{self, World};
 
 /// How long an end may take to give up on a silent connection.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+const STALL_TIME: Duration = Duration::from_millis(500);
 const RESEND_DELAY: Duration = Duration::from_millis(700);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     Control,
+    Forward,
     SyncControl,
     SyncBulk,
 }
 
-const LANES: usize = 3;
+const LANES: usize = 4;
 
 /// One cell's end of a connection.
 pub struct End {
-    connection: u64,
-    pub link: Link,
+    pub connection: u64,
+    pub link: Arc<Link>,
+    pub home: Home,
+    is_stalled: bool,
     /// What the sending and the receiving half asked for at their last polls.
     pub waits: [Step; 2],
     /// What is on its way to this end.
@@ -55,6 +62,7 @@ pub struct Event {
 #[derive(Clone, Copy, Debug)]
 enum Kind {
     Arrival(Lane),
+    Stall,
     Doubt,
 }
 
@@ -69,10 +77,19 @@ impl World {
         self.cells[cell].process.as_mut()?.ends.get_mut(&peer).filter(|end| end.connection == connection)
     }
 
+    /// Dials those of these cells that nothing wanted so far.
+    pub fn dial_newcomers(&mut self, cell: usize, names: &BTreeSet<CellId>) {
+        let process = self.process(cell);
+        for name in names - &(&process.dials | &process.forwards_to) {
+            let at = self.arrival();
+            self.run_at(cell, Task::Dial(self.index_of(&name)), at);
+        }
+    }
+
     pub fn dial(&mut self, cell: usize, peer: usize) {
         let name = self.cells[peer].spec.name.clone();
         let process = self.process(cell);
-        if !process.dials.contains(&name) || process.ends.contains_key(&peer) {
+        if !(process.dials.contains(&name) || process.forwards_to.contains(&name)) || process.ends.contains_key(&peer) {
             return;
         }
         if self.reaches(cell, peer) {
@@ -100,18 +117,24 @@ impl World {
         let pace = if self.cells[cell].is_core() && self.cells[peer].is_core() { Pace::CORE } else { Pace::FIELD };
         let config = cellmesh_sync::Config { pace, ..self.limits.sync.clone() };
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);
+        let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: self.limits.delay_max };
         let process = self.process(cell);
-        let link = Link::new(&name, config, &process.budget);
-        process.ends.insert(peer, End { connection, link, waits: Default::default(), incoming: Default::default() });
+        let link = Arc::new(Link::new(&name, config, &process.budget));
+        process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
+        let home = Home::new(process.service.clone(), name.clone(), tier);
+        process.service.handle_link_up(facts, now);
+        process.ends.insert(peer, End { connection, link, home, is_stalled: false, waits: Default::default(), incoming: Default::default() });
         process.mesh.handle_link_up(&name, tier, now);
         self.run_soon(cell, Task::Mesh);
     }
 
     pub fn close_end(&mut self, cell: usize, peer: usize) {
-        let name = self.cells[peer].spec.name.clone();
+        let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let Some(process) = &mut self.cells[cell].process else { return };
         if process.ends.remove(&peer).is_some() {
             process.mesh.handle_link_down(&name);
+            process.service.handle_link_down(&name, now);
+            process.surroundings.links.lock().remove(&peer);
             self.trace(format_args!("{} loses its link to {name}", self.cells[cell].spec.name));
             self.run_soon(cell, Task::Mesh);
             self.redial(cell, peer);
@@ -131,6 +154,7 @@ impl World {
             let event = Event { cell, peer, connection: end.connection, kind: Kind::Doubt };
             let at = if self.random.random() { self.arrival() } else { self.now + self.up_to(SILENCE_MAX) };
             self.schedule(at, world::Event::Network(event));
+            self.schedule(self.now + STALL_TIME, world::Event::Network(Event { kind: Kind::Stall, ..event }));
         }
     }
 
@@ -158,9 +182,25 @@ impl World {
             return self.schedule(self.now + RESEND_DELAY, world::Event::Network(event));
         }
         match kind {
-            Kind::Doubt if self.reaches(cell, peer) && self.end_of(peer, cell, connection).is_some() => {}
+            Kind::Stall | Kind::Doubt if self.reaches(cell, peer) && self.end_of(peer, cell, connection).is_some() => {
+                self.set_stalled(cell, peer, false);
+            }
+            Kind::Stall => {
+                self.set_stalled(cell, peer, true);
+                self.schedule(self.now + STALL_TIME, world::Event::Network(event));
+            }
             Kind::Doubt => self.close_end(cell, peer),
             Kind::Arrival(lane) => self.receive(cell, peer, lane),
+        }
+    }
+
+    fn set_stalled(&mut self, cell: usize, peer: usize, is_stalled: bool) {
+        let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
+        let process = self.process(cell);
+        let end = process.ends.get_mut(&peer).expect("the end is open");
+        if std::mem::replace(&mut end.is_stalled, is_stalled) != is_stalled {
+            process.service.handle_link_stall(&name, is_stalled, now);
+            self.run_soon(cell, Task::Route);
         }
     }
 
@@ -173,6 +213,10 @@ impl World {
             Lane::Control => {
                 process.mesh.handle_message(&name, &bytes, now);
                 Task::Mesh
+            }
+            Lane::Forward => {
+                self.receive_forwarded(cell, peer, &bytes);
+                Task::Home(peer)
             }
             Lane::SyncControl | Lane::SyncBulk => match end.link.handle_message(&bytes) {
                 Ok(half) => Task::of(half, peer),

@@ -51,6 +51,10 @@ pub enum Action {
     Delete,
     /// Cell, how many: that many writes of all kinds.
     Burst,
+    /// Cell, counter, which: a client sends a request over one of the cell's sessions.
+    Ask,
+    /// Cell, how many: clients send that many requests, a moment apart.
+    Chat,
     /// Cell, cell: nothing passes between them.
     Cut,
     /// Cell, cell: nothing passes from the first to the second.

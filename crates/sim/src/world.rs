@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cell::Cell;
+use crate::clients::Clients;
 use crate::driver::Task;
 use crate::generate::Random;
 use crate::keys::Keys;
@@ -45,6 +46,7 @@ pub struct World {
     pub map: Arc<Map>,
     pub keys: Keys,
     pub oracle: Oracle,
+    pub clients: Clients,
     /// Whether faults have ended.
     pub is_healed: bool,
     queue: BTreeMap<(Duration, u64), Event>,
@@ -64,6 +66,7 @@ impl World {
             map: voters::first_map(script.copies, &cells),
             network: Network::default(),
             oracle: Oracle::default(),
+            clients: Clients::default(),
             is_healed: false,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -97,6 +100,12 @@ impl World {
             Action::Days => self.now += Duration::from_hours(72),
             Action::Add | Action::Assign | Action::Remove | Action::Delete => self.write(cell, action, second, third),
             Action::Burst => self.burst(cell, second),
+            Action::Ask => self.ask(cell, second, third),
+            Action::Chat => (0..second % 20).for_each(|_| {
+                let (counter, which, pause) = (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());
+                self.ask(cell, third + counter, which);
+                self.run_for(pause - self.now);
+            }),
             Action::Split
             | Action::Move
             | Action::Hold

@@ -43,7 +43,7 @@ fn a_seed_replays_exactly_from_its_text() {
 
 #[test]
 fn every_planted_bug_is_caught() {
-    for (bug, name) in Bug::ALL.into_iter().filter(|(bug, _)| *bug != Bug::StaleSessionRead) {
+    for (bug, name) in Bug::ALL {
         planted::plant(Some(bug));
         assert!((0..SEEDS).any(|seed| run(&Script::from_seed(seed), false).is_err()), "{name} went unnoticed");
     }

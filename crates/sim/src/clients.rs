@@ -1,0 +1,190 @@
+//! Clients, and the check of what they are told.
+//!
+//! They share a few counters. The n-th increment of a counter adds 4 to the n-th power, so the digits of any value show
+//! exactly which increments it holds, and one that counted twice shows as a digit above 1.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cellmesh_crdt::probe;
+use cellmesh_resp::{Reply, parse_reply, write_request};
+use cellmesh_session::Connection;
+use cellmesh_types::testing::show;
+use itertools::Itertools;
+
+use crate::driver::Task;
+use crate::world::World;
+
+const COUNTERS: usize = 4;
+const INCREMENTS_MAX: u32 = 31;
+const SESSIONS_PER_CELL: usize = 2;
+
+/// A set of one counter's increments, which is also their sum.
+type Increments = u64;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    counter: usize,
+    /// It is 0 for a read.
+    increment: Increments,
+    /// Whether it carries a `MESH ONCE` token, and whether that has been sent before.
+    is_once: bool,
+    is_repeat: bool,
+    /// What the cell had answered any of its clients when this was sent.
+    answered_before: Increments,
+}
+
+pub struct Session {
+    connection: Connection,
+    waiting: VecDeque<Request>,
+    seen: [Increments; COUNTERS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    sent: u32,
+    /// Sent, and not refused.
+    possible: Increments,
+    saved: Increments,
+    shown: Increments,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    counters: [Counter; COUNTERS],
+    /// By cell and counter.
+    answered: BTreeMap<(usize, usize), Increments>,
+    /// By cell: `MESH ONCE` requests with no sure answer yet.
+    unsure: BTreeMap<usize, Vec<Request>>,
+    /// Whether any cell has been out of reach, and whether any disk has been replaced.
+    pub had_faults: bool,
+    pub had_disk_loss: bool,
+}
+
+impl Session {
+    pub fn awaits_sync(&self) -> bool {
+        self.connection.awaited_lsn().is_some()
+    }
+}
+
+impl Clients {
+    /// The client of a broken connection knows no more than one that is told `UNCERTAIN`.
+    pub fn hang_up(&mut self, cell: usize, session: Session) {
+        self.unsure.entry(cell).or_default().extend(session.waiting.into_iter().filter(|request| request.is_once));
+    }
+
+    fn check(&mut self, cell: usize, seen: &mut Increments, request: Request, reply: &Reply) {
+        let (counter, text) = (&mut self.counters[request.counter], show(reply));
+        if reply.is_error() {
+            let is_unknown = text.starts_with("UNCERTAIN") || request.is_repeat;
+            if request.is_once && is_unknown {
+                self.unsure.entry(cell).or_default().push(request);
+            } else if !is_unknown {
+                assert_eq!(counter.shown & request.increment, 0, "{request:?} was applied, and refused with {text}");
+                counter.possible &= !request.increment;
+            }
+            return;
+        }
+        let value = if *reply == Reply::Null { 0 } else { text.parse().unwrap_or_else(|_| panic!("{request:?} got {text}")) };
+        let strange = value & !counter.possible;
+        assert_eq!(strange, 0, "{request:?} at cell {cell} shows increments {strange:#x} that were doubled or refused");
+        // A repeat is given the reply of the first try, however old.
+        let pool = if self.had_faults { 0 } else { request.answered_before };
+        let missing = (request.increment | if request.is_repeat { 0 } else { *seen | pool }) & !value;
+        assert_eq!(missing, 0, "stale read: {request:?} at cell {cell} lacks increments {missing:#x}");
+        if request.is_repeat {
+            probe!("sim: a repeated token was answered");
+        } else {
+            *seen |= value;
+        }
+        counter.shown |= value;
+        counter.saved |= request.increment;
+        *self.answered.entry((cell, request.counter)).or_default() |= request.increment;
+    }
+}
+
+impl World {
+    fn counter_name(&self, counter: usize) -> String {
+        // Beside the run's first keys, so that their moves and holds take these along.
+        format!("{}:counter{counter}", self.keys.get(counter * 2).name)
+    }
+
+    /// By `which`, one of the cell's sessions reads, increments, increments with a token, or sends a token again.
+    pub fn ask(&mut self, cell: usize, counter: usize, which: usize) {
+        let (counter, session, kind) = (counter % COUNTERS, which % SESSIONS_PER_CELL, which / SESSIONS_PER_CELL % 5);
+        if self.cells[cell].process.is_none() {
+            return;
+        }
+        let clients = &mut self.clients;
+        let answered_before = clients.answered.get(&(cell, counter)).copied().unwrap_or(0);
+        let mut request = Request { counter, increment: 0, is_once: false, is_repeat: false, answered_before };
+        let state = &mut clients.counters[counter];
+        // A token goes with its disk, while its write may live on elsewhere.
+        let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3 && !clients.had_disk_loss);
+        if let Some(earlier) = unsure.and_then(Vec::pop) {
+            request = Request { is_repeat: true, ..earlier };
+        } else if matches!(kind, 1..=3) && state.sent < INCREMENTS_MAX {
+            request = Request { increment: 1 << (2 * state.sent), is_once: kind > 1, ..request };
+            state.sent += 1;
+            state.possible |= request.increment;
+        }
+        self.send_request(cell, session, request);
+    }
+
+    fn send_request(&mut self, cell: usize, session: usize, request: Request) {
+        let (key, amount) = (self.counter_name(request.counter), request.increment);
+        let line = match (amount, request.is_once) {
+            (0, _) => format!("GET {key}"),
+            (_, false) => format!("INCRBY {key} {amount}"),
+            (_, true) => format!("MESH ONCE {key}:{amount} INCRBY {key} {amount}"),
+        };
+        self.trace(format_args!("{} session {session} sends {line}", self.cells[cell].spec.name));
+        let process = self.process(cell);
+        let open = process.sessions.entry(session).or_insert_with(|| Session {
+            connection: Connection::new(process.service.clone(), String::new()),
+            waiting: VecDeque::new(),
+            seen: [0; COUNTERS],
+        });
+        open.waiting.push_back(request);
+        write_request(&line.split(' ').collect_vec(), process.inputs.entry(session).or_default());
+        self.run_soon(cell, Task::Session(session));
+    }
+
+    pub fn poll_session(&mut self, cell: usize, index: usize) {
+        let now = self.cells[cell].now(self.now);
+        let process = self.process(cell);
+        let Some(mut session) = process.sessions.remove(&index) else { return };
+        let input = process.inputs.remove(&index).unwrap_or_default();
+        let mut again = session.connection.poll(&input, &process.surroundings.waker(Task::Session(index)), now);
+        while let Some((reply, length)) = parse_reply(session.connection.output()).expect("replies are well formed") {
+            if session.connection.sent(length) {
+                again = Some(now.uptime);
+            }
+            self.trace(format_args!("{} session {index} gets {}", self.cells[cell].spec.name, show(&reply)));
+            self.note(show(&reply));
+            let request = session.waiting.pop_front().expect("a reply has its request");
+            self.clients.check(cell, &mut session.seen[request.counter], request, &reply);
+        }
+        self.process(cell).sessions.insert(index, session);
+        self.run_again(cell, Task::Session(index), again);
+    }
+
+    /// Has a new session at every cell read every counter.
+    pub fn ask_everywhere(&mut self) {
+        for (cell, counter) in (0..self.cells.len()).cartesian_product(0..COUNTERS) {
+            let request = Request { counter, increment: 0, is_once: false, is_repeat: false, answered_before: 0 };
+            self.send_request(cell, SESSIONS_PER_CELL, request);
+        }
+    }
+
+    /// Every request has had its answer, and the last sessions have all read all that was saved or ever shown.
+    pub fn check_last_answers(&self) {
+        let sessions = self.cells.iter().flat_map(|cell| &cell.process).map(|process| &process.sessions).collect_vec();
+        let unanswered = sessions.iter().flat_map(|sessions| sessions.values()).flat_map(|session| &session.waiting);
+        assert_eq!(unanswered.map(|request| format!("{request:?}")).join(", "), "", "requests were never answered");
+        let read = sessions.iter().map(|sessions| sessions[&SESSIONS_PER_CELL].seen).collect_vec();
+        assert!(read.iter().all_equal(), "the cells' last answers differ: {read:x?}");
+        for (counter, read) in self.clients.counters.iter().zip(read[0]).filter(|_| !self.clients.had_disk_loss) {
+            assert_eq!((counter.saved | counter.shown) & !read, 0, "increments that clients were told of are lost");
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Drives a cell's sessions and forwarding.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, mpsc};
+use std::task::{Wake, Waker};
+
+use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_map::{CellSpec, Change};
+use cellmesh_mesh::ProposalError;
+use cellmesh_replica::Replica;
+use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
+use cellmesh_sync::Link;
+use parking_lot::Mutex;
+
+use crate::driver::Task;
+use crate::network::Lane;
+use crate::world::World;
+
+/// What sessions see of the rest of their cell.
+pub struct Surroundings {
+    pub links: Mutex<BTreeMap<usize, (CellId, Arc<Link>)>>,
+    woken: mpsc::Sender<Task>,
+}
+
+impl Surroundings {
+    pub fn new(woken: mpsc::Sender<Task>) -> Arc<Self> {
+        Arc::new(Self { links: Mutex::default(), woken })
+    }
+
+    pub fn service(self: &Arc<Self>, spec: &CellSpec, replica: Arc<Replica>, config: Config) -> Arc<Service> {
+        let users = Users::new(Vec::new()).expect("there are no rules to be wrong");
+        let setup = Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, users, host: self.clone() };
+        Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
+    }
+
+    pub fn waker(&self, task: Task) -> Waker {
+        Arc::new(Alarm(self.woken.clone(), task)).into()
+    }
+}
+
+struct Alarm(mpsc::Sender<Task>, Task);
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        self.0.send(self.1).ok();
+    }
+}
+
+impl Host for Surroundings {
+    fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
+        unreachable!("simulated clients send no commands that change the map, such as {change:?}")
+    }
+
+    fn status(&self) -> serde_json::Map<String, serde_json::Value> {
+        serde_json::Map::new()
+    }
+
+    fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
+        let links = self.links.lock();
+        links.values().filter(|(_, link)| link.confirmed().covers_all(knowledge)).map(|(peer, _)| peer.clone()).collect()
+    }
+
+    fn hurry(&self) {
+        for (&peer, (_, link)) in self.links.lock().iter() {
+            link.hurry();
+            self.woken.send(Task::Send(peer)).ok();
+        }
+    }
+}
+
+impl World {
+    /// Sends this cell's forwarded requests.
+    pub fn poll_router(&mut self, cell: usize) {
+        let now = self.cells[cell].now(self.now);
+        let process = self.process(cell);
+        let transmits = process.service.poll(&process.surroundings.waker(Task::Route), now);
+        for (connection, message) in transmits.messages {
+            if let Some((&peer, _)) = self.process(cell).ends.iter().find(|(_, end)| end.connection == connection) {
+                self.send(cell, peer, Lane::Forward, message.into());
+            }
+        }
+        if let Some(wanted) = transmits.wanted {
+            self.dial_newcomers(cell, &wanted);
+            self.process(cell).forwards_to = wanted;
+        }
+        self.run_again(cell, Task::Route, transmits.wake_at);
+    }
+
+    /// Runs a peer's forwarded requests.
+    pub fn poll_home(&mut self, cell: usize, peer: usize) {
+        let now = self.cells[cell].now(self.now);
+        let process = self.process(cell);
+        let Some(end) = process.ends.get_mut(&peer) else { return };
+        let wake_at = end.home.poll(&process.surroundings.waker(Task::Home(peer)), now);
+        let messages = Vec::from_iter(std::iter::from_fn(|| end.home.poll_transmit()));
+        let again = if messages.is_empty() { wake_at } else { Some(now.uptime) };
+        messages.into_iter().for_each(|message| self.send(cell, peer, Lane::Forward, message.into()));
+        self.run_again(cell, Task::Home(peer), again);
+    }
+
+    pub fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
+        let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
+        let process = self.process(cell);
+        let handled = Direction::of(message).and_then(|direction| match direction {
+            Direction::Answers => process.service.handle_answers(&name, message, now),
+            Direction::Asks => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message),
+        });
+        handled.unwrap_or_else(|error| panic!("cell {cell} refused a forwarded message from cell {peer}: {error}"));
+    }
+}
