@@ -142,7 +142,8 @@ impl World {
         }
         let seeds = self.cells.iter().filter(|cell| cell.is_core()).map(|cell| cell.spec.name.clone()).collect();
         let cell = &mut self.cells[index];
-        let replica = cell.disk.device.open(self.limits.replica.clone(), Actor::from_random(self.random.random()));
+        let replica =
+            cell.disk.device.open(self.limits.replica.clone(), Actor::of_cell(&cell.spec.name, self.random.random()));
         let replica = Arc::new(replica.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)));
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));

@@ -84,7 +84,8 @@ impl Clients {
             }
             return;
         }
-        let value = if *reply == Reply::Null { 0 } else { text.parse().unwrap_or_else(|_| panic!("{request:?} got {text}")) };
+        let value =
+            if *reply == Reply::Null { 0 } else { text.parse().unwrap_or_else(|_| panic!("{request:?} got {text}")) };
         let strange = value & !counter.possible;
         assert_eq!(strange, 0, "{request:?} at cell {cell} shows increments {strange:#x} that were doubled or refused");
         // A repeat is given the reply of the first try, however old.

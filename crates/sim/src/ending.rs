@@ -13,9 +13,10 @@ const PROMISED_SECONDS: u32 = 60;
 /// A proposal from before the healing may still be on its way for this long.
 const STRAGGLER_SECONDS: u32 = 20;
 const SETTLING: Duration = Duration::from_secs(30);
-const IDLING: Duration = Duration::from_hours(1);
-/// A share of the 10 MB a day that one idle link may cost.
-const IDLE_BYTES_MAX: usize = 100_000;
+const IDLING: Duration = Duration::from_mins(2);
+const SPELLS_MAX: usize = 4;
+/// For the whole cluster, a quarter of the 10 MB a day that one idle link may cost.
+const IDLE_BYTES_MAX: usize = 3300;
 
 impl World {
     pub fn end(&mut self) {
@@ -40,11 +41,21 @@ impl World {
         self.ask_everywhere();
         self.run_for(SETTLING);
         self.check_last_answers();
-        let bytes_before = self.network.bytes_sent;
-        self.run_for(IDLING);
-        let idle_bytes = self.network.bytes_sent - bytes_before;
-        assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in an hour");
+        self.demand_quiet();
         self.demand_convergence();
+    }
+
+    /// Collection may owe a range a round or two after the last write. A spell with one in it is not idle.
+    fn demand_quiet(&mut self) {
+        for _ in 0..SPELLS_MAX {
+            let (bytes_before, steps_before) = (self.network.bytes_sent, self.round_steps);
+            self.run_for(IDLING);
+            if self.round_steps == steps_before {
+                let idle_bytes = self.network.bytes_sent - bytes_before;
+                return assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in {IDLING:?}");
+            }
+        }
+        panic!("rounds never end in an idle cluster");
     }
 
     /// What only an operator may decide: to let a retired cell in again, and to serve a slot whose homes are all lost.

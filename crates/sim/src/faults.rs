@@ -74,6 +74,10 @@ impl World {
             Origin::Frame { swept, .. } => swept,
         };
         let (base, upto) = (record.before.clone(), record.after.clone());
+        let closings = sender.replica.closings_between(&record.span, &base, &upto);
+        if receiver.replica.add_closings(&closings).is_err() {
+            return;
+        }
         let frame = Frame { span: record.span.clone(), base, upto, swept, keys: record.keys.clone() };
         if let Ok(Verdict::Accepted(_)) = receiver.replica.accept(&frame, Source(0), self.cells[to].now(self.now)) {
             probe!("sim: a stray frame was accepted");

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use cellmesh_mesh::RoundsConfig;
 use rand::RngExt;
 
 use crate::generate::Random;
+use crate::{Action, Script};
 
 pub struct Limits {
     pub replica: cellmesh_replica::Config,
@@ -17,7 +19,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn draw(random: &mut Random) -> Self {
+    pub fn draw(script: &Script, random: &mut Random) -> Self {
         let mut shrink = |limit: &mut usize, small: std::ops::RangeInclusive<usize>| {
             if random.random() {
                 *limit = random.random_range(small);
@@ -48,16 +50,24 @@ impl Limits {
         }
         let [delay_max, disk_time_max] =
             [[1, 5, 40, 150], [1, 2, 10, 40]].map(|choices| Duration::from_millis(choices[random.random_range(0..4)]));
-        Self { replica, sync, mesh: Self::draw_mesh(random), session, delay_max, disk_time_max }
+        Self { replica, sync, mesh: Self::draw_mesh(script, random), session, delay_max, disk_time_max }
     }
 
     /// In a quarter of the runs the balancer acts on a few commands or bytes, and gives up on a cell within seconds.
-    fn draw_mesh(random: &mut Random) -> cellmesh_mesh::Config {
+    fn draw_mesh(script: &Script, random: &mut Random) -> cellmesh_mesh::Config {
         let mut mesh = cellmesh_mesh::Config::default();
         if random.random_ratio(1, 4) {
             (mesh.hot_looks_min, mesh.lost_after) = (1, Duration::from_secs(random.random_range(2..20)));
             mesh.rest_after_move = Duration::from_secs(1);
-            mesh.balance.heat_min = Default::default();
+            mesh.balance.heat_min = 1.0;
+        }
+        // Old disks are exact only inside the horizon. `cellmesh-scenarios` tests what happens beyond it.
+        if script.steps.iter().any(|step| matches!(step.action, Action::Restore | Action::Retire)) {
+            mesh.rounds = RoundsConfig::for_horizon(Duration::from_hours(24 * 1000));
+        } else if random.random() {
+            let [horizon, rest] = [3000, 2000].map(|most| Duration::from_millis(random.random_range(300..most)));
+            mesh.rounds = RoundsConfig { rest, survey_gap: rest, ..RoundsConfig::for_horizon(horizon) };
+            mesh.rounds.units_per_step = random.random_range(1..=20);
         }
         mesh
     }

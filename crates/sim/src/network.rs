@@ -123,7 +123,10 @@ impl World {
         process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
         let home = Home::new(process.service.clone(), name.clone(), tier);
         process.service.handle_link_up(facts, now);
-        process.ends.insert(peer, End { connection, link, home, is_stalled: false, waits: Default::default(), incoming: Default::default() });
+        process.ends.insert(
+            peer,
+            End { connection, link, home, is_stalled: false, waits: Default::default(), incoming: Default::default() },
+        );
         process.mesh.handle_link_up(&name, tier, now);
         self.run_soon(cell, Task::Mesh);
     }

@@ -57,7 +57,11 @@ impl Host for Surroundings {
 
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
         let links = self.links.lock();
-        links.values().filter(|(_, link)| link.confirmed().covers_all(knowledge)).map(|(peer, _)| peer.clone()).collect()
+        links
+            .values()
+            .filter(|(_, link)| link.confirmed().covers_all(knowledge))
+            .map(|(peer, _)| peer.clone())
+            .collect()
     }
 
     fn hurry(&self) {

@@ -104,6 +104,7 @@ impl World {
         let mut verdict = Err(ProposalError::NoMajority);
         if self.tell_majority(proposer.cell) {
             let applied = Arc::make_mut(&mut self.map).apply(change);
+            self.round_steps += u64::from(matches!(change, Change::Collect(..)));
             self.trace(format_args!("MAP {applied:?} after {change:?}"));
             if self.is_healed || self.random.random_ratio(19, 20) {
                 verdict = applied.map_err(ProposalError::Refused);

@@ -44,6 +44,8 @@ pub struct World {
     pub network: Network,
     /// What the voters have committed.
     pub map: Arc<Map>,
+    /// How many of its changes were steps of collection rounds.
+    pub round_steps: u64,
     pub keys: Keys,
     pub oracle: Oracle,
     pub clients: Clients,
@@ -62,11 +64,12 @@ impl World {
         let cells = Cell::cluster(script, &keys, &mut random);
         Self {
             now: Duration::ZERO,
-            limits: Limits::draw(&mut random),
+            limits: Limits::draw(script, &mut random),
             map: voters::first_map(script.copies, &cells),
             network: Network::default(),
             oracle: Oracle::default(),
             clients: Clients::default(),
+            round_steps: 0,
             is_healed: false,
             queue: BTreeMap::new(),
             scheduled: 0,
@@ -102,7 +105,8 @@ impl World {
             Action::Burst => self.burst(cell, second),
             Action::Ask => self.ask(cell, second, third),
             Action::Chat => (0..second % 20).for_each(|_| {
-                let (counter, which, pause) = (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());
+                let (counter, which, pause) =
+                    (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());
                 self.ask(cell, third + counter, which);
                 self.run_for(pause - self.now);
             }),
