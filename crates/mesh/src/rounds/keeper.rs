@@ -227,8 +227,7 @@ impl Mesh {
         match (pass.work, &mut keeper.progress) {
             (Work::Survey, _) => keeper.surveyed = Some(pass.findings),
             (Work::Anchor { .. }, Some(progress)) => {
-                let span = keeper.stretch.span();
-                progress.stable = Some(self.replica.latest(&span).0.least(&span));
+                progress.stable = Some(self.replica.latest(&keeper.stretch.span()).0)
             }
             (Work::Fold { .. }, _) => {
                 (keeper.progress, keeper.surveyed) = (None, None);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired};
@@ -30,7 +30,7 @@ pub(super) enum Work {
     },
     Fold {
         round: u64,
-        stable: Vector,
+        stable: Knowledge,
     },
 }
 
@@ -154,7 +154,9 @@ impl Mesh {
         match &pass.work {
             _ if due_ms.is_none_or(|due_ms| due_ms > self.now.unix_ms) => Ok(()),
             Work::Anchor { round } => write(&|key| collect::anchor(key, name, *round)),
-            Work::Fold { round, stable } => write(&|key| collect::collect(key, name, *round, stable)),
+            Work::Fold { round, stable } => {
+                write(&|key| collect::collect(key, name, *round, &stable.at(&border_before(stored))))
+            }
             Work::Survey | Work::Expire { .. } => Ok(()),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Position, Vector};
+use cellmesh_crdt::{Knowledge, Position};
 use cellmesh_map::{Range, Stretch, Version};
 use cellmesh_replica::{Note, Replica};
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ pub(super) struct Progress {
     /// The version that listed the keeper. If it is listed anew, it may have lost what the round rests on.
     pub since: Version,
     /// What the keeper knew once the anchors were written.
-    pub stable: Option<Vector>,
+    pub stable: Option<Knowledge>,
     /// The running time since every replica reported that it covers `stable`.
     pub waited: Option<Duration>,
 }

@@ -25,10 +25,11 @@ pub(crate) struct Report {
 impl Report {
     /// A report from before an empty disk was announced says nothing of writes that the lost disk passed on later.
     /// One from under a newer map may come from a cell that has vouched for a replica which this cell has not listed.
+    /// One from before its cell was listed anew may have been dropped on its way, so that cell must report again.
     fn counts(&self, map: &Map, range: &Range) -> bool {
         (self.stretch, Some(self.roll_call)) == (range.stretch, range.rounds.roll_call)
             && (range.wiped..=map.version()).contains(&self.map_version)
-            && range.member(&self.cell).is_some()
+            && range.member(&self.cell).is_some_and(|member| member.since <= self.map_version)
     }
 }
 
@@ -133,7 +134,9 @@ impl Mesh {
             // Keeping only later ones ends any cycle of neighbours.
             let age = |report: &Report| (report.map_version, report.clock_ms);
             let is_news = self.collection.reports.get(range, &report.cell).is_none_or(|held| age(held) < age(&report));
-            if is_news && report.counts(&map, range) && report.cell != *self.name() && range.member(from).is_some() {
+            // A field cell can be stolen, so it speaks only for ranges that it was ever listed for.
+            let may_speak = map.cell(from).is_some_and(|cell| cell.is_core() || cell.granted.overlaps(&range.span()));
+            if is_news && report.counts(&map, range) && report.cell != *self.name() && may_speak {
                 if report.cell != *from {
                     probe!("rounds: a report came by way of another cell");
                 }
