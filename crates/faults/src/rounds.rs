@@ -26,8 +26,9 @@ use crate::session::{PIPELINE_MAX, Session};
 use crate::settle::Breach;
 use crate::{Options, Report};
 
-/// The first of them waits for a second copy of each write.
-const SESSIONS_PER_CELL: usize = 5;
+const SESSIONS_PER_CELL: usize = 16;
+/// One session in this many waits for a second copy of each write.
+const WAITING_ONE_IN: usize = 4;
 
 pub struct Suite {
     pub options: Options,
@@ -129,7 +130,7 @@ impl Suite {
         let pause = Duration::from_secs_f64(requests_per_turn / f64::from(self.options.rate));
         let session = |index: usize| {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
-            let waits_for_copies = index.is_multiple_of(SESSIONS_PER_CELL);
+            let waits_for_copies = index.is_multiple_of(WAITING_ONE_IN);
             Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, waits_for_copies, random).run(pause)
         };
         let sessions: JoinSet<_> = (0..session_count).map(session).collect();
@@ -180,9 +181,9 @@ impl Suite {
         (*key, *next - 1)
     }
 
-    /// Any key of the run so far.
-    pub fn any_key(&self, random: &mut SmallRng) -> Option<Key> {
-        self.supply.lock().keys.choose(random).copied()
+    /// Any key of the run so far with one of these tags, if a few draws find one.
+    pub fn any_key(&self, tags: &[Tag], random: &mut SmallRng) -> Option<Key> {
+        self.supply.lock().keys.sample(random, Tag::COMMON.len()).find(|key| tags.contains(&key.tag)).copied()
     }
 }
 

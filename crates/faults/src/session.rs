@@ -42,6 +42,8 @@ pub struct Session {
     random: SmallRng,
     /// The keys last used, with what they showed. Going back to them is what tests the session's guarantees.
     recent: VecDeque<(Key, Elements)>,
+    /// The tags that it uses. With few to a session, one that waits on a dead link does not hold up load on the others.
+    tags: Vec<Tag>,
     /// Sends `WAIT` after each pipeline.
     waits_for_copies: bool,
     /// `MESH ONCE` requests whose answers were lost.
@@ -49,8 +51,12 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(suite: Arc<Suite>, cell: usize, waits_for_copies: bool, random: SmallRng) -> Self {
-        Self { suite, cell, random, recent: VecDeque::new(), waits_for_copies, unanswered: Vec::new() }
+    pub fn new(suite: Arc<Suite>, cell: usize, waits_for_copies: bool, mut random: SmallRng) -> Self {
+        let held = &suite.cells[cell].holds;
+        let choices = if !held.is_empty() && random.random_bool(0.6) { held.as_slice() } else { &Tag::COMMON };
+        let tag_count = random.random_range(1..=2);
+        let tags = choices.sample(&mut random, tag_count).copied().collect();
+        Self { suite, cell, random, tags, recent: VecDeque::new(), waits_for_copies, unanswered: Vec::new() }
     }
 
     pub async fn run(mut self, pause: Duration) {
@@ -122,8 +128,8 @@ impl Session {
             {
                 (key, Action::Clear)
             }
-            (45..50, _) if let Some(key) = self.suite.any_key(&mut self.random) => (key, Action::Read),
-            (50..65, _) => {
+            (45..55, _) if let Some(key) = self.suite.any_key(&self.tags, &mut self.random) => (key, Action::Read),
+            (55..65, _) => {
                 let (tag, lane) = self.lane();
                 (self.suite.key_in(tag, lane), Action::Read)
             }
@@ -141,8 +147,7 @@ impl Session {
     }
 
     fn lane(&mut self) -> (Tag, usize) {
-        let held = self.suite.cells[self.cell].holds.choose(&mut self.random).filter(|_| self.random.random_bool(0.7));
-        let tag = held.copied().unwrap_or_else(|| Tag::COMMON[self.random.random_range(0..Tag::COMMON.len())]);
+        let tag = self.tags[self.random.random_range(0..self.tags.len())];
         let lanes = Zipf::new(LANES, 1.0).expect("the constants are positive");
         (tag, self.random.sample(lanes) as usize)
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use bytesize::ByteSize;
 use cellmesh_harness::{Cluster, Cut, Tier, Traffic};
 use indicatif::{ProgressBar, ProgressFinish};
@@ -139,9 +139,8 @@ impl Drill {
             self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;
         }
         self.announce("Loading the first data");
-        let seeding = self.start_seeding().finish().await?;
-        let wrong = self.check_everything(self.options.patience).await?.wrong;
-        ensure!(wrong.count == 0, "the first data did not reach every replica; wrong answers: {wrong}");
+        let mut seeding = self.start_seeding().finish().await?;
+        seeding[0].wrong.absorb(self.check_everything(self.options.patience).await?.wrong);
         self.oracle.note_settled();
         Ok(seeding)
     }

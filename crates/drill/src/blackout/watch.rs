@@ -62,17 +62,19 @@ pub struct Watched {
 struct Counters {
     found: AtomicUsize,
     last_arrival_ns: AtomicU64,
+    /// When a key was last found that nobody has written since. A wrong key may turn legal as more writes are in doubt.
+    progressed_ns: AtomicU64,
 }
 
 impl Drill {
     /// Polls until each cell stores its targets with every write saved before `before_ns`.
     pub(super) async fn watch(self: &Arc<Self>, targets: Targets, before_ns: u64) -> Result<Watched> {
         let total: usize = targets.values().map(Vec::len).sum();
-        let counters = Arc::new(Counters::default());
+        let counters = Arc::new(Counters { progressed_ns: self.oracle.now_ns().into(), ..Counters::default() });
         let poll = |(cell, keys)| Arc::clone(self).poll(cell, keys, before_ns, Arc::clone(&counters));
         let mut pollers: JoinSet<_> = targets.into_iter().map(poll).collect();
         let (mut progress, mut ticks) = (Vec::new(), interval(PROGRESS_INTERVAL));
-        let (mut found_before, mut progressed_ns) = (0, self.oracle.now_ns());
+        let mut found_before = 0;
         loop {
             tokio::select! {
                 Some(poller) = pollers.join_next() => poller??,
@@ -80,11 +82,12 @@ impl Drill {
             }
             let (now_ns, found) = (self.oracle.now_ns(), counters.found.load(Relaxed));
             if found > found_before {
-                (found_before, progressed_ns) = (found, now_ns);
+                found_before = found;
                 progress.push((now_ns, found as f64 / total as f64));
                 self.progress.set_message(format!("{found} of {total} found at their replicas"));
             }
-            if pollers.is_empty() || Duration::from_nanos(now_ns - progressed_ns) > self.options.patience {
+            let stalled = Duration::from_nanos(now_ns.saturating_sub(counters.progressed_ns.load(Relaxed)));
+            if pollers.is_empty() || stalled > self.options.patience {
                 let last_arrival_ns = counters.last_arrival_ns.load(Relaxed);
                 return Ok(Watched { is_complete: pollers.is_empty(), last_arrival_ns, progress });
             }
@@ -106,6 +109,9 @@ impl Drill {
                     continue;
                 }
                 counters.found.fetch_add(1, Relaxed);
+                if !self.oracle.was_written_since(key, before_ns) {
+                    counters.progressed_ns.fetch_max(answered_ns, Relaxed);
+                }
                 if was_missing {
                     counters.last_arrival_ns.fetch_max(answered_ns, Relaxed);
                 }

@@ -94,6 +94,10 @@ impl Oracle {
         self.with_writes(key, |writes| writes.len())
     }
 
+    pub fn was_written_since(&self, key: Key, time_ns: u64) -> bool {
+        self.with_writes(key, |writes| writes.last().is_some_and(|write| write.moment.sent_ns >= time_ns))
+    }
+
     pub fn writes(&self, key: Key) -> Vec<Write> {
         self.with_writes(key, |writes| writes.clone())
     }
