@@ -9,6 +9,8 @@ mod growth;
 mod links;
 mod merge_table;
 mod moves;
+mod redis_crate;
+mod transfer;
 
 use anyhow::Result;
 use cellmesh_harness::{Cluster, ClusterPlan};

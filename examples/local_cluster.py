@@ -1,0 +1,91 @@
+"""A scratch cluster on this machine, whose cells can be stopped and started one by one."""
+
+import contextlib
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Self
+
+import redis
+
+PROGRAM = os.environ.get("CELLMESH", str(Path(__file__).parents[1] / "target/release/cellmesh"))
+PATIENCE_SECONDS = 60
+
+
+def free_ports(count: int) -> list[int]:
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [listener.getsockname()[1] for listener in listeners]
+
+
+def wait_until(what: str, is_done: Callable[[], object]) -> None:
+    """Polls, and takes an error from a cell for "not yet"."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(redis.RedisError):
+            if is_done():
+                return
+        time.sleep(0.05)
+    raise TimeoutError(f"waited {PATIENCE_SECONDS} s for {what}")
+
+
+class LocalCluster:
+    """Use it in a `with` block. `field` gives each field cell's name and what it holds."""
+
+    def __init__(
+        self, core: list[str], field: dict[str, list[str]], password: str = "", launcher: Sequence[str] = ()
+    ) -> None:
+        ports = iter(free_ports(2 * len(core) + len(field)))
+        self.ports = {cell: next(ports) for cell in [*core, *field]}
+        self._password, self._launcher = password, launcher
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._scratch = tempfile.TemporaryDirectory()
+        self._folder = Path(self._scratch.name)
+        self._settings = f'password = "{password}"\n' if password else ""
+        for cell, port in self.ports.items():
+            self._settings += f'[[cell]]\nname = "{cell}"\nclient = "127.0.0.1:{port}"\n'
+            if cell in field:
+                self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n'
+            else:
+                self._settings += f'tier = "core"\npeer = "127.0.0.1:{next(ports)}"\n'
+
+    def __enter__(self) -> Self:
+        file = self._folder / "cluster.toml"
+        file.write_text(self._settings)
+        subprocess.run([PROGRAM, "provision", file, "--out", self._folder], check=True, stdout=subprocess.DEVNULL)
+        for cell in self.ports:
+            self.start(cell)
+        self.wait_until_caught_up()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for cell in list(self._processes):
+            self.stop(cell)
+        self._scratch.cleanup()
+
+    def url(self, cell: str) -> str:
+        credentials = f"default:{self._password}@" if self._password else ""
+        return f"redis://{credentials}127.0.0.1:{self.ports[cell]}"
+
+    def connect(self, cell: str) -> redis.Redis:
+        return redis.Redis.from_url(self.url(cell), decode_responses=True)
+
+    def start(self, cell: str) -> None:
+        # The cell ends when its input closes, so it cannot outlive this program.
+        serve = [PROGRAM, "serve", "--dir", str(self._folder / cell), "--log", "error", "--stop-with-stdin"]
+        self._processes[cell] = subprocess.Popen([*self._launcher, *serve], stdin=subprocess.PIPE)
+
+    def stop(self, cell: str) -> None:
+        self._processes.pop(cell).communicate()
+
+    def wait_until_caught_up(self) -> None:
+        wait_until("the cells to catch up", lambda: all(map(self._is_caught_up, self._processes)))
+
+    def _is_caught_up(self, cell: str) -> bool:
+        with self.connect(cell) as client:
+            return bool(json.loads(client.execute_command("MESH", "STATUS"))["caught_up"])
