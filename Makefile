@@ -3,8 +3,11 @@ PACKAGES := g++ libclang-dev make
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 ARCHIVE := cellmesh-$(VERSION)-$(shell uname -m)-linux
+VENV := target/python
+install = { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(1); }
+need = @command -v $(1) >/dev/null || $(call install,$(2))
 
-.PHONY: build drill test lint dist packages
+.PHONY: clients example build drill test lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -19,10 +22,25 @@ lint: packages
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets --all-features -- -D warnings
 
+# Stock Redis clients against real cells, and the linters and type checkers for Python and JavaScript.
+clients: build $(VENV)/ready
+	$(call need,redis-cli,redis-tools)
+	$(call need,npm,nodejs npm)
+	cd tests/clients && npm ci --no-audit --no-fund && npm run lint
+	$(VENV)/bin/ruff format --check && $(VENV)/bin/ruff check && $(VENV)/bin/mypy
+	PYTHONPATH=examples $(VENV)/bin/python tests/clients/test_clients.py
+
+example: build $(VENV)/ready
+	$(VENV)/bin/python examples/blackout.py
+
+$(VENV)/ready: tests/clients/requirements.txt
+	@python3 -c 'import ensurepip' 2>/dev/null || $(call install,python3-venv)
+	python3 -m venv $(VENV) && $(VENV)/bin/pip install --quiet -r $< && touch $@
+
 dist: build
 	mkdir -p dist/$(ARCHIVE)
 	cp -r target/release/cellmesh LICENSE README.md CHANGELOG.md docs dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 
 packages:
-	@dpkg -s $(PACKAGES) >/dev/null 2>&1 || { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(PACKAGES); }
+	@dpkg -s $(PACKAGES) >/dev/null 2>&1 || $(call install,$(PACKAGES))
