@@ -16,7 +16,8 @@ for (const RESP of /** @type {const} */ ([2, 3])) {
     context.after(() => client.close());
 
     await client.json.set(key("shipment"), "$", { crates: 2, stops: ["Mombasa"] });
-    await client.json.numIncrBy(key("shipment"), "$.crates", 3);
+    assert.deepEqual(await client.json.numIncrBy(key("shipment"), "$.crates", 3), [5]);
+    assert.deepEqual(await client.json.type(key("shipment"), { path: "$.stops" }), ["array"]);
     assert.deepEqual(await client.json.arrAppend(key("shipment"), "$.stops", "Lamu"), [2]);
     assert.deepEqual(await client.json.get(key("shipment")), { crates: 5, stops: ["Mombasa", "Lamu"] });
     assert.equal(await client.hSet(key("truck"), { driver: "Amina", fuel: 40 }), 2);

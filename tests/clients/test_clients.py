@@ -25,7 +25,7 @@ class Clients(unittest.TestCase):
         cls.cluster = cls.enterClassContext(cluster)
 
     def test_redis_py(self) -> None:
-        for protocol in (2, 3):
+        for protocol in (None, 2, 3):
             for tag in ("{held}", "{forwarded}"):
                 url = self.cluster.url("ship")
                 client = redis.Redis.from_url(url, protocol=protocol, decode_responses=True, client_name="python")
@@ -38,6 +38,7 @@ class Clients(unittest.TestCase):
         documents = client.json()
         documents.set(shipment, "$", {"crates": 2, "stops": ["Mombasa"]})
         self.assertEqual(documents.numincrby(shipment, "$.crates", 3), [5])
+        self.assertEqual(documents.objkeys(shipment, "$"), [["crates", "stops"]])
         self.assertEqual(documents.arrappend(shipment, "$.stops", "Lamu"), [2])
         self.assertEqual(documents.get(shipment), {"crates": 5, "stops": ["Mombasa", "Lamu"]})
         self.assertEqual(documents.mget([shipment, f"{prefix}:none"], "$.crates"), [[5], None])

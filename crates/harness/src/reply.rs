@@ -17,6 +17,7 @@ pub fn render(reply: &Reply) -> String {
         Reply::Array(elements) | Reply::Set(elements) | Reply::Push(elements) => {
             list(elements.iter().map(render).collect())
         }
+        Reply::ByProtocol(forms) => render(&forms[0]),
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             list(pairs.iter().flat_map(|(name, value)| [render(name), render(value)]).collect())
         }

@@ -47,6 +47,8 @@ pub enum Reply {
     Pairs(Vec<(Reply, Reply)>),
     /// A message that no request asked for. RESP2: an array.
     Push(Vec<Reply>),
+    /// What to say in RESP2 and what in RESP3, where the one does not follow from the other.
+    ByProtocol(Box<[Reply; 2]>),
 }
 
 impl Reply {
@@ -109,6 +111,7 @@ impl Reply {
         use Protocol::{Resp2, Resp3};
         match (self, protocol) {
             (Self::Null | Self::NullArray, Resp3) => out.extend_from_slice(b"_\r\n"),
+            (Self::ByProtocol(forms), _) => forms[usize::from(protocol == Resp3)].write(protocol, out),
             (Self::Null, Resp2) => out.extend_from_slice(b"$-1\r\n"),
             (Self::NullArray, Resp2) => out.extend_from_slice(b"*-1\r\n"),
             (Self::Status(text), _) => write_line(b'+', text, out),

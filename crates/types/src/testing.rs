@@ -129,6 +129,7 @@ pub fn show(reply: &Reply) -> String {
         Reply::Array(items) | Reply::Set(items) | Reply::Push(items) => {
             format!("[{}]", items.iter().map(show).join(", "))
         }
+        Reply::ByProtocol(forms) => show(&forms[0]),
         Reply::Map(pairs) | Reply::Pairs(pairs) => {
             format!("[{}]", pairs.iter().flat_map(|(first, second)| [show(first), show(second)]).join(", "))
         }

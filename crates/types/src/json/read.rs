@@ -93,11 +93,13 @@ fn too_large() -> Failure {
 /// `JSON.TYPE key [path]`
 pub fn type_name(entry: &mut Entry, args: Args) -> Outcome {
     let path = parse_path(optional_path(args)?)?;
-    with_root(entry, |root, _| {
+    let names = with_root(entry, |root, _| {
         let Some(root) = root else { return Ok(Reply::Null) };
         let mut names = find(&root, &path.segments)?.into_iter().map(|node| Reply::bulk(node.shape().name()));
         Ok(if path.is_legacy { names.next().unwrap_or(Reply::Null) } else { Reply::Array(names.collect()) })
-    })
+    })?;
+    // RESP3 clients expect one more array around the answer.
+    Ok(Reply::ByProtocol(Box::new([names.clone(), Reply::Array(vec![names])])))
 }
 
 /// `JSON.OBJKEYS key [path]`

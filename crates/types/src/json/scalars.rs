@@ -52,10 +52,24 @@ fn calculate(
         };
         write(edits, number, &result).map(|()| Reply::bulk(&result.text))
     })?;
-    let Reply::Array(results) = &reply else { return Ok(reply) };
+    let Reply::Array(results) = &reply else {
+        let numbers = Reply::Array(vec![as_number(&reply)]);
+        return Ok(Reply::ByProtocol(Box::new([reply, numbers])));
+    };
     let mut json = Vec::new();
     text::write_list(*b"[]", results, &mut json, |result, out| out.extend(result.as_bytes().unwrap_or(b"null")));
-    Ok(Reply::bulk(json))
+    Ok(Reply::ByProtocol(Box::new([Reply::bulk(json), Reply::Array(results.iter().map(as_number).collect())])))
+}
+
+/// RESP3 clients expect results as numbers, not as JSON text.
+fn as_number(result: &Reply) -> Reply {
+    let Some(json) = result.as_bytes() else { return Reply::Null };
+    match Shape::of(json) {
+        Shape::Integer => {
+            decode(json).map_or_else(|_| Reply::BigInteger(String::from_utf8_lossy(json).into()), Reply::Integer)
+        }
+        _ => decode(json).map_or(Reply::Null, Reply::Double),
+    }
 }
 
 /// `JSON.STRAPPEND key [path] json-string`. The result is an assignment.
