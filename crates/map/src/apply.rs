@@ -50,8 +50,18 @@ impl Map {
             Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),
             Change::Priority(stretch, priority) => self.policy_mut().priorities.insert(stretch.span(), *priority),
             Change::Balance(on) => self.policy_mut().balancing = *on,
+            Change::Outlive(seen) => self.outlive(*seen),
+            Change::Each(changes) => {
+                for change in changes {
+                    let mut tried = self.clone();
+                    if tried.edit(change).is_ok() {
+                        *self = tried;
+                    }
+                }
+            }
             Change::Announce { spec, disk, replaces } => self.announce(spec, *disk, *replaces)?,
             Change::Activate(cell, claims) => self.activate(cell, claims),
+            Change::Rejoin(cell, claims) => self.rejoin(cell, claims),
             Change::Remove(cell, claims) => self.remove(cell, claims),
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Relist(cell, claims) => self.relist(cell, claims)?,

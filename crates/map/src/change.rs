@@ -65,6 +65,10 @@ pub enum Change {
     Filled(CellId),
     /// `MULTI` has run on a tag in each of these hash slots.
     Pin(Vec<u16>),
+    /// Some cell has had this version. If the map has not, the voters have lost a part of its history.
+    Outlive(Version),
+    /// Those of these changes that are not refused, as one version.
+    Each(Vec<Change>),
     /// A cell adds itself, or tells of a new address. If the map has another disk for it, it is listed anew.
     Announce {
         /// The cell, as its own settings describe it.
@@ -76,6 +80,8 @@ pub enum Change {
     },
     /// A joining cell covers what a home vouched for. Each claim has its [`since`](crate::Member::since).
     Activate(CellId, Vec<Claim>),
+    /// A cell is listed as active, but its disk is from before it was filled. Each claim has its `since`.
+    Rejoin(CellId, Vec<Claim>),
     /// A leaving cell has handed over. Each claim has the [`list_version`](crate::Range::list_version) under which
     /// the homes confirmed.
     Remove(CellId, Vec<Claim>),
@@ -92,7 +98,9 @@ impl Change {
     pub fn authorize(&self, proposer: &CellId, tier: Tier) -> Result<(), Refusal> {
         let is_own = match self {
             Self::Announce { spec, .. } => spec.name == *proposer && spec.tier == tier,
-            Self::Activate(cell, _) | Self::Remove(cell, _) | Self::Relist(cell, _) => cell == proposer,
+            Self::Activate(cell, _) | Self::Rejoin(cell, _) | Self::Remove(cell, _) | Self::Relist(cell, _) => {
+                cell == proposer
+            }
             Self::Pin(_) => true,
             _ => false,
         };

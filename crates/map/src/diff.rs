@@ -10,7 +10,7 @@ use cellmesh_crdt::Position;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::map::{Policy, generation_of};
+use crate::map::{BRANCH_SHIFT, Policy};
 use crate::{Cell, ClusterId, Map, Range, Slot, Stretch, Version};
 
 /// All that changed in a map after one version. The diff since version 0 is the whole map.
@@ -43,14 +43,9 @@ pub enum DiffError {
 }
 
 impl Diff {
-    /// The cluster that it describes.
-    pub fn cluster(&self) -> ClusterId {
-        self.cluster
-    }
-
-    /// The version that it leads to.
-    pub fn version(&self) -> Version {
-        self.version
+    /// Whether it needs no earlier map.
+    pub fn is_whole(&self) -> bool {
+        self.since == 0
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -124,8 +119,8 @@ impl Map {
 
     /// What a cell with that version needs to reach this one.
     pub fn diff_since(&self, since: Version) -> Diff {
-        // A map of an earlier generation may have changes that this one never had.
-        let since = if generation_of(since) == self.generation() { since } else { 0 };
+        // A map of an earlier branch may have changes that this one never had.
+        let since = if since >> BRANCH_SHIFT == self.version >> BRANCH_SHIFT { since } else { 0 };
         let changed_part = |range: &Arc<Range>| {
             if range.rebuilt > since {
                 return range.clone();

@@ -15,9 +15,8 @@ pub type Version = u64;
 
 const GENERATION_SHIFT: u32 = 32;
 
-pub(crate) fn generation_of(version: Version) -> u64 {
-    version >> GENERATION_SHIFT
-}
+/// Versions that differ above this bit may come from different histories, so no diff leads from one to the other.
+pub(crate) const BRANCH_SHIFT: u32 = 20;
 
 /// Names a slot. The lower half of a split keeps the name.
 pub type SlotId = u32;
@@ -25,7 +24,7 @@ pub type SlotId = u32;
 /// The most core cells that vote on the map.
 pub const VOTERS_MAX: usize = 5;
 
-/// Drawn at random when a cluster forms, so that cells of different clusters never mix their data.
+/// Differs from cluster to cluster, so that cells of different clusters never mix their data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
@@ -84,13 +83,22 @@ impl Map {
 
     /// How often the voters were restored after the loss of their majority.
     pub fn generation(&self) -> u64 {
-        generation_of(self.version)
+        self.version >> GENERATION_SHIFT
     }
 
     /// Starts the next generation with these voters. Its versions beat all that the lost majority may have made.
     pub fn refound(&mut self, voters: Vec<CellId>) {
         self.version = (self.generation() + 1) << GENERATION_SHIFT;
         self.policy_mut().voters = voters;
+    }
+
+    /// Jumps to a new branch past this version, if the map had not reached it. A later generation is left to win.
+    pub(crate) fn outlive(&mut self, seen: Version) {
+        let next = ((seen >> BRANCH_SHIFT) + 1).saturating_mul(1 << BRANCH_SHIFT);
+        if self.version <= seen && next >> GENERATION_SHIFT == self.generation() {
+            self.version = next;
+            self.policy_mut();
+        }
     }
 
     /// How many homes each slot should have, where there are that many core cells.

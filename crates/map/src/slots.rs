@@ -142,6 +142,19 @@ impl Map {
         }
     }
 
+    pub(crate) fn rejoin(&mut self, cell: &CellId, claims: &[Claim]) {
+        let version = self.version;
+        let is_same_listing = |range: &Range, since| {
+            range.member(cell).is_some_and(|member| member.status == Status::Active && member.since == since)
+        };
+        for start in self.claimed(claims, is_same_listing) {
+            let range = self.range_mut(start);
+            range.list(cell, range.member(cell).is_some_and(|member| member.home), Status::Joining, version);
+            range.wiped = version;
+            self.settle(start);
+        }
+    }
+
     pub(crate) fn remove(&mut self, cell: &CellId, claims: &[Claim]) {
         let version = self.version;
         let is_confirmed = |range: &Range, list_version| {

@@ -215,6 +215,13 @@ impl Mesh {
         joined.map(|(range, own)| Claim { stretch: range.stretch, version: own.since }).collect()
     }
 
+    /// The listings that the map has as active, though this disk was never filled for them.
+    pub(crate) fn unfilled(&self, map: &Map) -> Vec<Claim> {
+        let active = self.staying(map).into_iter().filter(|(_, own)| own.status == Status::Active);
+        let unfilled = active.filter(|(range, _)| !self.notebook.state.filled.contains_key(&range.span().start));
+        unfilled.map(|(range, own)| Claim { stretch: range.stretch, version: own.since }).collect()
+    }
+
     pub(crate) fn on_ask(&mut self, from: &CellId, questions: Vec<Question>) {
         for question in questions {
             if let Some(start) = self.range_start(question.claim.stretch) {

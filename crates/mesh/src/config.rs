@@ -38,6 +38,8 @@ pub struct Config {
     pub retry_pause_max: Duration,
     /// The most proposals that may wait at one cell.
     pub proposals_max: usize,
+    /// How long a peer may have a map that a voter has not committed, before the voters check their history.
+    pub lineage_patience: Duration,
     /// How often a core cell measures its load, and the balancer looks at the reports.
     pub balance_period: Duration,
     /// For how many looks in a row a cell must be too busy, so that a short burst moves nothing.
@@ -69,6 +71,7 @@ impl Default for Config {
             retry_pause: Duration::from_millis(100),
             retry_pause_max: Duration::from_secs(10),
             proposals_max: 4096,
+            lineage_patience: Duration::from_secs(1),
             balance_period: Duration::from_secs(3),
             hot_looks_min: 3,
             lost_after: Duration::from_secs(600),

@@ -2,22 +2,44 @@
 //!
 //! A field cell can be stolen, so a core cell never takes a map from one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier, probe};
-use cellmesh_map::{Cell, ClusterId, Diff, DiskId, Map, Status, Version};
+use cellmesh_map::{Cell, Diff, DiffError, DiskId, Map, Status, Version};
 
-use crate::Mesh;
+use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::message::Message;
+use crate::{Effect, Mesh};
+
+/// Most peers are at one of a few versions.
+const DIFFS_KEPT_MAX: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Gossip {
+    next_push_at: Duration,
+    /// Encoded diffs to the present map, by the version that they start from.
+    diffs: BTreeMap<Version, Vec<u8>>,
+}
 
 impl Mesh {
     /// Consensus has committed this map. An older one than this cell has is ignored.
     pub fn handle_committed(&mut self, map: Arc<Map>) {
-        if self.map().is_none_or(|known| known.cluster() == map.cluster() && known.version() < map.version()) {
-            self.notebook.map = Some(map);
-            self.review_listings();
+        if self.lineage.committed.is_none_or(|committed| committed.version < map.version()) {
+            let stamp = Stamp::of(&map);
+            self.lineage.committed = Some(stamp);
+            if self.notebook.stamp.is_none_or(|known| known.cluster == stamp.cluster && known.version < stamp.version) {
+                self.adopt(map, stamp);
+            }
         }
+    }
+
+    fn adopt(&mut self, map: Arc<Map>, stamp: Stamp) {
+        (self.notebook.map, self.notebook.stamp) = (Some(map), Some(stamp));
+        self.gossip.diffs.clear();
+        self.review_listings();
     }
 
     /// Finds this cell's ranges in a new map, and forgets what the map no longer bears out.
@@ -25,6 +47,7 @@ impl Mesh {
         let Some(map) = self.map().cloned() else { return };
         let name = self.name().clone();
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
+        self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
         let has_disk = self.own_map().is_some();
         let state = &mut self.notebook.state;
         let filled = std::mem::take(&mut state.filled);
@@ -46,21 +69,12 @@ impl Mesh {
     }
 
     pub(crate) fn send_hello(&mut self, to: &CellId) {
-        let hello = Message::Hello {
-            disk: self.notebook.state.disk,
-            map: self.map().map(|map| (map.cluster(), map.version())),
-            your_mark: self.mark_of(to),
-        };
+        let hello =
+            Message::Hello { disk: self.notebook.state.disk, map: self.notebook.stamp, your_mark: self.mark_of(to) };
         self.send(to, &hello);
     }
 
-    pub(crate) fn on_hello(
-        &mut self,
-        from: &CellId,
-        disk: DiskId,
-        map: Option<(ClusterId, Version)>,
-        your_mark: Option<Mark>,
-    ) {
+    pub(crate) fn on_hello(&mut self, from: &CellId, disk: DiskId, map: Option<Stamp>, your_mark: Option<Mark>) {
         let peer = self.peer_mut(from);
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
@@ -72,17 +86,28 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn on_diff(&mut self, from: &CellId, diff: &Diff) {
+    pub(crate) fn on_diff(&mut self, from: &CellId, stamp: Stamp, diff: &Diff) {
         if !self.takes_maps_from(from) {
             return self.close(from, "a field cell sent a map".into());
         }
-        self.peer_mut(from).map = Some((diff.cluster(), diff.version()));
-        if diff.version() > self.notebook.version() {
-            match diff.apply_to(self.map().map(Arc::as_ref)) {
-                Ok(map) => self.handle_committed(Arc::new(map)),
-                Err(error) => self.close(from, error.to_string()),
+        self.peer_mut(from).map = Some(stamp);
+        if stamp.version <= self.notebook.version() {
+            return;
+        }
+        match diff.apply_to(self.map().map(Arc::as_ref)) {
+            Ok(map) if Stamp::of(&map) == stamp => self.adopt(Arc::new(map), stamp),
+            Err(error @ DiffError::OtherCluster) => self.close(from, error.to_string()),
+            _ if diff.is_whole() => self.close(from, "it sent a malformed map".into()),
+            _ => {
+                probe!("mesh: had a map from a lost history");
+                self.send(from, &Message::Resend);
             }
         }
+    }
+
+    pub(crate) fn on_resend(&mut self, from: &CellId) {
+        let peer = self.peer_mut(from);
+        (peer.needs_whole_map, peer.told_version) = (true, 0);
     }
 
     pub(crate) fn takes_maps_from(&self, cell: &CellId) -> bool {
@@ -90,7 +115,7 @@ impl Mesh {
     }
 
     fn is_stranger(&self, cell: &CellId) -> bool {
-        self.map().zip(self.peers[cell].map).is_some_and(|(map, (cluster, _))| map.cluster() != cluster)
+        self.map().zip(self.peers[cell].map).is_some_and(|(map, stamp)| map.cluster() != stamp.cluster)
     }
 
     /// Ends the links to retired cells and to those of another cluster.
@@ -109,18 +134,24 @@ impl Mesh {
 
     /// Brings the peer up to this cell's version, or else tells it that version.
     pub(crate) fn push_map_to(&mut self, cell: &CellId) {
-        let (Some(map), is_core) = (self.map().cloned(), self.is_core()) else { return };
+        let (Some(map), Some(stamp), is_core) = (self.map().cloned(), self.notebook.stamp, self.is_core()) else {
+            return;
+        };
         let peer = self.peer_mut(cell);
-        if peer.disk.is_none() || peer.told_version >= map.version() {
+        if peer.disk.is_none() || peer.told_version >= stamp.version {
             return;
         }
-        let since = std::mem::replace(&mut peer.told_version, map.version()).max(peer.version());
-        let message = if since < map.version() && (is_core || peer.tier == Tier::Field) {
-            Message::Diff(map.diff_since(since))
-        } else {
-            Message::Have(map.cluster(), map.version())
-        };
-        self.send(cell, &message);
+        let had = std::mem::replace(&mut peer.told_version, stamp.version).max(peer.version());
+        let since = if std::mem::take(&mut peer.needs_whole_map) { 0 } else { had };
+        if since >= stamp.version || (!is_core && peer.tier == Tier::Core) {
+            return self.send(cell, &Message::Have(stamp));
+        }
+        let diffs = &mut self.gossip.diffs;
+        let bytes = diffs.entry(since).or_insert_with(|| Message::Diff(stamp, map.diff_since(since)).encode()).clone();
+        if diffs.len() > DIFFS_KEPT_MAX {
+            diffs.pop_first();
+        }
+        self.effects.push(Effect::Send(cell.clone(), bytes));
     }
 
     /// Core cells hear of each version at once. Field cells are many, so a burst of changes reaches them as few diffs.
@@ -133,8 +164,8 @@ impl Mesh {
         for cell in cores {
             self.push_map_to(&cell);
         }
-        if !fields.is_empty() && self.has_passed(self.next_push_at) {
-            self.next_push_at = self.now.uptime + gap;
+        if !fields.is_empty() && self.has_passed(self.gossip.next_push_at) {
+            self.gossip.next_push_at = self.now.uptime + gap;
             for cell in fields {
                 self.push_map_to(&cell);
             }

@@ -9,6 +9,7 @@ mod catch_up;
 mod config;
 mod gossip;
 mod handover;
+mod lineage;
 mod marks;
 mod mesh;
 mod message;

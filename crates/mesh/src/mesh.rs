@@ -12,7 +12,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::attach::Tree;
 use crate::balancing::Balancing;
 use crate::catch_up::CatchUp;
+use crate::gossip::Gossip;
 use crate::handover::Handovers;
+use crate::lineage::Lineage;
 use crate::marks::Marks;
 use crate::message::Message;
 use crate::notebook::Notebook;
@@ -71,7 +73,8 @@ pub struct Mesh {
     pub(crate) collection: Collection,
     /// The map ranges that list this cell.
     pub(crate) listed: Vec<Stretch>,
-    pub(crate) next_push_at: Duration,
+    pub(crate) gossip: Gossip,
+    pub(crate) lineage: Lineage,
     pub(crate) started_at: Duration,
     pub(crate) now: Now,
     pub(crate) effects: Vec<Effect>,
@@ -101,7 +104,8 @@ impl Mesh {
             marks,
             proposals: Proposals::default(),
             listed: Vec::new(),
-            next_push_at: Duration::ZERO,
+            gossip: Gossip::default(),
+            lineage: Lineage::default(),
             started_at: now.uptime,
             now,
             effects: Vec::new(),
@@ -161,8 +165,9 @@ impl Mesh {
         }
         match Message::decode(bytes) {
             Ok(Message::Hello { disk, map, your_mark }) => self.on_hello(from, disk, map, your_mark),
-            Ok(Message::Have(cluster, version)) => self.peer_mut(from).map = Some((cluster, version)),
-            Ok(Message::Diff(diff)) => self.on_diff(from, &diff),
+            Ok(Message::Have(stamp)) => self.peer_mut(from).map = Some(stamp),
+            Ok(Message::Diff(stamp, diff)) => self.on_diff(from, stamp, &diff),
+            Ok(Message::Resend) => self.on_resend(from),
             Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
             Ok(Message::Mark(mark)) => self.marks.hear(from, mark),
             Ok(Message::Ask(questions)) => self.on_ask(from, questions),

@@ -3,10 +3,11 @@
 use std::io::Read;
 
 use cellmesh_crdt::{Knowledge, Spans};
-use cellmesh_map::{Change, Claim, ClusterId, Diff, DiskId, Report, Version};
+use cellmesh_map::{Change, Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
+use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::rounds;
 
@@ -25,14 +26,16 @@ pub(crate) enum Message {
     /// The first message on a link.
     Hello {
         disk: DiskId,
-        map: Option<(ClusterId, Version)>,
+        map: Option<Stamp>,
         /// The furthest that the sender has seen the receiver's disk get.
         your_mark: Option<Mark>,
     },
     /// The sender now has this map.
-    Have(ClusterId, Version),
-    /// The sender now has the map that this leads to.
-    Diff(Diff),
+    Have(Stamp),
+    /// The sender now has this map, which the diff leads to.
+    Diff(Stamp, Diff),
+    /// The last diff did not lead there, so the sender needs the whole map.
+    Resend,
     /// All that the sender attaches to the receiver for. It replaces the last such message.
     Attach {
         spans: Spans,

@@ -12,6 +12,7 @@ use rangemap::RangeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Stamp;
 use crate::marks::Mark;
 
 const STATE: &str = "mesh/state";
@@ -62,6 +63,9 @@ pub enum NotebookError {
 pub(crate) struct Notebook {
     pub state: State,
     pub map: Option<Arc<Map>>,
+    pub stamp: Option<Stamp>,
+    /// The version that last changed one of this cell's replica lists. Later ones are logged only along with the state.
+    pub needed_version: Version,
     logged_state: Option<State>,
     logged_version: Version,
     /// A version that is on disk, and a later one with the record that will put it there.
@@ -94,10 +98,12 @@ impl Notebook {
             marks: BTreeMap::new(),
         });
         let logged_version = map.as_ref().map_or(0, Map::version);
-        let map = map.map(Arc::new);
+        let (stamp, map) = (map.as_ref().map(Stamp::of), map.map(Arc::new));
         Ok(Self {
             state,
             map,
+            stamp,
+            needed_version: 0,
             logged_state,
             logged_version,
             saved_version: logged_version,
@@ -113,12 +119,12 @@ impl Notebook {
         self.map.as_ref().map_or(0, |map| map.version())
     }
 
-    /// Whether the log has the state and the map as they are now, synced or not.
+    /// Whether the log has the state as it is now and the map as far as it concerns this cell, synced or not.
     pub fn is_logged(&self) -> bool {
-        self.logged_version == self.version() && self.logged_state.as_ref() == Some(&self.state)
+        self.logged_version >= self.needed_version && self.logged_state.as_ref() == Some(&self.state)
     }
 
-    /// Whether a crash now would lose nothing of the state or the map.
+    /// Whether a crash now would lose nothing of that.
     pub fn is_saved(&self, replica: &Replica) -> bool {
         self.is_logged() && replica.synced() >= self.lsn
     }

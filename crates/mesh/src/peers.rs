@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Position, Spans, Tier};
-use cellmesh_map::{Claim, ClusterId, DiskId, Version};
+use cellmesh_map::{Claim, DiskId, Version};
 
+use crate::lineage::Stamp;
 use crate::message::Question;
 
 /// One link. All of it is forgotten when the link ends.
@@ -16,9 +17,11 @@ pub(crate) struct Peer {
     /// Known once its hello has come.
     pub disk: Option<DiskId>,
     /// The map that it has said it has.
-    pub map: Option<(ClusterId, Version)>,
+    pub map: Option<Stamp>,
     /// The version that it had at its hello. Nothing is synced on a map older than that.
     pub first_version: Version,
+    /// Whether its next diff must be the whole map.
+    pub needs_whole_map: bool,
     /// The latest version that it was sent, or told of.
     pub told_version: Version,
     /// What it attaches to this cell for, and its distance from the homes.
@@ -43,6 +46,7 @@ impl Peer {
             disk: None,
             map: None,
             first_version: 0,
+            needs_whole_map: false,
             told_version,
             attached_in: Default::default(),
             attached_out: Default::default(),
@@ -55,7 +59,7 @@ impl Peer {
 
     /// The version that it has said it has, or 0.
     pub fn version(&self) -> Version {
-        self.map.map_or(0, |(_, version)| version)
+        self.map.map_or(0, |stamp| stamp.version)
     }
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Now, probe};
-use cellmesh_map::{Change, Map, Version};
+use cellmesh_map::{Change, Claim, Map, Version};
 use itertools::Itertools;
 
 use crate::message::Message;
@@ -22,6 +22,8 @@ pub struct Ticket(pub(crate) u64);
 pub(crate) struct Proposals {
     open: BTreeMap<Ticket, Proposal>,
     issued: u64,
+    /// The latest change of each field cell. They go to Raft together, so that a thousand cells can join in seconds.
+    gathered: BTreeMap<CellId, (u64, Change)>,
     /// The cell's own latest change, when it may be made again, and the pause after that.
     last_own: Option<(Change, Duration, Duration)>,
 }
@@ -43,7 +45,8 @@ pub(crate) enum Origin {
     Balancer,
     /// This cell's collection rounds, which look at the map too.
     Rounds,
-    Peer(CellId, u64),
+    /// The field cells whose changes it gathers, each with its own number for its change.
+    Peers(Vec<(CellId, u64)>),
 }
 
 enum Stage {
@@ -70,8 +73,11 @@ impl Proposals {
     }
 
     pub fn forget(&mut self, cell: &CellId) {
-        self.open.retain(|_, proposal| !matches!(&proposal.origin, Origin::Peer(from, _) if from == cell));
+        self.gathered.remove(cell);
         for proposal in self.open.values_mut() {
+            if let Origin::Peers(peers) = &mut proposal.origin {
+                peers.retain(|(peer, _)| peer != cell);
+            }
             if matches!(&proposal.stage, Stage::Sent(to, _) if to == cell) {
                 proposal.stage = Stage::Due(Duration::ZERO);
             }
@@ -98,19 +104,17 @@ impl Mesh {
     }
 
     pub(crate) fn on_propose(&mut self, from: &CellId, id: u64, change: Change) {
-        let origin = Origin::Peer(from.clone(), id);
-        if !self.is_core() || self.proposals.open.len() >= self.config.proposals_max {
-            self.send(from, &Message::Outcome(id, Err(ProposalError::NoMajority)));
-        } else if !self.proposals.has_open(&origin) {
-            self.open_proposal(change, origin);
+        if !self.is_core() {
+            return self.close(from, "it sent a proposal to a field cell".into());
+        }
+        match change.authorize(from, self.peers[from].tier) {
+            Ok(()) => drop(self.proposals.gathered.insert(from.clone(), (id, change))),
+            Err(refusal) => self.send(from, &Message::Outcome(id, Err(refusal.into()))),
         }
     }
 
     pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {
-        let allowed = match &origin {
-            Origin::Peer(from, _) => change.authorize(from, self.peers[from].tier),
-            _ => change.authorize(self.name(), self.identity.spec.tier),
-        };
+        let allowed = change.authorize(self.name(), self.identity.spec.tier);
         let stage = match allowed {
             Ok(()) if self.proposals.open.len() < self.config.proposals_max => Stage::Due(Duration::ZERO),
             Ok(()) => Stage::Decided(Err(ProposalError::NoMajority)),
@@ -123,14 +127,29 @@ impl Mesh {
     }
 
     pub(crate) fn pursue_proposals(&mut self) {
+        let is_relaying = self.proposals.open.values().any(|proposal| matches!(proposal.origin, Origin::Peers(_)));
+        if !is_relaying && !self.proposals.gathered.is_empty() {
+            let gathered = std::mem::take(&mut self.proposals.gathered).into_iter();
+            let (peers, changes) = gathered.map(|(peer, (id, change))| ((peer, id), change)).unzip();
+            self.open_proposal(Change::Each(changes), Origin::Peers(peers));
+        }
         for ticket in self.proposals.open.keys().copied().collect_vec() {
             let mut proposal = self.proposals.open.remove(&ticket).expect("it was just listed");
-            match (self.pursue(ticket, &mut proposal), &proposal.origin) {
-                (None, _) => drop(self.proposals.open.insert(ticket, proposal)),
-                (Some(outcome), Origin::Caller) => self.effects.push(Effect::Outcome(ticket, outcome)),
-                (Some(outcome), Origin::Peer(from, id)) => self.send_after_map(from, &Message::Outcome(*id, outcome)),
-                // The next of the cell's own changes may be waiting for this one.
-                (Some(_), _) => self.wake_by(self.now.uptime),
+            let Some(outcome) = self.pursue(ticket, &mut proposal) else {
+                self.proposals.open.insert(ticket, proposal);
+                continue;
+            };
+            // The next change may be waiting for this one.
+            self.wake_by(self.now.uptime);
+            match (proposal.origin, proposal.change) {
+                (Origin::Caller, _) => self.effects.push(Effect::Outcome(ticket, outcome)),
+                (Origin::Peers(peers), _) => {
+                    for (peer, id) in peers {
+                        self.send_after_map(&peer, &Message::Outcome(id, outcome.clone()));
+                    }
+                }
+                (_, Change::Outlive(version)) if outcome.is_ok() => self.note_outlived(version),
+                _ => {}
             }
         }
     }
@@ -185,14 +204,15 @@ impl Mesh {
             let replaces = known.map_or(0, |cell| cell.announced);
             return Some(Change::Announce { spec: spec.clone(), disk, replaces });
         }
-        let (joined, handed, strays) = (self.joined(map), self.handed_over(map), self.strays(map));
-        if !joined.is_empty() {
-            Some(Change::Activate(name, joined))
-        } else if !handed.is_empty() {
-            Some(Change::Remove(name, handed))
-        } else {
-            (!strays.is_empty()).then_some(Change::Relist(name, strays))
-        }
+        type Request = fn(CellId, Vec<Claim>) -> Change;
+        let requests: [(Request, _); 4] = [
+            (Change::Activate, self.joined(map)),
+            (Change::Rejoin, self.unfilled(map)),
+            (Change::Remove, self.handed_over(map)),
+            (Change::Relist, self.strays(map)),
+        ];
+        let (request, claims) = requests.into_iter().find(|(_, claims)| !claims.is_empty())?;
+        Some(request(name, claims))
     }
 
     /// Proposes one change of the cell's own at a time, and backs off from one that had no effect.
@@ -201,7 +221,10 @@ impl Mesh {
         if self.next_proposer(0).is_none() || self.proposals.has_open(&Origin::Duty) {
             return;
         }
-        let Some(change) = self.own_change(&map).or_else(|| self.pin_change()) else { return };
+        let Some(change) = self.lineage_change(&map).or_else(|| self.own_change(&map)).or_else(|| self.pin_change())
+        else {
+            return;
+        };
         let pause = match self.proposals.last_own.clone().filter(|(last, ..)| *last == change) {
             Some((_, again_at, _)) if !self.has_passed(again_at) => return,
             Some((.., pause)) => (pause * 2).min(self.config.retry_pause_max),

@@ -156,6 +156,40 @@ fn a_slot_that_lost_its_only_home_waits_for_the_operator_and_is_refilled_by_its_
 }
 
 #[test]
+fn the_only_home_on_a_disk_from_before_it_was_filled_can_be_recovered() {
+    let mut world = World::new(2, 1, &[]);
+    let heir = if world.homes(KEY) == ["c0"] { "c1" } else { "c0" };
+    let backup = world.backup(heir);
+    world.move_all(KEY);
+    world.settle();
+    world.start_on(heir, backup);
+    world.run_for(A_WHILE);
+    assert!(!world.serves(heir, KEY));
+    world.propose("c0", Change::Recover(world.map.slot_at(Position::of(KEY.as_bytes())).id)).unwrap();
+    world.settle();
+}
+
+#[test]
+fn a_field_cell_follows_voters_that_forgot_a_part_of_the_map_history() {
+    let split = |position| Change::Split { slot: 0, at: Position(position) };
+    // The restored voter ends before, at or past the version that the field cell has.
+    for later_splits in 1..=3 {
+        let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+        let (backup, map) = (world.backup("c0"), world.map.clone());
+        [900, 800].into_iter().for_each(|position| _ = world.propose("c0", split(position)).unwrap());
+        world.settle();
+        world.dark.insert("ship".into());
+        world.write("ship", KEY);
+        world.map = map;
+        world.start_on("c0", backup);
+        (0..later_splits).for_each(|count| _ = world.propose("c0", split(700 - count)).unwrap());
+        world.dark.clear();
+        world.settle();
+        assert_eq!(world.known_writes("c0", KEY), 1);
+    }
+}
+
+#[test]
 fn a_full_disk_serves_again_after_a_restart() {
     let mut world = cluster();
     world.disks[&"c0".into()].set_fault(Fault::Full);

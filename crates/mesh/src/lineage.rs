@@ -1,0 +1,65 @@
+//! Heals the map's history when the voters have forgotten some of it.
+//!
+//! If all voters are restored from backups or wiped, they number new maps with versions that other cells have already
+//! had for different ones. Digests show that. The voters then jump past the lost versions, and every cell takes the
+//! whole map. Its data merges as an old disk's does.
+
+use std::time::Duration;
+
+use cellmesh_map::{Change, ClusterId, Map, Version};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Mesh;
+
+/// Names one map exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub cluster: ClusterId,
+    pub version: Version,
+    digest: u32,
+}
+
+impl Stamp {
+    pub fn of(map: &Map) -> Self {
+        let bytes = postcard::to_stdvec(map).expect("a map can always be encoded");
+        Self { cluster: map.cluster(), version: map.version(), digest: xxh3_64(&bytes) as u32 }
+    }
+
+    /// Whether the two maps have one version and different contents.
+    pub fn contradicts(self, other: Self) -> bool {
+        self.version == other.version && self != other
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lineage {
+    /// The latest map that this cell's own Raft has committed.
+    pub committed: Option<Stamp>,
+    /// The version that the voters must be at if they have lost nothing, and since when that has been in doubt.
+    doubt: Option<(Version, Duration)>,
+    /// The latest version that they were asked about.
+    asked: Version,
+}
+
+impl Mesh {
+    /// Has the voters check a version that some cell has had for a while, and that this voter never committed.
+    pub(crate) fn lineage_change(&mut self, map: &Map) -> Option<Change> {
+        let committed = self.lineage.committed.filter(|_| map.voters().contains(self.name()))?;
+        let stamps = self.peers.values().filter_map(|peer| peer.map).chain(self.notebook.stamp);
+        let needed = stamps.map(|stamp| stamp.version.saturating_add(stamp.contradicts(committed).into())).max()?;
+        if needed <= committed.version.max(self.lineage.asked) {
+            self.lineage.doubt = None;
+            return None;
+        }
+        // Usually the commit is only on its way here.
+        let doubt = self.lineage.doubt.filter(|(version, _)| *version > committed.version);
+        let (_, since) = *self.lineage.doubt.insert(doubt.unwrap_or((needed, self.now.uptime)));
+        self.has_passed(since + self.config.lineage_patience).then_some(Change::Outlive(needed))
+    }
+
+    /// The voters have dealt with this version, so it need not be asked about again.
+    pub(crate) fn note_outlived(&mut self, version: Version) {
+        self.lineage.asked = self.lineage.asked.max(version);
+    }
+}
