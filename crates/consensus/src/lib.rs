@@ -42,8 +42,8 @@ pub struct Options {
     pub file: PathBuf,
     /// The first voters. The cluster forms when they all meet and none of them has a map.
     pub founders: Vec<CellId>,
-    /// Makes the first map from a fresh cluster id.
-    pub first_map: Box<dyn Fn(u64) -> Map + Send + Sync>,
+    /// Makes the first map.
+    pub first_map: Box<dyn Fn() -> Map + Send + Sync>,
     /// The newest map that this cell has from its disk or its links.
     pub known: watch::Receiver<Option<Arc<Map>>>,
 }

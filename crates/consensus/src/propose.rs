@@ -83,7 +83,7 @@ impl Node {
 
     /// The map that the log must have before any change, unless it has it already.
     fn map_to_adopt(&self, generation: u64) -> Option<Arc<Map>> {
-        let mut map = self.newest_map().unwrap_or_else(|| Arc::new((self.options.first_map)(rand::random())));
+        let mut map = self.newest_map().unwrap_or_else(|| Arc::new((self.options.first_map)()));
         while map.generation() < generation {
             let voters = self.greeting().voters.into_iter().flatten().map(|id| id.cell).collect();
             Arc::make_mut(&mut map).refound(voters);

@@ -53,7 +53,7 @@ impl Cell {
         }
         let clock = Clock::start();
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
-        let mesh = MeshHandle::start(&settings, &options.folder.data_path(), &network, &storage, &syncer, clock)?;
+        let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &storage, mesh.view(), clock)?;
         let service = Service::new(Setup {
             cell: entry.name.clone(),

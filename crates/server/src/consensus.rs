@@ -1,7 +1,6 @@
 //! Runs a core cell's part in Raft over the Raft lane.
 
 use std::collections::HashMap;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -12,11 +11,12 @@ use cellmesh_consensus::{Consensus, Options, Transport};
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{ClusterId, Map, first_voters};
 use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
-use cellmesh_settings::CellSettings;
+use cellmesh_settings::{CellFolder, CellSettings};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::spec::spec_of;
 
@@ -32,7 +32,7 @@ const ANSWER: u8 = 1;
 /// Starts Raft on a core cell. `known` must already hold the map from the cell's disk, if there is one.
 pub fn start(
     settings: &CellSettings,
-    data: &Path,
+    folder: &CellFolder,
     network: &Network,
     known: watch::Receiver<Option<Arc<Map>>>,
 ) -> Result<Arc<Consensus>> {
@@ -40,11 +40,13 @@ pub fn start(
         settings.founders.iter().filter_map(|name| settings.cluster.cells.iter().find(|cell| cell.name == *name));
     let specs = first_cells.map(spec_of).collect::<Result<Vec<_>>>()?;
     let (copies, founders) = (settings.cluster.copies, first_voters(&specs));
+    // Voters that all start on empty disks form the same cluster again, so the other cells' data can refill them.
+    let cluster = ClusterId(xxh3_64(folder.credentials()?.authority_pem.trim().as_bytes()));
     let options = Options {
         me: settings.name.clone(),
-        file: data.join("raft"),
+        file: folder.data_path().join("raft"),
         founders: founders.clone(),
-        first_map: Box::new(move |id| Map::first(ClusterId(id), copies, &specs, &founders)),
+        first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
         known,
     };
     let calls = Arc::new(Calls {

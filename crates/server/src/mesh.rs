@@ -2,7 +2,6 @@
 //! proposals to Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -14,7 +13,7 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, RoundsConfig, Ticket, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
-use cellmesh_settings::CellSettings;
+use cellmesh_settings::{CellFolder, CellSettings};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
@@ -56,7 +55,7 @@ impl MeshHandle {
     /// Starts the mesh, and Raft on a core cell. The network must not have started yet.
     pub fn start(
         settings: &CellSettings,
-        data: &Path,
+        folder: &CellFolder,
         network: &Network,
         storage: &Storage,
         syncer: &Syncer,
@@ -70,7 +69,7 @@ impl MeshHandle {
             .context("reading the map from the data folder")?;
         let known = watch::Sender::new(mesh.map().cloned());
         let consensus = match settings.cell().tier {
-            Tier::Core => Some(consensus::start(settings, data, network, known.subscribe())?),
+            Tier::Core => Some(consensus::start(settings, folder, network, known.subscribe())?),
             Tier::Field => None,
         };
         let (inputs, queue) = mpsc::unbounded_channel();

@@ -63,7 +63,7 @@ impl Cluster {
         let (specs, me) = (self.specs.clone(), self.specs[cell].name.clone());
         let founders: Vec<CellId> = specs.iter().take(5).map(|spec| spec.name.clone()).collect();
         let voters = founders.clone();
-        let first_map = Box::new(move |id| Map::first(ClusterId(id), 3, &specs, &voters));
+        let first_map = Box::new(move || Map::first(ClusterId(rand::random()), 3, &specs, &voters));
         let options =
             Options { me: me.clone(), file: self.file(cell), founders, first_map, known: self.known.subscribe() };
         let consensus = Arc::new(Consensus::start(options, self.switchboard.clone()).unwrap());
