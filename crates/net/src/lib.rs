@@ -25,3 +25,4 @@ mod wire;
 pub use error::NetError;
 pub use link::{Handler, Lane, Link, LinkId};
 pub use network::{Network, PeerStatus, Want};
+pub use tls::crypto_provider;

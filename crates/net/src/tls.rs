@@ -37,14 +37,13 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(cell_pem)?;
         let identity = identity_in(&certificate).ok_or("the certificate names no cell")?;
 
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, whose shares would add 2 KB to each dial")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = crypto_provider();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?
+            .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
             .with_single_cert(vec![certificate], key)?;
         // All cells share one server name, so a ticket from one would be offered to another.
@@ -61,6 +60,12 @@ impl Tls {
     pub(crate) async fn accept(&self, socket: Socket) -> Result<(Stream, Identity), NetError> {
         with_identity(self.acceptor.accept(socket).await?.into())
     }
+}
+
+/// The ciphers for all TLS of a cell.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, whose shares would add 2 KB to each dial")]
+pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn with_identity(stream: Stream) -> Result<(Stream, Identity), NetError> {

@@ -7,9 +7,10 @@ use cellmesh_net::Network;
 use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
 
+use crate::clients::{ClientPorts, ClientTls};
 use crate::control::Control;
 use crate::http::Site;
-use crate::listen::{listen, listen_if_set};
+use crate::listen::listen_if_set;
 use crate::status::CellHost;
 use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward};
 
@@ -31,6 +32,7 @@ pub struct Cell {
     storage: Storage,
     folder: CellFolder,
     network: Network,
+    client_tls: Option<Arc<ClientTls>>,
     _lock: FolderLock,
 }
 
@@ -43,7 +45,7 @@ impl Cell {
         let lock = options.folder.lock()?;
         let entry = settings.cell();
         let users = clients::users(&settings)?;
-        let client_listener = listen(&entry.client, "clients").await?;
+        let client_ports = ClientPorts::bind(&settings, &options.folder).await?;
         let peer_listener = listen_if_set(entry.peer_bind_address().as_ref(), "other cells").await?;
         let http_listener = listen_if_set(entry.http.as_ref(), "HTTP").await?;
 
@@ -77,13 +79,14 @@ impl Cell {
             let (service, storage, has_users) = (service.clone(), storage.clone(), !settings.users.is_empty());
             tokio::spawn(Site { service, storage, view: mesh.view(), clock, has_users }.serve(listener));
         }
-        tokio::spawn(clients::accept(client_listener, service, storage.clone(), clock));
+        let client_tls = client_ports.serve(service, storage.clone(), clock, options.threads);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
-        Ok(Self { folder: options.folder.clone(), network, storage, _lock: lock })
+        Ok(Self { folder: options.folder.clone(), network, storage, client_tls, _lock: lock })
     }
 
-    /// Uses the folder's present key and certificate for new links. Links that are up stay up.
+    /// Uses the folder's present key and certificate for new links and TLS clients. Those that are up stay up.
     pub fn reload_credentials(&self) -> Result<()> {
+        self.client_tls.as_deref().map(ClientTls::reload).transpose()?;
         Ok(self.network.set_credentials(&self.folder.credentials()?)?)
     }
 

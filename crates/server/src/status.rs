@@ -71,6 +71,10 @@ impl Host for CellHost {
         covering.reduce(|all, some| all.into_iter().filter(|cell| some.contains(cell)).collect()).unwrap_or_default()
     }
 
+    fn note_transaction(&self, position: Position) {
+        self.mesh.note_transaction(position);
+    }
+
     fn hurry(&self) {
         self.syncer.hurry();
     }

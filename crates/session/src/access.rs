@@ -19,8 +19,10 @@ pub struct Account {
     /// What the user may do, such as `~{stock}* +@read`.
     pub rules: String,
     /// Checks a password.
-    pub verify: Box<dyn Fn(&[u8]) -> bool + Send + Sync>,
+    pub verify: Box<Verify>,
 }
+
+type Verify = dyn Fn(&[u8]) -> bool + Send + Sync;
 
 /// A word in a user's rules that means nothing here.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

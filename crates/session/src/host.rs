@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
 use cellmesh_mesh::ProposalError;
 use serde_json::{Map, Value};
@@ -20,6 +20,9 @@ pub trait Host: Send + Sync {
 
     /// The linked cells that have confirmed all this as being on their disks.
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
+
+    /// Says that `MULTI` has run here on a key with a hash tag, which the balancer must then keep whole.
+    fn note_transaction(&self, position: Position);
 
     /// Asks for saved writes to be sent on at once, because a client waits for that.
     fn hurry(&self);

@@ -82,6 +82,8 @@ pub struct CellEntry {
     pub listen: Option<Address>,
     /// Where to listen for clients.
     pub client: Address,
+    /// Where to listen for clients that use TLS, with the certificate in the folder's `client-tls.pem`.
+    pub client_tls: Option<Address>,
     /// Where to serve the status page, metrics and the health check.
     pub http: Option<Address>,
     /// What a field cell replicates: hash tags, spans of hash slots, or `*`.
@@ -99,7 +101,19 @@ impl CellEntry {
     /// An entry with only the required fields.
     pub fn new(name: CellId, tier: Tier, client: Address) -> Self {
         let (holds, neighbors, via) = Default::default();
-        Self { name, tier, zone: None, peer: None, listen: None, client, http: None, holds, neighbors, via }
+        Self {
+            name,
+            tier,
+            zone: None,
+            peer: None,
+            listen: None,
+            client,
+            client_tls: None,
+            http: None,
+            holds,
+            neighbors,
+            via,
+        }
     }
 
     /// The address to bind for other cells, unless this cell only dials out.

@@ -83,7 +83,10 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         None if cell.listen.is_some() => return Err("`listen` needs a `peer` address for others to dial".into()),
         _ => {}
     }
-    let open = [Some(&cell.client), cell.http.as_ref()].into_iter().flatten().find(|address| !address.is_loopback());
+    let open = [Some(&cell.client), cell.client_tls.as_ref(), cell.http.as_ref()]
+        .into_iter()
+        .flatten()
+        .find(|address| !address.is_loopback());
     if let Some(address) = open
         && !has_password
     {
@@ -124,6 +127,7 @@ fn distinct_addresses(cluster: &ClusterFile) -> Result<(), String> {
             ("peer", cell.peer.as_ref()),
             ("listen", listen),
             ("client", Some(&cell.client)),
+            ("client_tls", cell.client_tls.as_ref()),
             ("http", cell.http.as_ref()),
         ];
         for (field, address) in uses {

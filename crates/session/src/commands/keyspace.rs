@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_map::Stretch;
+use cellmesh_mesh::View;
 use cellmesh_resp::Reply;
 
 use super::{SYNTAX, error, integer, keyword};
@@ -17,18 +18,20 @@ pub(super) struct Walk {
     pub count: usize,
     pub filter: Filter,
     pub purpose: Purpose,
+    /// Whether it passes over the ranges that this cell does not serve.
+    pub is_held_only: bool,
 }
 
 impl Walk {
     fn everything(filter: Filter, purpose: Purpose) -> Self {
-        Self { from: Position(0), count: usize::MAX, filter, purpose }
+        Self { from: Position(0), count: usize::MAX, filter, purpose, is_held_only: false }
     }
 
     /// Reads `cursor [MATCH pattern] [COUNT count] [TYPE type]`.
     pub fn parse(cursor: &[u8], options: &[&[u8]], default_count: usize) -> Result<Self, Reply> {
         let from = str::from_utf8(cursor).ok().and_then(|text| text.parse().ok()).ok_or(error("ERR invalid cursor"))?;
         let mut walk =
-            Self { from: Position(from), count: default_count, filter: Filter::default(), purpose: Purpose::List };
+            Self { from: Position(from), count: default_count, ..Self::everything(Filter::default(), Purpose::List) };
         for option in options.chunks(2) {
             match (&*keyword(option[0]), option.get(1).copied()) {
                 ("match", Some(pattern)) => walk.filter.pattern = Some(pattern.into()),
@@ -47,6 +50,9 @@ impl Walk {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let (mut all, mut bytes) = (Page { next: Some(self.from.max(bounds.start)), ..Page::default() }, 0);
         loop {
+            if self.is_held_only {
+                all.next = all.next.and_then(|next| first_served(&port.service.executor.view.load(), next));
+            }
             all.next = all.next.filter(|next| bounds.contains(*next));
             let Some(start) = all.next.filter(|_| all.seen_count <= self.count) else { return Ok(all) };
             // One more than asked for, so that a page that holds all the rest also ends the scan.
@@ -80,12 +86,26 @@ fn stretch_of_pattern(pattern: &[u8]) -> Stretch {
     hash_tag(&pattern[..literal_length]).map_or(Stretch::RING, |tag| Position::of_tag(tag).into())
 }
 
+fn first_served(view: &View, from: Position) -> Option<Position> {
+    let served = view.served.overlapping(Stretch { start: from, ..Stretch::RING }.span()).next()?;
+    Some(served.start.position()?.max(from))
+}
+
 fn list(keys: Vec<Blob>) -> Reply {
     Reply::Array(keys.into_iter().map(Reply::Bulk).collect())
 }
 
 pub(super) fn scan(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let walk = Walk::parse(args[0], &args[1..], DEFAULT_COUNT)?;
+    scan_page(session, args[0], &args[1..], false)
+}
+
+pub(super) fn scan_page(
+    session: &Session,
+    cursor: &[u8],
+    options: &[&[u8]],
+    is_held_only: bool,
+) -> Result<Next, Reply> {
+    let walk = Walk { is_held_only, ..Walk::parse(cursor, options, DEFAULT_COUNT)? };
     Ok(session.task(async |port| {
         let page = walk.run(&port).await?;
         Ok(Reply::Array(vec![Reply::bulk(page.next.unwrap_or_default().0.to_string()), list(page.keys)]).into())
@@ -106,7 +126,7 @@ pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result
     let random = Position::of(&(now.uptime.as_nanos() ^ u128::from(session.id)).to_le_bytes());
     Ok(session.task(async move |port| {
         for from in [random, Position(0)] {
-            let walk = Walk { from, count: 0, filter: Filter::default(), purpose: Purpose::List };
+            let walk = Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) };
             if let Some(key) = walk.run(&port).await?.keys.pop() {
                 return Ok(Reply::Bulk(key).into());
             }

@@ -11,7 +11,7 @@ use cellmesh_types::{KeyInfo, key_info};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use super::keyspace::Walk;
+use super::keyspace::{Walk, scan_page};
 use super::{error, keyword, once, quoted, transaction};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
@@ -52,6 +52,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             let job = Job::read(Work::Conflicts((*key).into()), Position::of(key));
             return Ok(session.task(async |port| Ok(Reply::bulk(port.fetch::<String>(job).await?).into())));
         }
+        ("scan", [cursor, options @ ..]) => return scan_page(session, cursor, options, true),
         ("conflicts", []) => return list_conflicts(session, b"0", &[]),
         ("conflicts", [word, cursor, options @ ..]) if keyword(word) == "cursor" => {
             return list_conflicts(session, cursor, options);

@@ -15,6 +15,7 @@ use std::time::Duration;
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};
+use replies::Replies;
 pub(crate) use session::{Next, ReadMode, Session};
 pub(crate) use task::{Ending, Port};
 pub(crate) use writes::Unconfirmed;
@@ -133,6 +134,9 @@ impl Connection {
 
     /// The bytes that may go to the client now.
     pub fn output(&mut self) -> &[u8] {
+        if self.is_dropped {
+            return &[];
+        }
         self.session.replies.sendable(self.session.service.executor.replica.synced())
     }
 
@@ -148,7 +152,7 @@ impl Connection {
 
     /// The place in the log that further output waits for.
     pub fn awaited_lsn(&self) -> Option<Lsn> {
-        self.session.replies.awaited_lsn()
+        self.session.replies.awaited_lsn().filter(|_| !self.is_dropped)
     }
 
     /// Whether the driver should close the connection.
@@ -173,7 +177,11 @@ impl Connection {
                 format!("ERR the cell's clients have filled its {} bytes of buffers", config.buffered_bytes_max);
             self.is_dropped = !self.session.replies.is_empty() || self.session.has_task();
             (self.input, self.input_start) = (Vec::new(), 0);
+            // Its replies are freed now, and not when its socket has closed.
+            self.session.replies = Replies::new(config.output_bytes_max);
+            self.session.reset();
             self.session.close_with(&Reply::error(complaint));
+            self.charge();
         }
     }
 }

@@ -102,7 +102,7 @@ impl Session {
         }
     }
 
-    /// Starts a new session on the same connection. Nothing may be outstanding.
+    /// Starts a new session on the same connection. No reply may be awaited.
     pub fn reset(&mut self) {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);

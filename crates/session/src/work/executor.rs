@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Tier};
+use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Tier, hash_tag};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Access, Executed, Lsn, Refusal, Replica};
@@ -230,6 +230,9 @@ impl Executor {
             }
             encode_reply(&reply, protocol)
         })?;
+        for key in keys.iter().filter(|key| script.is_transaction && hash_tag(key).is_some()) {
+            self.host.note_transaction(Position::of(key));
+        }
         Ok(Ran::of_keys(executed, &keys))
     }
 

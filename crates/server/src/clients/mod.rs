@@ -1,0 +1,133 @@
+//! Drives client connections. Each belongs to one of a few threads, which runs its commands and does its IO.
+
+mod socket;
+mod worker;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use arc_swap::ArcSwap;
+use cellmesh_session::{Account, Connection, Service, Users};
+use cellmesh_settings::{CellFolder, CellSettings};
+use parking_lot::Mutex;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use socket::Socket;
+use tokio::net::{TcpListener, TcpStream};
+use worker::Worker;
+
+use crate::listen::listen;
+use crate::{Clock, Storage};
+
+/// The certificate chain and key for `client_tls`, in the cell's folder.
+const CERTIFICATE_FILE: &str = "client-tls.pem";
+/// Accepting fails while the process is out of file descriptors.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub(crate) fn users(settings: &CellSettings) -> Result<Users> {
+    let accounts = settings.users.iter().cloned().map(|user| Account {
+        name: user.name,
+        rules: user.rules,
+        verify: Box::new(move |password| user.password.verify(password)),
+    });
+    Ok(Users::new(accounts.collect())?)
+}
+
+/// What the cell shows to clients that use TLS.
+pub(crate) struct ClientTls {
+    path: PathBuf,
+    config: ArcSwap<ServerConfig>,
+}
+
+impl ClientTls {
+    fn open(path: PathBuf) -> Result<Self> {
+        Ok(Self { config: ArcSwap::from_pointee(Self::load(&path)?), path })
+    }
+
+    /// Uses the file's present content for new connections.
+    pub fn reload(&self) -> Result<()> {
+        self.config.store(Arc::new(Self::load(&self.path)?));
+        Ok(())
+    }
+
+    fn load(path: &Path) -> Result<ServerConfig> {
+        let load = || {
+            let chain = CertificateDer::pem_file_iter(path)?.collect::<Result<_, _>>()?;
+            let builder = ServerConfig::builder_with_provider(cellmesh_net::crypto_provider());
+            let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
+            anyhow::Ok(builder.with_single_cert(chain, PrivateKeyDer::from_pem_file(path)?)?)
+        };
+        load().with_context(|| format!("`client_tls` needs a certificate chain and its key in {}", path.display()))
+    }
+}
+
+/// The ports that clients connect to, bound but not served yet.
+pub(crate) struct ClientPorts {
+    plain: TcpListener,
+    secure: Option<(TcpListener, Arc<ClientTls>)>,
+}
+
+impl ClientPorts {
+    pub async fn bind(settings: &CellSettings, folder: &CellFolder) -> Result<Self> {
+        let secure = match &settings.cell().client_tls {
+            Some(address) => {
+                let tls = ClientTls::open(folder.path().join(CERTIFICATE_FILE))?;
+                Some((listen(address, "TLS clients").await?, Arc::new(tls)))
+            }
+            None => None,
+        };
+        Ok(Self { plain: listen(&settings.cell().client, "clients").await?, secure })
+    }
+
+    /// Starts to serve on at most `threads` threads.
+    pub fn serve(
+        self,
+        service: Arc<Service>,
+        storage: Storage,
+        clock: Clock,
+        threads: usize,
+    ) -> Option<Arc<ClientTls>> {
+        let pool = Arc::new(Pool { service, storage, clock, threads, workers: Mutex::default() });
+        tokio::spawn(pool.clone().accept(self.plain, None));
+        let (listener, tls) = self.secure?;
+        tokio::spawn(pool.accept(listener, Some(tls.clone())));
+        Some(tls)
+    }
+}
+
+struct Pool {
+    service: Arc<Service>,
+    storage: Storage,
+    clock: Clock,
+    threads: usize,
+    workers: Mutex<Vec<Arc<Worker>>>,
+}
+
+impl Pool {
+    async fn accept(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<ClientTls>>) {
+        loop {
+            let accepted = listener.accept().await.context("accepting");
+            if let Err(error) =
+                accepted.and_then(|(stream, address)| self.adopt(stream, address.to_string(), tls.as_deref()))
+            {
+                tracing::warn!("cannot serve a client: {error:#}");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+
+    /// Gives the client to the thread that has fewest. A thread starts only when all others have some.
+    fn adopt(&self, stream: TcpStream, address: String, tls: Option<&ClientTls>) -> Result<()> {
+        let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
+        let mut workers = self.workers.lock();
+        if workers.len() < self.threads && workers.iter().all(|worker| worker.client_count() > 0) {
+            workers.push(Worker::start(&self.storage, self.clock)?);
+        }
+        let worker = workers.iter().min_by_key(|worker| worker.client_count()).context("there are no threads")?;
+        worker.adopt(socket, Connection::new(self.service.clone(), address));
+        Ok(())
+    }
+}
