@@ -108,7 +108,6 @@ impl Service {
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("attached", json!(view.attached)),
-            ("balancer", json!(view.map.as_ref().map(|map| map.describe_balancer()))),
             ("stale_reads", json!(counts.stale_reads.load(Ordering::Relaxed))),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),
             ("commands", json!(counts.commands.load(Ordering::Relaxed))),

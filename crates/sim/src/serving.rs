@@ -64,6 +64,9 @@ impl Host for Surroundings {
             .collect()
     }
 
+    /// No simulated check depends on a tag staying whole.
+    fn note_transaction(&self, _: cellmesh_crdt::Position) {}
+
     fn hurry(&self) {
         for (&peer, (_, link)) in self.links.lock().iter() {
             link.hurry();

@@ -103,6 +103,8 @@ pub(crate) enum Failure {
     NoReplica,
     #[error("TRYAGAIN no cell in reach is current enough for this session yet")]
     Behind,
+    #[error("TRYAGAIN no cell in reach has all that this session has seen; a new connection need not wait for it")]
+    OutOfReach,
     #[error("TRYAGAIN the link to the cell that holds the key broke")]
     Interrupted,
     #[error("LOADING no cell in reach is ready to answer for this key yet")]

@@ -7,12 +7,70 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Position};
+use cellmesh_crdt::{Knowledge, Position, Span};
 
 /// Counts the reports of one peer.
 pub(super) type Stamp = u64;
 
-/// The join of one peer's reports, with some of its earlier states.
+/// Counts the links on which one peer has reported.
+pub(super) type Generation = u64;
+
+/// Links that are told apart. Older ones count as one.
+const FORMER_LEDGERS_MAX: usize = 8;
+
+/// One peer's ledgers, one for each link.
+///
+/// A peer may come back with an older disk. What it has lost must not count against sessions that it answers later.
+#[derive(Debug, Default)]
+pub(super) struct Ledgers {
+    pub current: Ledger,
+    generation: Generation,
+    /// Newest first.
+    former: VecDeque<Ledger>,
+}
+
+impl Ledgers {
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    /// The generation whose ledger stands for all before it too.
+    pub fn oldest_generation(&self) -> Generation {
+        self.generation - self.former.len() as Generation
+    }
+
+    pub fn start_link(&mut self) {
+        if self.current.stamp == 0 {
+            return;
+        }
+        self.generation += 1;
+        // Replicas have long caught up with all but the end of a link before the last.
+        self.former.iter_mut().for_each(|ledger| ledger.checkpoints.clear());
+        self.former.push_front(std::mem::take(&mut self.current));
+        if self.former.len() > FORMER_LEDGERS_MAX
+            && let Some(oldest) = self.former.pop_back()
+        {
+            self.former[FORMER_LEDGERS_MAX - 1].latest.join(&oldest.latest);
+        }
+    }
+
+    /// At least what the peer had reported by then, on that link.
+    pub fn as_of(&self, generation: Generation, stamp: Stamp) -> &Knowledge {
+        match (self.generation - generation.max(self.oldest_generation())).checked_sub(1) {
+            None => self.current.as_of(stamp),
+            Some(age) => self.former[age as usize].as_of(stamp),
+        }
+    }
+
+    /// Adds all that the peer ever reported over the span.
+    pub fn add_to(&self, knowledge: &mut Knowledge, span: &Span) {
+        for ledger in self.former.iter().chain([&self.current]) {
+            ledger.latest.pieces(span).iter().for_each(|(piece, vector)| knowledge.raise(piece, vector));
+        }
+    }
+}
+
+/// The join of the reports on one link, with some of its earlier states.
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     latest: Knowledge,
@@ -29,10 +87,6 @@ struct Checkpoint {
 }
 
 impl Ledger {
-    pub fn latest(&self) -> &Knowledge {
-        &self.latest
-    }
-
     pub fn stamp(&self) -> Stamp {
         self.stamp
     }
@@ -47,7 +101,7 @@ impl Ledger {
     }
 
     /// At least what had been reported by then.
-    pub fn as_of(&self, stamp: Stamp) -> &Knowledge {
+    fn as_of(&self, stamp: Stamp) -> &Knowledge {
         let checkpoint = self.checkpoints.iter().find(|checkpoint| checkpoint.stamp >= stamp);
         checkpoint.map_or(&self.latest, |checkpoint| &checkpoint.known)
     }
@@ -62,13 +116,13 @@ impl Ledger {
     }
 }
 
-/// The answers that one session got from one peer.
+/// The answers that one session got over one link.
 #[derive(Debug, Default)]
 pub(super) struct Trail {
     /// The latest keys, oldest first. Only these can be so new that no other replica has them.
     recent: VecDeque<(Position, Stamp)>,
     /// Stands for every other key.
-    floor: Stamp,
+    floor: Option<Stamp>,
 }
 
 impl Trail {
@@ -76,7 +130,7 @@ impl Trail {
     pub fn note(&mut self, position: Option<Position>, stamp: Stamp, keys_max: usize) {
         let Some(position) = position else {
             self.recent.clear();
-            self.floor = stamp;
+            self.floor = Some(stamp);
             return;
         };
         if self.recent.back().is_some_and(|(last, _)| *last == position) {
@@ -86,14 +140,14 @@ impl Trail {
         if self.recent.len() > keys_max
             && let Some((_, oldest)) = self.recent.pop_front()
         {
-            self.floor = oldest;
+            self.floor = Some(oldest);
         }
     }
 
     /// The stamp of the last answer that may have shown this key, or any key.
-    pub fn stamp(&self, position: Option<Position>) -> Stamp {
+    pub fn stamp(&self, position: Option<Position>) -> Option<Stamp> {
         let last = self.recent.iter().rev().find(|(noted, _)| position.is_none_or(|position| position == *noted));
-        last.map_or(self.floor, |(_, stamp)| *stamp)
+        last.map(|(_, stamp)| *stamp).or(self.floor)
     }
 }
 
@@ -132,7 +186,7 @@ mod tests {
         for stamp in 1..=5 {
             trail.note(Some(Position(stamp)), stamp, 2);
         }
-        assert_eq!([1, 3, 4, 5, 9].map(|position| trail.stamp(Some(Position(position)))), [3, 3, 4, 5, 3]);
-        assert_eq!(trail.stamp(None), 5);
+        assert_eq!([1, 3, 4, 5, 9].map(|position| trail.stamp(Some(Position(position)))), [3, 3, 4, 5, 3].map(Some));
+        assert_eq!(trail.stamp(None), Some(5));
     }
 }

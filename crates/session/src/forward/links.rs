@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Now, probe};
 use cellmesh_replica::Lsn;
 
+use super::ledger::Stamp;
 use super::peer::{Link, LinkFacts, PeerIndex, Sent, Want};
 use super::route::Server;
 use super::router::{Request, Router};
@@ -41,6 +42,7 @@ impl Router {
     pub fn handle_link_up(&mut self, facts: LinkFacts, now: Now) {
         self.handle_link_down(&facts.peer, now);
         let peer = self.peer_index(&facts.peer);
+        self.peers[peer].ledgers.start_link();
         self.start_using(peer, Link::new(facts), now);
     }
 
@@ -112,7 +114,7 @@ impl Router {
             let (number, answer) = match item {
                 Item::Answer(number, answer) => (number, answer),
                 Item::Report(report) => {
-                    self.peers[peer].ledger.record(&report, now.uptime, self.config.checkpoint_interval);
+                    self.peers[peer].ledgers.current.record(&report, now.uptime, self.config.checkpoint_interval);
                     continue;
                 }
             };
@@ -189,7 +191,12 @@ impl Router {
 
     fn remember(&mut self, request: &Request, peer: PeerIndex) {
         let Some(session) = self.sessions.get_mut(&request.session) else { return };
-        let (trail, stamp) = (session.trails.entry(peer).or_default(), self.peers[peer].ledger.stamp());
+        let ledgers = &self.peers[peer].ledgers;
+        let oldest = (peer, ledgers.oldest_generation());
+        if oldest.1 > 0 && session.trails.extract_if((peer, 0)..oldest, |_, _| true).count() > 0 {
+            session.trails.entry(oldest).or_default().note(None, Stamp::MAX, 0);
+        }
+        let (trail, stamp) = (session.trails.entry((peer, ledgers.generation())).or_default(), ledgers.current.stamp());
         let is_scan = matches!(request.job.work, Work::Scan(_));
         for position in &request.job.positions {
             trail.note((!is_scan).then_some(*position), stamp, self.config.recent_keys_max);

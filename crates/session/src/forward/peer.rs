@@ -9,7 +9,7 @@ use cellmesh_crdt::{CellId, Position, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 
-use super::ledger::Ledger;
+use super::ledger::Ledgers;
 use super::router::Request;
 use super::wire::{self, Ask, Direction};
 use crate::access::User;
@@ -39,7 +39,7 @@ pub(super) struct Peer {
     pub silent_link: Option<Link>,
     pub stalled_since: Option<Duration>,
     pub want: Option<Want>,
-    pub ledger: Ledger,
+    pub ledgers: Ledgers,
 }
 
 /// The router's wish for a link.
@@ -73,7 +73,7 @@ pub(super) enum Sent {
 
 impl Peer {
     pub fn new(name: CellId) -> Self {
-        Self { name, link: None, silent_link: None, stalled_since: None, want: None, ledger: Ledger::default() }
+        Self { name, link: None, silent_link: None, stalled_since: None, want: None, ledgers: Ledgers::default() }
     }
 
     pub fn is_dialing(&self, now: Duration) -> bool {

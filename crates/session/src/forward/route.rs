@@ -71,13 +71,15 @@ pub(super) enum Phase {
 
 /// The server lacks something that clients were told, and no cell in reach has it.
 ///
-/// The sessions that saw it must wait. The others go on.
+/// The sessions that saw it must wait. The others go on. A route to a field cell counts as having a gap too, so that
+/// it keeps looking for a home.
 #[derive(Debug)]
 pub(super) struct Gap {
     /// All that other replicas had answered when the route opened.
     pub answered: Knowledge,
     /// What the server is known to have.
     pub known: Knowledge,
+    pub since: Duration,
 }
 
 /// What the other replicas said when they were last asked.
@@ -122,6 +124,10 @@ impl Route {
     /// Whether connections may run its requests themselves, without the router.
     pub fn is_local(&self) -> bool {
         matches!(self.phase, Phase::Open { server: Server::Here, gap: None })
+    }
+
+    pub fn is_field_peer(&self, server: Server) -> bool {
+        self.holders.iter().any(|holder| Server::Peer(holder.peer) == server && !holder.is_home)
     }
 
     pub fn lists(&self, peer: PeerIndex) -> bool {

@@ -11,7 +11,7 @@ use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
-use super::ledger::Trail;
+use super::ledger::{Generation, Trail};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
 use super::{Failure, Goal, Job, Outcome, Table, Ticket};
@@ -38,7 +38,7 @@ pub(super) struct Request {
 #[derive(Debug)]
 pub(super) struct Session {
     pub user: Arc<User>,
-    pub trails: BTreeMap<PeerIndex, Trail>,
+    pub trails: BTreeMap<(PeerIndex, Generation), Trail>,
     outcomes: Vec<(Ticket, Outcome)>,
     waker: Waker,
 }

@@ -102,10 +102,12 @@ impl Router {
         let Some((server, known)) = candidates.find(|(_, known)| is_planted || known.covers_all(needed)) else {
             return false;
         };
-        let gap = (!is_planted && !known.covers_all(answered)).then(|| Gap { answered: answered.clone(), known });
-        if gap.is_some() {
+        let lacks_answers = !is_planted && !known.covers_all(answered);
+        if lacks_answers {
             probe!("session: a route opens with a gap");
         }
+        let is_stopgap = lacks_answers || self.routes[index].is_field_peer(server);
+        let gap = is_stopgap.then(|| Gap { answered: answered.clone(), known, since: now.uptime });
         let route = &mut self.routes[index];
         (route.phase, route.was_refused) = (Phase::Open { server, gap }, false);
         if route.is_local() {
@@ -126,8 +128,11 @@ impl Router {
             Some(sight) => sight.serves,
             None => holder.is_active && holder.is_home && !route.was_refused,
         };
-        let linked = route.holders.iter().filter(|holder| self.peers[holder.peer].link.is_some());
-        let servers = linked.filter(serves).map(|holder| Server::Peer(holder.peer));
+        let linked = || route.holders.iter().filter(|holder| self.peers[holder.peer].link.is_some());
+        // A write that only a field cell has may go dark with it, so that is the last resort.
+        let needs_field = self.is_survey_complete(index, now) && !linked().filter(serves).any(|holder| holder.is_home);
+        let holders = linked().filter(serves).filter(|holder| holder.is_home || needs_field);
+        let servers = holders.map(|holder| Server::Peer(holder.peer));
         servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
     }
 
@@ -170,16 +175,21 @@ impl Router {
         let Some((server, gap)) = route.server().zip(route.gap()) else { return };
         let mut known = self.knowledge_of(index, server);
         known.join(&gap.known);
-        if known.covers_all(&gap.answered) {
+        let is_field_peer = route.is_field_peer(server);
+        let is_home_back = || self.candidates(index, now).first().is_some_and(|best| !route.is_field_peer(*best));
+        if !is_field_peer && known.covers_all(&gap.answered) {
             self.routes[index].phase = Phase::Open { server, gap: None };
             self.publish_table();
-        } else if !known.covers_all(&self.needed(index, &gap.answered)) {
+        } else if (is_field_peer && is_home_back()) || !known.covers_all(&self.needed(index, &gap.answered)) {
             probe!("session: a cell in reach can fill a gap");
             self.leave(index);
         } else {
-            let gap = Gap { answered: gap.answered.clone(), known };
+            // A gap that a lost disk has left never closes, and must not cost a slow link much.
+            let has_waiters = is_field_peer || route.parked.values().any(|request| request.since < now.uptime);
+            let backoff = if has_waiters { Duration::ZERO } else { now.uptime.saturating_sub(gap.since) / 8 };
+            let gap = Gap { answered: gap.answered.clone(), known, since: gap.since };
             self.routes[index].phase = Phase::Open { server, gap: Some(gap) };
-            self.ask_holders(index, self.config.gap_probe_interval, now);
+            self.ask_holders(index, backoff.min(self.config.probe_wait).max(self.config.gap_probe_interval), now);
         }
     }
 
@@ -225,7 +235,7 @@ impl Router {
         let is_dialing = peers().any(|peer| peer.is_dialing(now.uptime));
         let is_served = route.own == Own::Serves || route.survey.sights.values().any(|sight| sight.serves);
         match route.own {
-            _ if route.gap().is_some() => (self.config.gap_wait + on_links, Failure::Behind),
+            _ if route.gap().is_some() => (self.config.gap_wait + on_links, Failure::OutOfReach),
             _ if is_served || route.in_flight > 0 => (self.config.route_wait + on_links, Failure::Behind),
             Own::Loading => (self.config.route_wait.max(self.config.loading_wait), Failure::Loading),
             _ if slowest.is_some() => (self.config.route_wait + on_links, Failure::Loading),
@@ -239,8 +249,9 @@ impl Router {
         let route = &self.routes[index];
         let Some((gap, session)) = route.gap().zip(self.sessions.get(&request.session)) else { return true };
         let is_covered = |position, span: Span| {
-            session.trails.iter().all(|(peer, trail)| {
-                let seen = self.peers[*peer].ledger.as_of(trail.stamp(position)).within(&span);
+            session.trails.iter().all(|((peer, generation), trail)| {
+                let Some(stamp) = trail.stamp(position) else { return true };
+                let seen = self.peers[*peer].ledgers.as_of(*generation, stamp).within(&span);
                 // What lies beyond `answered` came from the present server.
                 gap.known.covers_all(&meet(&seen, &gap.answered))
             })
@@ -255,11 +266,7 @@ impl Router {
     fn answered(&self, index: usize) -> Knowledge {
         let span = self.routes[index].stretch.span();
         let mut answered = self.answered_here.within(&span);
-        for peer in &self.peers {
-            for (piece, vector) in peer.ledger.latest().pieces(&span) {
-                answered.raise(&piece, &vector);
-            }
-        }
+        self.peers.iter().for_each(|peer| peer.ledgers.add_to(&mut answered, &span));
         answered
     }
 
@@ -287,12 +294,14 @@ impl Router {
 
     /// The part of `wanted` that `writer` knew when it answered.
     pub fn answered_by(&mut self, writer: &CellId, span: &Span, wanted: &Knowledge) -> Knowledge {
-        if *writer != self.executor.cell {
+        let mut known = Knowledge::default();
+        if *writer == self.executor.cell {
+            known = self.executor.replica.latest(span).0;
+            known.join(&self.answered_here.within(span));
+        } else {
             let peer = self.peer_index(writer);
-            return meet(wanted, self.peers[peer].ledger.latest());
+            self.peers[peer].ledgers.add_to(&mut known, span);
         }
-        let mut known = self.executor.replica.latest(span).0;
-        known.join(&self.answered_here.within(span));
         meet(wanted, &known)
     }
 }
