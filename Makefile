@@ -16,6 +16,7 @@ drill: build
 	target/release/cellmesh drill
 
 test: packages
+	$(call need,chromium,chromium)
 	cargo test --release --locked --workspace --all-features --no-fail-fast
 
 lint: packages

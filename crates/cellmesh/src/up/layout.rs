@@ -29,8 +29,8 @@ pub fn prepare(arguments: &Arguments) -> Result<ClusterFile> {
     if cluster != before || !path.exists() {
         cluster.save(&path)?;
     }
-    provision(&cluster, &arguments.dir)?;
-    if cluster != before {
+    // The file may have been edited since the cells last ran.
+    if !provision(&cluster, &arguments.dir)?.kept.is_empty() {
         update(&cluster, &arguments.dir)?;
     }
     Ok(cluster)

@@ -88,7 +88,7 @@ async fn supervise(arguments: &Arguments, cluster: ClusterFile, processes: &mut 
     }
     println!("{}", table::columns(rows));
 
-    let mut readiness = spawn_blocking(move || wait_until_ready(&cluster.cells));
+    let mut readiness = spawn_blocking(move || wait_until_ready(&cluster));
     let mut ready = false;
     loop {
         tokio::select! {
@@ -133,13 +133,21 @@ fn start(arguments: &Arguments, cell: &CellId, processes: &mut Processes) -> Res
     Ok(pid)
 }
 
-fn wait_until_ready(cells: &[CellEntry]) {
+fn wait_until_ready(cluster: &ClusterFile) {
     let started = Instant::now();
-    for cell in cells {
+    let status_of = |cell: &CellEntry| {
+        let mut client = Client::connect(&cell.client)?;
+        // Without the right to ask, the refusal at least shows that the cell is up.
+        let asked =
+            cluster.password.iter().try_for_each(|password| client.call(&["AUTH", password.expose()]).map(drop));
+        anyhow::Ok(asked.and_then(|()| client.json(&["MESH", "STATUS"])).ok())
+    };
+    for cell in &cluster.cells {
         loop {
-            match Client::connect(&cell.client).and_then(|mut client| client.json(&["MESH", "STATUS"])) {
-                Ok(status) if status["caught_up"] == true => break,
-                Ok(_) if started.elapsed() > CATCH_UP_TIME_MAX => {
+            match status_of(cell) {
+                Ok(Some(status)) if status["caught_up"] == true => break,
+                Ok(None) if cluster.password.is_none() && !cluster.users.is_empty() => break,
+                Ok(Some(_)) if started.elapsed() > CATCH_UP_TIME_MAX => {
                     eprintln!("{} is still catching up", cell.name);
                     break;
                 }

@@ -4,19 +4,16 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cellmesh_harness::{Cluster, PATIENCE};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::{cellmesh, plan, start};
+use crate::{complaint_of, plan, start};
 
-/// What the program prints as it fails.
 async fn complaint(arguments: &[&str], path: &Path) -> Result<String> {
-    let output = timeout(PATIENCE, cellmesh().args(arguments).arg(path).output()).await??;
-    ensure!(output.status.code() == Some(1), "it ended with {}", output.status);
-    Ok(String::from_utf8(output.stderr)?)
+    complaint_of(&[arguments, &[&path.to_string_lossy()]].concat()).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,12 +9,16 @@ mod growth;
 mod links;
 mod merge_table;
 mod moves;
+mod operations;
+mod page;
 mod redis_crate;
 mod transfer;
+mod up;
 
-use anyhow::Result;
-use cellmesh_harness::{Cluster, ClusterPlan};
+use anyhow::{Result, ensure};
+use cellmesh_harness::{Cluster, ClusterPlan, PATIENCE};
 use tokio::process::Command;
+use tokio::time::timeout;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_cellmesh");
 
@@ -23,6 +27,20 @@ fn cellmesh() -> Command {
     let mut command = Command::new(PROGRAM);
     command.kill_on_drop(true);
     command
+}
+
+/// What the program prints as it succeeds.
+async fn output_of(arguments: &[&str]) -> Result<String> {
+    let output = timeout(PATIENCE, cellmesh().args(arguments).output()).await??;
+    ensure!(output.status.success(), "{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// What the program prints as it fails.
+async fn complaint_of(arguments: &[&str]) -> Result<String> {
+    let output = timeout(PATIENCE, cellmesh().args(arguments).output()).await??;
+    ensure!(output.status.code() == Some(1), "{arguments:?} ended with {}", output.status);
+    Ok(String::from_utf8(output.stderr)?)
 }
 
 /// `core-1`… and `field-1`…, with field cells that hold everything.

@@ -1,0 +1,160 @@
+//! Backups, courier files, renewed certificates and retired cells.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use cellmesh_harness::{CellPlan, Cluster, Cut};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::{complaint_of, output_of, plan, start};
+
+fn text(path: impl AsRef<Path>) -> String {
+    path.as_ref().to_string_lossy().into_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_taken_under_load_has_every_earlier_write_and_merges_after_a_restore() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    let (dir, backup) = (text(cluster.folder("field-1")), text(drive.path().join("monday")));
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "INCRBY stock 5").await?;
+    let mut client = cluster.connect("field-1").await?;
+    let load = async {
+        loop {
+            client.run("INCR busy").await?;
+        }
+    };
+    let arguments = ["backup", "--dir", &dir, "--to", &backup];
+    tokio::select! { output = output_of(&arguments) => output, failed = load => failed }?;
+    assert!(complaint_of(&arguments).await?.contains("is not empty"));
+
+    let restore = ["restore", "--dir", &dir, "--from", &backup];
+    assert!(complaint_of(&restore).await?.contains("stop the cell first"));
+    cluster.kill("field-1").await?;
+    assert!(complaint_of(&restore).await?.contains("move it aside first"));
+    let elsewhere = ["restore", "--dir", &text(cluster.folder("core-1")), "--from", &backup];
+    assert!(complaint_of(&elsewhere).await?.contains("is a backup of field-1, not of core-1"));
+
+    cluster.wipe("field-1")?;
+    output_of(&restore).await?;
+    cluster.run("core-1", "INCRBY stock 2").await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for_reply("field-1", "GET stock", "5").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("field-1", "GET stock", "7").await?;
+    cluster.wait_for_reply("core-1", "GET stock", "7").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_cluster_comes_back_from_its_backups_and_can_change_its_map() -> Result<()> {
+    let (cluster, drive) = (start(3, 0).await?, tempfile::tempdir()?);
+    cluster.run("core-1", "SET manifest insulin").await?;
+    for cell in cluster.names() {
+        output_of(&["backup", "--dir", &text(cluster.folder(&cell)), "--to", &text(drive.path().join(&cell))]).await?;
+    }
+    for cell in cluster.names() {
+        cluster.kill(&cell).await?;
+        cluster.wipe(&cell)?;
+        output_of(&["restore", "--dir", &text(cluster.folder(&cell)), "--from", &text(drive.path().join(&cell))])
+            .await?;
+    }
+    cluster.serve_all().await?;
+    cluster.wait_for_reply("core-3", "GET manifest", "insulin").await?;
+    cluster.change_map("core-1", "MESH SPLIT 0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_backup_is_refused_and_leaves_the_folder_empty() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let (dir, backup) = (text(cluster.folder("core-1")), text(drive.path()));
+    cluster.stop("core-1").await?;
+    output_of(&["backup", "--dir", &dir, "--to", &backup]).await?;
+    cluster.wipe("core-1")?;
+    fs::write(drive.path().join("data/store/CURRENT"), "MANIFEST-999999\n")?;
+    let complaint = complaint_of(&["restore", "--dir", &dir, "--from", &backup]).await?;
+    assert!(complaint.contains("is damaged: store/CURRENT"), "{complaint}");
+    assert_eq!(fs::read_dir(cluster.folder("core-1").join("data"))?.count(), 0);
+    Ok(())
+}
+
+async fn courier(cluster: &Cluster, cell: &str, arguments: &[&str]) -> Result<String> {
+    output_of(&[&["courier"], arguments, &["--dir", &text(cluster.folder(cell))]].concat()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_again() -> Result<()> {
+    let cluster = Cluster::start(plan(2, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
+    let drive = tempfile::tempdir()?;
+    let [home, out, torn] = ["home", "out", "torn"].map(|name| text(drive.path().join(name)));
+    cluster.run("core-1", "SADD {east}crew ana bo").await?;
+    cluster.wait_for_reply("ship", "SCARD {east}crew", "2").await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    let scan = format!("SET {{east}}scan {}", (0..100_000).map(|_| rand::random_range('a'..='z')).collect::<String>());
+    for (cell, write) in [
+        ("ship", "SREM {east}crew bo"),
+        ("ship", "INCRBY {east}stock 3"),
+        ("ship", &scan),
+        ("core-1", "INCRBY {east}stock 4"),
+    ] {
+        cluster.run(cell, write).await?;
+    }
+
+    courier(&cluster, "ship", &["pack", &home]).await?;
+    let whole = fs::read(&home)?;
+    fs::write(&torn, &whole[..whole.len() - 1])?;
+    assert!(
+        format!("{:#}", courier(&cluster, "core-1", &["unpack", &torn]).await.err().context("no error")?)
+            .contains("cut short")
+    );
+    courier(&cluster, "core-1", &["unpack", &home]).await?;
+    assert!(courier(&cluster, "core-1", &["unpack", &home]).await?.starts_with("merged 0 items from ship"));
+    courier(&cluster, "core-1", &["pack", &out, "--for", "ship"]).await?;
+    courier(&cluster, "ship", &["unpack", &out]).await?;
+    for cell in cluster.names() {
+        cluster.wait_for_reply(&cell, "GET {east}stock", "7").await?;
+        cluster.wait_for_reply(&cell, "SCARD {east}crew", "1").await?;
+    }
+
+    let before = cluster.relay.traffic("ship");
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    let after = cluster.relay.traffic("ship");
+    assert!(after.sent_bytes - before.sent_bytes + after.received_bytes - before.received_bytes < 40_000);
+    assert_eq!(cluster.run("ship", "GET {east}stock").await?, "7");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_cell_is_shut_out_by_link_and_by_courier_and_opens_no_other_file() -> Result<()> {
+    let (cluster, drive) = (start(1, 2).await?, tempfile::tempdir()?);
+    let [stolen, others] = ["stolen", "others"].map(|name| text(drive.path().join(name)));
+    let refusal = async |cell, file| {
+        anyhow::Ok(format!("{:#}", courier(&cluster, cell, &["unpack", file]).await.err().context("it merged")?))
+    };
+    cluster.change_map("core-1", "MESH RETIRE field-1").await?;
+    cluster
+        .wait_until("the refusal", || cluster.log("field-1").is_ok_and(|log| log.contains("field-1 is retired")))
+        .await?;
+    cluster.run("field-1", "SET planted 1").await?;
+    courier(&cluster, "field-1", &["pack", &stolen]).await?;
+    assert!(refusal("core-1", &stolen).await?.contains("field-1 is retired"));
+    assert_eq!(cluster.run("core-1", "EXISTS planted").await?, "0");
+
+    courier(&cluster, "core-1", &["pack", &others, "--for", "field-2"]).await?;
+    assert!(refusal("field-1", &others).await?.contains("field-1 has no key for the files of field-2"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certificate_renews_without_a_restart_and_a_dark_cell_gets_back_in() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "SET while dark").await?;
+    output_of(&["renew", "core-1", "--out", &text(cluster.folder("core-1").join(".."))]).await?;
+    let pid = cluster.process_id("core-1").and_then(|pid| Pid::from_raw(pid as i32)).context("it is not running")?;
+    kill_process(pid, Signal::HUP)?;
+    cluster.wait_until("the reload", || cluster.log("core-1").is_ok_and(|log| log.contains("loaded the key"))).await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "GET while", "dark").await
+}
