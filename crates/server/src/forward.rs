@@ -63,7 +63,7 @@ async fn maintain(service: Arc<Service>, clock: Clock) {
 }
 
 /// Wakes a task through a [`Notify`], which keeps a wake that comes while the task is busy.
-fn notifying_waker() -> (Arc<Notify>, Waker) {
+pub(crate) fn notifying_waker() -> (Arc<Notify>, Waker) {
     struct Notifying(Arc<Notify>);
     impl std::task::Wake for Notifying {
         fn wake(self: Arc<Self>) {
@@ -75,7 +75,7 @@ fn notifying_waker() -> (Arc<Notify>, Waker) {
 }
 
 /// Ends at that uptime, or never.
-async fn alarm(clock: Clock, wake_at: Option<Duration>) {
+pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
     match wake_at {
         Some(uptime) if uptime <= clock.now().uptime => tokio::task::yield_now().await,
         Some(uptime) => sleep_until(clock.instant_at(uptime).into()).await,
