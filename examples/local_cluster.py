@@ -87,5 +87,8 @@ class LocalCluster:
         wait_until("the cells to catch up", lambda: all(map(self._is_caught_up, self._processes)))
 
     def _is_caught_up(self, cell: str) -> bool:
+        if self._processes[cell].poll() is not None:
+            raise RuntimeError(f"{cell} has stopped")
         with self.connect(cell) as client:
-            return bool(json.loads(client.execute_command("MESH", "STATUS"))["caught_up"])
+            status = json.loads(client.execute_command("MESH", "STATUS"))
+        return bool(status["name"] == cell and status["caught_up"])

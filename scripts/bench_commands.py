@@ -73,7 +73,8 @@ def valkey(launcher: list[str]) -> Iterator[int]:
         command = [*launcher, "valkey-server", *options.split(), "--save", ""]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as server:
             try:
-                wait_until("Valkey to start", redis.Redis("127.0.0.1", port).ping)
+                client = redis.Redis("127.0.0.1", port)
+                wait_until("Valkey to start", lambda: client.info()["process_id"] == server.pid)
                 yield port
             finally:
                 server.kill()

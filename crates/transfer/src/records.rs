@@ -7,7 +7,7 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use serde_json::value::RawValue;
 
-use crate::Format;
+use crate::{Format, spreadsheet};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
@@ -49,6 +49,14 @@ impl Record {
         let cell =
             self.cells.get(column).or_else(|| Some(self.cells.iter().find(|(name, _)| is_named(name, column))?.1));
         cell.filter(|cell| !matches!(cell, Cell::Json(json) if json.get() == "null"))
+    }
+
+    /// That cell as text, without the apostrophe that guards it in a spreadsheet.
+    pub(crate) fn text(&self, column: &str) -> Result<Option<String>> {
+        match self.get(column) {
+            Some(Cell::Text(text)) => Ok(Some(spreadsheet::unguard(text).to_owned())),
+            cell => cell.map(Cell::text).transpose(),
+        }
     }
 }
 
@@ -106,8 +114,9 @@ fn read_csv(mut text: impl Read, columns: &[&str], mut take: impl FnMut(Record) 
         if row.iter().all(|cell| cell.trim().is_empty()) || row.iter().map(str::trim).eq(&header) {
             continue;
         }
+        ensure!(row.len() > 1 || header.len() == 1, "line {line}: {:?} is not a row of the table", row.as_slice());
         let mut cells = IndexMap::new();
-        for (index, cell) in row.iter().enumerate().filter(|(_, cell)| !cell.is_empty()) {
+        for (index, cell) in row.iter().map(spreadsheet::trim).enumerate().filter(|(_, cell)| !cell.is_empty()) {
             let name = header.get(index).filter(|name| !name.is_empty());
             let name =
                 name.with_context(|| format!("line {line}: {cell:?} is in column {}, which has no name", index + 1))?;

@@ -111,7 +111,7 @@ impl Row<'_> {
 
 /// The commands that put a row on its way in into the store.
 pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Vec<Request>> {
-    let type_name = text(record, "type")?.context("it has no type (for a table of your own, give --key-column)")?;
+    let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
     let kind = Kind::parse(&type_name)
         .with_context(|| format!("the type {type_name:?} is none of string, json, hash, set, zset and graph"))?;
     let used = || kind.columns().iter().chain(&["key", "type", "expires_at_ms", "encoding"]);
@@ -120,13 +120,13 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
     {
         bail!("a row of type {} has no use for a value in the column {name:?}", kind.name());
     }
-    let is_encoded = match text(record, "encoding")?.as_deref() {
+    let is_encoded = match record.text("encoding")?.as_deref() {
         None => false,
         Some("base64") => true,
         Some(other) => bail!("the encoding {other:?} is not base64"),
     };
     let bytes = |column| -> Result<Vec<u8>> {
-        let text = text(record, column)?.unwrap_or_default();
+        let text = record.text(column)?.unwrap_or_default();
         if is_encoded {
             BASE64.decode(text).with_context(|| format!("its {column} is not base64"))
         } else {
@@ -134,7 +134,7 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
         }
     };
     let score = || -> Result<String> {
-        let score = text(record, "score")?.context("it has no score")?;
+        let score = record.text("score")?.context("it has no score")?;
         if matches!(score.trim(), "inf" | "+inf" | "-inf") {
             Ok(score.trim().to_owned())
         } else {
@@ -163,17 +163,10 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
             add
         }
     };
-    let Some(deadline) = text(record, "expires_at_ms")? else { return Ok(vec![write]) };
+    let Some(deadline) = record.text("expires_at_ms")? else { return Ok(vec![write]) };
     let deadline_ms: u64 =
         deadline.trim().parse().with_context(|| format!("{deadline:?} is not milliseconds since 1970"))?;
     Ok(vec![write, request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()])])
-}
-
-fn text(record: &Record, column: &str) -> Result<Option<String>> {
-    match record.get(column) {
-        Some(Cell::Text(text)) => Ok(Some(spreadsheet::unguard(text).to_owned())),
-        cell => cell.map(Cell::text).transpose(),
-    }
 }
 
 fn checked_json(text: &[u8]) -> Result<&[u8]> {

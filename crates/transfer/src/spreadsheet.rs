@@ -11,12 +11,23 @@ const PLAIN_DIGITS_MAX: usize = 11;
 pub(crate) fn guard(cell: &str) -> Cow<'_, str> {
     let is_plain_number = cell.len() <= PLAIN_DIGITS_MAX && cell.parse::<u64>().is_ok_and(|n| n.to_string() == cell);
     let starts_safely = cell.chars().next().is_some_and(|first| first.is_alphabetic() || "{[".contains(first));
-    let is_safe = is_plain_number || (starts_safely && !is_truth_value(cell) && !may_be_date(cell));
+    let is_safe =
+        is_plain_number || (starts_safely && cell.trim_end() == cell && !is_truth_value(cell) && !may_be_date(cell));
     if is_safe { cell.into() } else { format!("{GUARD}{cell}").into() }
 }
 
 pub(crate) fn unguard(cell: &str) -> &str {
     cell.strip_prefix(GUARD).unwrap_or(cell)
+}
+
+/// Spaces around a cell mean nothing, unless it is guarded.
+pub(crate) fn trim(cell: &str) -> &str {
+    if cell.starts_with(GUARD) { cell } else { cell.trim() }
+}
+
+/// Whether the cell is what people write at the head of a row of sums.
+pub(crate) fn is_total_label(cell: &str) -> bool {
+    ["total", "totals", "subtotal", "grand total", "sum"].contains(&cell.trim_end_matches(':').to_lowercase().as_str())
 }
 
 fn is_truth_value(cell: &str) -> bool {
@@ -37,10 +48,24 @@ mod tests {
 
     #[test]
     fn only_cells_at_risk_are_guarded_and_all_come_back() {
-        for cell in
-            ["", "=1+1", "+1", "-1", "@a", "\t=1", " =1", "007", "1.5", "1e5", "123456789012", "TRUE", "SEPT2", "'a"]
-        {
-            assert_eq!((&*guard(cell), unguard(&guard(cell))), (&*format!("'{cell}"), cell));
+        for cell in [
+            "",
+            "=1+1",
+            "+1",
+            "-1",
+            "@a",
+            "\t=1",
+            " =1",
+            "007",
+            "a ",
+            "1.5",
+            "1e5",
+            "123456789012",
+            "TRUE",
+            "SEPT2",
+            "'a",
+        ] {
+            assert_eq!((&*guard(cell), unguard(trim(&guard(cell)))), (&*format!("'{cell}"), cell));
         }
         for cell in ["0", "42", "rice", "{east}:stock", "März", "market"] {
             assert_eq!(guard(cell), cell);

@@ -6,6 +6,7 @@ use serde_json::value::{RawValue, to_raw_value};
 
 use crate::connection::{Request, request};
 use crate::records::{Cell, Record, is_named};
+use crate::spreadsheet;
 
 #[derive(clap::Args)]
 pub(crate) struct TableOptions {
@@ -15,7 +16,7 @@ pub(crate) struct TableOptions {
     /// What each row of your own table becomes
     #[arg(long = "as", value_enum, default_value = "json", requires = "key_column")]
     shape: Shape,
-    /// The columns of your own table that hold numbers. All others stay text, exactly as they are written
+    /// The columns of your own table that hold numbers. All others stay text
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "key_column")]
     pub(crate) numbers: Vec<String>,
 }
@@ -28,9 +29,15 @@ enum Shape {
 
 impl TableOptions {
     pub(crate) fn request(&self, record: &Record, column: &str, key_prefix: &str, numbers: Numbers) -> Result<Request> {
-        let name = record.get(column).map(Cell::text).transpose()?.filter(|name| !name.trim().is_empty());
+        if let Some(Cell::Text(name)) = record.get(column) {
+            ensure!(
+                !spreadsheet::is_total_label(name),
+                "it looks like a row of totals; remove it, or write '{name} if it is a key"
+            );
+        }
+        let name = record.text(column)?.filter(|name| !name.is_empty());
         let name = name.with_context(|| format!("it has nothing in the column {column:?}, so it has no key"))?;
-        let key = format!("{key_prefix}{}", name.trim());
+        let key = format!("{key_prefix}{name}");
         let mut cells = IndexMap::new();
         for (name, cell) in &record.cells {
             let json = match cell {

@@ -67,7 +67,7 @@ async fn a_table_imports_the_same_however_a_spreadsheet_saved_it() -> Result<()>
     let utf16 =
         "\u{feff}id\tplace\tkg\r\n007\tCôte\t1234.5\r\n".encode_utf16().flat_map(u16::to_le_bytes).collect_vec();
     let files: [(&[u8], &[&str]); 6] = [
-        ("id,place,kg\n007,Côte,1234.5".as_bytes(), &[]),
+        ("id, place, kg\n007, Côte , 1234.5".as_bytes(), &[]),
         ("\u{feff}Stock, March,,\r\n,,,\r\nid,place,kg,\r\n\"007\",Côte,1234.5,\r\n,,,\r\n".as_bytes(), &[]),
         ("sep=;\nid;place;kg\n007;Côte;1.234,5\n".as_bytes(), &["--decimal-mark", "comma"]),
         (b"id,place,kg\r007,C\xF4te,1234.5\r", &["--encoding", "windows-1252"]),
@@ -92,7 +92,7 @@ async fn a_table_imports_the_same_however_a_spreadsheet_saved_it() -> Result<()>
 async fn a_bad_file_is_refused_with_its_cause_before_anything_is_written() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("stock.csv");
-    let cases: [(&[u8], &str); 8] = [
+    let cases: [(&[u8], &str); 10] = [
         (b"id;kg\na;1\nb;1.234\n", r#"line 3: the number "1.234" can be read in two ways"#),
         (b"id,kg\na,1\nC\xF4te,2\n", "line 3: the text is not UTF-8"),
         (b"id,kg\na,1\nb,2,5\n", r#"line 3: "5" is in column 3, which has no name"#),
@@ -100,6 +100,8 @@ async fn a_bad_file_is_refused_with_its_cause_before_anything_is_written() -> Re
         (b"id,kg\na,1\n\"b,2\nc,3\n", "line 3: a quote is opened and never closed"),
         (b"id,kg,kg\na,1,2\n", r#"two columns named "kg""#),
         (b"name,kg\na,1\n", r#"no header row has a column "id""#),
+        (b"id,kg\na,1\nTotal,1\n", "line 3: it looks like a row of totals"),
+        (b"id,kg\na,1\nPrinted on Monday\n", r#"line 3: "Printed on Monday" is not a row"#),
         (b"", "the file is empty"),
     ];
     for (contents, cause) in cases {
