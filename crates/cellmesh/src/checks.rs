@@ -28,6 +28,10 @@ pub struct VerifyArguments {
 }
 
 pub fn drill(options: blackout::Options) -> Result<()> {
+    if let Some(file) = options.cluster_file() {
+        print!("{}", file?);
+        return Ok(());
+    }
     let as_json = options.json;
     let report = run_and_print(blackout::run(current_exe()?, options), as_json)?;
     ensure!(report.passed, "the drill failed");

@@ -16,6 +16,10 @@ pub struct Status {
     pub caught_up: bool,
     /// Reads answered without waiting for a backlog.
     pub stale_reads: u64,
+    /// What it has sent on all its links.
+    pub link_bytes_sent: u64,
+    /// What it has received on them.
+    pub link_bytes_received: u64,
 }
 
 /// One entry of the reply to `MESH SLOTS`.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::Result;
 use cellmesh_harness::{Cut, Traffic};
 use futures_util::future::try_join_all;
-use itertools::Itertools;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -37,17 +36,15 @@ impl Drill {
         let changed = self.oracle.keys_written(&(dark_ns..u64::MAX));
         let targets = self.keys_by_cell(&mut self.cluster.connect(&self.names[0]).await?, &changed).await?;
         let (sample, rest) = take_sample(targets, self.options.seed);
-        let traffic = || self.dark_names().iter().map(|cell| self.cluster.relay.traffic(cell)).collect_vec();
 
-        let (traffic_before, return_ns) = (traffic(), self.oracle.note_return());
-        self.cluster.relay.heal();
+        let (traffic_before, return_ns) = (self.traffic().await?, self.restore_links().await?);
         let foreground = self.start_foreground(self.cells());
         let sampled = tokio::select! {
             sampled = self.watch(sample, return_ns) => sampled?,
             never = self.flap() => match never {},
         };
         self.cluster.relay.heal();
-        let (sampled_ns, traffic_after) = (self.oracle.now_ns(), traffic());
+        let (sampled_ns, traffic_after) = (self.oracle.now_ns(), self.traffic().await?);
         let foreground = foreground.finish().await?;
 
         let since_return = |time_ns: u64| Duration::from_nanos(time_ns - return_ns).as_secs_f64();

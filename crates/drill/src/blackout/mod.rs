@@ -1,6 +1,7 @@
 //! The drill: load, blackout, splits and moves, return, merge, check.
 
 mod floor;
+mod links;
 mod merge;
 mod options;
 mod replicas;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use cellmesh_harness::{Cluster, Cut, Tier, Traffic};
+use cellmesh_harness::{Cluster, Tier, Traffic};
 use indicatif::{ProgressBar, ProgressFinish};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -34,7 +35,10 @@ const TICK: Duration = Duration::from_millis(100);
 /// Runs the drill on a fresh cluster of `program`. A wrong answer is in the report; an error means that it could not go on.
 pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
     let oracle = Arc::default();
-    let cluster = Cluster::provision(options.plan(program)).await?;
+    let cluster = match options.remote() {
+        Some(remote) => Cluster::attach(options.plan(program), &remote)?,
+        None => Cluster::provision(options.plan(program)).await?,
+    };
     let mix = |cell| Mutex::new(Mix::new(options.recipe(), cell, options.field_index(cell)));
     let drill = Arc::new(Drill {
         names: cluster.names(),
@@ -72,7 +76,7 @@ impl Drill {
         self.cluster.wait_until_caught_up().await?;
 
         self.announce("Blackout: field cells write in the dark while their slots are split and moved");
-        self.dark_names().iter().for_each(|cell| self.cluster.relay.isolate(cell, Cut::BlackHole));
+        self.cut_links().await?;
         let dark_ns = self.oracle.note_dark(self.options.dark_cells());
         let linked = self.start_foreground(self.cells().filter(|cell| !self.options.dark_cells().contains(cell)));
         let (backlog, (splits, moves)) = tokio::select! {
@@ -134,7 +138,11 @@ impl Drill {
     async fn prepare(self: &Arc<Self>) -> Result<[Tally; 2]> {
         self.announce(&format!("Starting {} core and {} field cells", self.options.core, self.options.field));
         self.cluster.names_in(Tier::Field).iter().for_each(|cell| self.cluster.relay.shape(cell, self.options.shape()));
-        self.cluster.serve_all().await?;
+        if self.options.hosts.is_empty() {
+            self.cluster.serve_all().await?;
+        } else {
+            self.cluster.wait_until_caught_up().await?;
+        }
         if !self.options.balance {
             self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;
         }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use cellmesh_harness::{CellPlan, ClusterPlan, Shape};
+use cellmesh_harness::{CellPlan, ClusterPlan, Remote, Shape};
 use clap::value_parser;
 use humantime::parse_duration;
 
@@ -12,6 +12,8 @@ use crate::mix::{READS_PER_WRITE, Recipe, Tag};
 
 /// The share of the foreground load that field cells take, and the share of a capped link that it may fill.
 const QUARTER: f64 = 0.25;
+
+const REMOTE: &str = "On other hosts";
 
 /// What to run the drill on.
 #[derive(Clone, Debug, clap::Args)]
@@ -70,12 +72,38 @@ pub struct Options {
     /// Keep the cells' data and logs in this new folder
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Use cells that run on these hosts, one named for each cell. They must be new, from the file of --print-cluster
+    #[arg(long, value_delimiter = ',', requires = "password", conflicts_with_all = ["flap", "dir"], help_heading = REMOTE)]
+    #[arg(requires = "remote_step")]
+    pub hosts: Vec<String>,
+    /// Print the cluster file for those hosts, and stop
+    #[arg(long, requires = "hosts", group = "remote_step", help_heading = REMOTE)]
+    pub print_cluster: bool,
+    /// Their password
+    #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true, help_heading = REMOTE)]
+    pub password: Option<String>,
+    /// A shell command that cuts the dark cells off from the others. Cap the links yourself, to --link-mbit
+    #[arg(long, requires_all = ["hosts", "restore"], group = "remote_step", help_heading = REMOTE)]
+    pub cut: Option<String>,
+    /// A shell command that ends as the links come back
+    #[arg(long, requires = "cut", help_heading = REMOTE)]
+    pub restore: Option<String>,
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
 }
 
 impl Options {
+    pub(super) fn remote(&self) -> Option<Remote> {
+        let password = self.password.clone().filter(|_| !self.hosts.is_empty())?;
+        Some(Remote { hosts: self.hosts.clone(), password })
+    }
+
+    /// The cluster file, if that is all that is asked for.
+    pub fn cluster_file(&self) -> Option<anyhow::Result<String>> {
+        Some(self.remote().filter(|_| self.print_cluster)?.cluster_file(&self.plan(PathBuf::new())))
+    }
+
     pub(super) fn plan(&self, program: PathBuf) -> ClusterPlan {
         let mut plan = ClusterPlan::new(program, self.core.into(), 0);
         plan.cells.extend((0..self.field).map(|field| {

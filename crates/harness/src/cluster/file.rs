@@ -34,6 +34,13 @@ pub(super) struct Entry {
     via: BTreeMap<String, SocketAddr>,
 }
 
+impl Entry {
+    /// A cell that only clients reach from here.
+    pub(super) fn unrouted(plan: CellPlan, client: SocketAddr) -> Self {
+        Self { plan, client, peer: client, listen: client, via: BTreeMap::new() }
+    }
+}
+
 impl ClusterFile {
     /// Gives the cells addresses, and a route to each cell that they may dial.
     pub(super) fn add(&mut self, plans: Vec<CellPlan>, relay: &Relay) -> Result<()> {

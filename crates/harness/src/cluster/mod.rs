@@ -3,6 +3,7 @@
 mod file;
 mod plan;
 mod processes;
+mod remote;
 mod reshape;
 
 use std::fs::{self, File};
@@ -20,6 +21,7 @@ use self::file::ClusterFile;
 pub(crate) use self::file::unused_loopback;
 pub use self::plan::{CellPlan, ClusterPlan, Tier};
 use self::processes::Processes;
+pub use self::remote::Remote;
 use crate::{Client, Command, PATIENCE, Relay, wait_for};
 
 const LOG_TAIL_LINES: usize = 15;
@@ -31,6 +33,7 @@ pub struct Cluster {
     plan: ClusterPlan,
     file: Mutex<ClusterFile>,
     processes: Mutex<Processes>,
+    remote: Option<Remote>,
     directory: PathBuf,
     // Declared after the processes, so that they are gone before their folders go.
     _temporary: Option<TempDir>,
@@ -67,6 +70,7 @@ impl Cluster {
             relay: Relay::default(),
             file: Mutex::new(ClusterFile { copies: plan.copies, horizon: plan.horizon.clone(), cells: Vec::new() }),
             processes: Mutex::new(Processes::new()?),
+            remote: None,
             plan,
             directory,
             _temporary: temporary,
@@ -126,7 +130,7 @@ impl Cluster {
 
     /// Opens a session at `cell`.
     pub async fn connect(&self, cell: &str) -> Result<Client> {
-        Client::connect(self.address(cell)?, None).await
+        Client::connect(self.address(cell)?, self.remote.as_ref().map(|remote| &*remote.password)).await
     }
 
     /// Opens a session that reads what `cell` stores, and never waits on a link for it.
@@ -163,7 +167,7 @@ impl Cluster {
     }
 
     fn running(&self) -> Vec<String> {
-        self.names().into_iter().filter(|cell| self.process_id(cell).is_some()).collect()
+        self.names().into_iter().filter(|cell| self.remote.is_some() || self.process_id(cell).is_some()).collect()
     }
 
     /// Waits until every running cell says that it has caught up, all on the same map.
