@@ -29,6 +29,8 @@ pub struct Config {
     pub batches_per_turn: u32,
     /// How soon to look again when the replica is busy, or does not yet accept a span.
     pub retry: Duration,
+    /// A backlog that is expected to take longer is announced, so that reads can go ahead of it.
+    pub long_backlog: Duration,
     /// How long an idle link keeps its compressor.
     pub compressor_idle: Duration,
 }
@@ -47,6 +49,7 @@ impl Default for Config {
             records_per_read: 256,
             batches_per_turn: 64,
             retry: Duration::from_millis(50),
+            long_backlog: Duration::from_secs(3),
             compressor_idle: Duration::from_secs(10),
         }
     }
@@ -81,7 +84,7 @@ impl Pace {
         least: Duration::from_millis(100),
         frugal_bytes_per_second: 5_000,
         most: Duration::from_millis(700),
-        with_backlog: Duration::from_secs(4),
+        with_backlog: Duration::from_secs(3),
     };
 
     /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.

@@ -5,6 +5,7 @@
 //! snapshot elsewhere. Nothing here does IO or reads a clock, and nothing is stored: the replicas' knowledge is the
 //! only record of progress, so a new link carries on where any other left off.
 
+mod ahead;
 mod budget;
 mod config;
 mod fingerprint;
@@ -18,6 +19,7 @@ mod status;
 mod weight;
 mod wire;
 
+pub use ahead::{AheadConfig, AheadStep, Freshness, Neighbor, ReadAhead};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use link::{Half, Lane, Link, Path, Step, source_of};

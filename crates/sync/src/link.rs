@@ -13,7 +13,7 @@ use crate::peer::Peer;
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
-use crate::wire::{Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
+use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
 use crate::{Budget, Config, Error, Status};
 
 /// One of a link's two ordered, reliable streams.
@@ -58,11 +58,13 @@ pub struct Step {
     pub on_synced: Option<Lsn>,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
+    /// Whether the spans that are worth reading ahead in have changed.
+    pub pending_changed: bool,
 }
 
 impl Step {
     pub(crate) fn send(&mut self, lane: Lane, message: &Message) {
-        self.messages.push((lane, message.encode()));
+        self.messages.push((lane, wire::encode(message)));
     }
 
     pub(crate) fn again_at(&mut self, uptime: Duration) {
@@ -82,6 +84,11 @@ pub struct Link {
     receiver: Mutex<Receiver>,
 }
 
+/// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
+pub fn source_of(cell: &CellId) -> Source {
+    Source(xxhash_rust::xxh3::xxh3_64(cell.as_str().as_bytes()))
+}
+
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
@@ -94,7 +101,6 @@ struct Inbox {
 impl Link {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
-        // Named after the cell, so that a new connection does not echo what came over the last.
         let source = source_of(peer);
         let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
         Self {
@@ -139,7 +145,7 @@ impl Link {
 
     /// Takes a message from either lane. Returns the half to poll.
     pub fn handle_message(&self, bytes: &[u8]) -> Result<Half, Error> {
-        let event = match Message::decode(bytes)? {
+        let event = match wire::decode(bytes)? {
             Message::ToSender(message) => {
                 let event = self.handle_answer(message)?;
                 self.inbox.lock().for_sender.extend(event);
@@ -220,6 +226,15 @@ impl Link {
         self.peer.lock().confirmed.covers(span, vector)
     }
 
+    pub(crate) fn spans(&self) -> Spans {
+        self.inbox.lock().spans.clone()
+    }
+
+    /// The spans that wait in a long backlog at this end.
+    pub(crate) fn pending(&self) -> Spans {
+        self.peer.lock().pending.clone()
+    }
+
     /// The time that the longer of the two backlogs is expected to take.
     pub fn backlog_time(&self) -> Duration {
         let peer = self.peer.lock();
@@ -228,7 +243,7 @@ impl Link {
 
     /// The state of the link.
     pub fn status(&self, replica: &Replica) -> Status {
-        let (spans, published) = (self.inbox.lock().spans.clone(), replica.published());
+        let (spans, published) = (self.spans(), replica.published());
         let peer = self.peer.lock();
         let level = |span: &Span| {
             let theirs = peer.confirmed.within(span);
@@ -239,9 +254,4 @@ impl Link {
         let caught_up = peer.incoming.bytes == 0 && peer.wanted == spans && spans.iter().all(level);
         Status { caught_up, outgoing, incoming: peer.incoming, counters: peer.counters }
     }
-}
-
-/// What the replica's history calls the frames that came from this peer.
-pub fn source_of(peer: &CellId) -> Source {
-    Source(xxhash_rust::xxh3::xxh3_64(peer.as_str().as_bytes()))
 }

@@ -55,6 +55,8 @@ pub(crate) struct Receiver {
     spans: Spans,
     /// What the peer has been told to send.
     wanted: Spans,
+    /// The spans that the link has ever had, so that this end may have sent frames for them.
+    ever_synced: Spans,
     packed: VecDeque<Batch>,
     decompressor: Decompressor,
     codec: FrameCodec,
@@ -77,6 +79,7 @@ impl Receiver {
             share,
             spans: Spans::new(),
             wanted: Spans::new(),
+            ever_synced: Spans::new(),
             packed: VecDeque::new(),
             decompressor: Decompressor::default(),
             codec: FrameCodec::default(),
@@ -148,8 +151,12 @@ impl Receiver {
         let open: Spans = self.spans.intersection(&replica.accepted()).collect();
         if open != self.wanted {
             self.stop(without(&self.wanted, &open));
-            self.want(without(&open, &self.wanted), replica);
+            // A leaver sends frames after it has stopped taking them. They show what it knew before its drop.
+            let opened = without(&open, &self.wanted);
+            self.stop(opened.intersection(&self.ever_synced).collect());
+            self.want(opened, replica);
         }
+        self.ever_synced.extend(without(&self.spans, &self.ever_synced));
     }
 
     fn want(&mut self, spans: Spans, replica: &Replica) {

@@ -77,6 +77,7 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
         Self {
+            tail: Tail::new(source, peer.clone()),
             config,
             source,
             peer,
@@ -85,7 +86,6 @@ impl Sender {
             wanted_at: RangeMap::new(),
             running: Spans::new(),
             told: Knowledge::default(),
-            tail: Tail::new(source),
             sweep: Sweep::default(),
             timer: WindowTimer::default(),
             outlet: Outlet::new(),
@@ -120,6 +120,7 @@ impl Sender {
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
         self.report(replica, path, now, &mut step);
+        step.backlog.then(|| step.again_at(self.reported_at + REPORT_EVERY));
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
         {
@@ -328,8 +329,12 @@ impl Sender {
             backlog.bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
             backlog.milliseconds = backlog.bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path);
         }
-        self.reported_at = now;
-        self.peer.lock().outgoing = backlog;
+        // The first report of a backlog goes by a rate that was measured on an idle link.
+        let is_long = reported.bytes > 0 && Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
+        let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
+        let mut peer = self.peer.lock();
+        step.pending_changed = peer.pending != pending;
+        (self.reported_at, peer.outgoing, peer.pending) = (now, backlog, pending);
         step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
     }
 }

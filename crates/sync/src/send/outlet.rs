@@ -9,7 +9,7 @@ use cellmesh_replica::Replica;
 
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
-use crate::wire::{Batch, Compressor, FrameCodec, Message, Parcel};
+use crate::wire::{self, Batch, Compressor, FrameCodec, Message, Parcel};
 use crate::{Config, Path};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
@@ -147,7 +147,7 @@ impl Outlet {
             };
         }
         let (packing, bytes) = self.compressor.pack(&self.codec.encode(&load.parcels), self.level);
-        let message = Message::Batch(Batch { packing, bytes: bytes.into() }).encode();
+        let message = wire::encode(&Message::Batch(Batch { packing, bytes: bytes.into() }));
         const KEPT: f64 = 0.8;
         self.recent = (self.recent.0 * KEPT + load.weight as f64 + 1.0, self.recent.1 * KEPT + message.len() as f64);
         self.last_batch_at = now;

@@ -67,16 +67,11 @@ impl Search {
     fn step_back(&mut self, record: &Record, position: u64, peer: Source, theirs: &Knowledge) {
         for (piece, theirs) in within(&self.open, &record.span).iter().flat_map(|open| theirs.pieces(open)) {
             match &record.origin {
-                Origin::Frame { source, upto, .. } if *source == peer && !theirs.covers(upto) => {
-                    probe!("sync: the peer forgot its own frame");
-                    self.open.remove(piece);
-                    continue;
-                }
                 Origin::Drop => {
                     self.open.remove(piece);
                     continue;
                 }
-                Origin::Frame { source, .. } if *source == peer => (),
+                Origin::Frame { source, upto, .. } if *source == peer && theirs.covers(upto) => (),
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
             if theirs.covers(&record.before) {

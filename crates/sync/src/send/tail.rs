@@ -3,28 +3,35 @@
 //! Records are taken at once, whatever the link can carry, because history is shared and a busy cell turns it
 //! over in a moment.
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, probe};
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, Spans, probe};
 use cellmesh_replica::{Origin, Record, Replica, Source};
+use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use super::queue::Queue;
 use super::window::Window;
 use crate::Config;
+use crate::peer::Peer;
 use crate::spans::{Priorities, entries_within};
 
 pub(super) struct Tail {
-    peer: Source,
+    source: Source,
+    peer: Arc<Mutex<Peer>>,
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
+    /// Whether the last read left records for want of room.
+    is_stalled: bool,
     pub window: Window,
     pub queue: Queue,
     pub priorities: Priorities,
 }
 
 impl Tail {
-    pub fn new(peer: Source) -> Self {
+    pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
         let (cursors, window, queue, priorities) = Default::default();
-        Self { peer, cursors, window, queue, priorities }
+        Self { source, peer, cursors, is_stalled: false, window, queue, priorities }
     }
 
     pub fn weight(&self) -> usize {
@@ -41,6 +48,12 @@ impl Tail {
         self.cursors.remove(span.clone());
         self.window.take(span);
         self.queue.discard(span);
+    }
+
+    /// The spans with queued frames, or with records that there was no room for.
+    pub fn behind(&self) -> Spans {
+        let stalled = self.is_stalled.then(|| self.spans_before(u64::MAX));
+        self.queue.spans().chain(stalled.into_iter().flatten()).collect()
     }
 
     pub fn close_window(&mut self) {
@@ -80,6 +93,7 @@ impl Tail {
             }
             self.spans_before(reached).into_iter().for_each(|span| self.cursors.insert(span, reached));
         }
+        self.is_stalled = self.weight() >= weight_max;
         lost
     }
 
@@ -89,14 +103,23 @@ impl Tail {
 
     /// Takes the part of a record that lies in the span. Returns whether the span can still be followed.
     fn take(&mut self, record: &Record, span: &Span, weight_max: usize) -> bool {
+        let their_upto = match &record.origin {
+            Origin::Frame { source, upto, .. } if *source == self.source => Some(upto),
+            _ => None,
+        };
+        // A peer that was restored, or has dropped the span, has forgotten its own frames and needs them back.
+        let echo = their_upto.filter(|upto| self.peer.lock().confirmed.covers(span, upto));
+        if their_upto != echo {
+            probe!("sync: the peer forgot its own frame");
+        }
         match &record.origin {
             Origin::Drop => return false,
-            Origin::Frame { source, upto, swept: false } if *source == self.peer => {
-                self.window.add_echo(record, span, upto);
-            }
-            Origin::Local | Origin::Frame { swept: false, .. } => self.window.add(record, span),
+            Origin::Local | Origin::Frame { swept: false, .. } => match echo {
+                Some(upto) => self.window.add_echo(record, span, upto),
+                None => self.window.add(record, span),
+            },
             // A swept record is a window by itself, and the peer's own is an empty one.
-            Origin::Frame { source, .. } if *source == self.peer => self.close_window_over(span),
+            Origin::Frame { .. } if echo.is_some() => self.close_window_over(span),
             Origin::Frame { .. } if self.weight() >= weight_max / 2 => {
                 // Chunks come faster than this link carries them. Sweeping them later spares the other spans.
                 probe!("sync: a chunk was left for a later sweep");

@@ -13,6 +13,7 @@ mod vectors;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Span, Spans};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use column::{Column, Cursor};
@@ -78,19 +79,18 @@ pub(crate) enum ToReceiver {
     Backlog(Backlog),
 }
 
-impl Message {
-    pub fn encode(&self) -> Bytes {
-        let mut out = Column::default();
-        out.put(&(VERSION, self));
-        out.0.into()
-    }
+/// A message's bytes.
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    let mut out = Column::default();
+    out.put(&(VERSION, message));
+    out.0.into()
+}
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let mut input = Cursor(bytes);
-        match input.get()? {
-            VERSION => Ok(input.get()?),
-            theirs => Err(Error::Version { theirs }),
-        }
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    let mut input = Cursor(bytes);
+    match input.get()? {
+        VERSION => Ok(input.get()?),
+        theirs => Err(Error::Version { theirs }),
     }
 }
 

@@ -93,7 +93,7 @@ proptest! {
 
     #[test]
     fn noise_never_panics(noise in vec(prop_oneof![0..4_u8, any::<u8>()], 0..200)) {
-        let _ = Message::decode(&[&[VERSION], &noise[..]].concat());
+        let _ = decode::<Message>(&[&[VERSION], &noise[..]].concat());
         let _ = unpack_knowledge(&noise);
         let _ = FrameCodec::default().decode(&noise);
         let _ = Decompressor::default().unpack(Packing::Opening, &noise);
@@ -102,7 +102,7 @@ proptest! {
 
 #[test]
 fn another_format_is_named() {
-    let error = Message::decode(&[9, 0]).unwrap_err();
+    let error = decode::<Message>(&[9, 0]).unwrap_err();
     assert_eq!(error.to_string(), "the peer speaks sync format 9, and this cell speaks 1");
 }
 

@@ -1,0 +1,22 @@
+//! Which spans a cell tells each peer are pending: its own backlog to that peer, and what its other peers announce.
+
+use cellmesh_crdt::{Border, Spans};
+use rangemap::RangeMap;
+
+use crate::spans::entries_within;
+
+/// Links form a tree, but may hold a cycle for a while. An announcement or a fetch then ends after this many hops.
+pub(super) const HOPS_MAX: u8 = 6;
+
+/// Pending spans, each with the number of cells that have passed it on.
+pub(super) type Pending = RangeMap<Border, u8>;
+
+/// The announcement for a peer with which `shared` is synced.
+pub(super) fn announcement<'a>(own: &Spans, others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
+    let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
+    let passed_on = heard.filter(|(_, hops)| *hops < HOPS_MAX).map(|(span, hops)| (span, hops + 1));
+    let mut all = Vec::from_iter(passed_on.chain(own.iter().map(|span| (span.clone(), 0))));
+    // Later entries win, so the fewest hops go last.
+    all.sort_by_key(|(_, hops)| std::cmp::Reverse(*hops));
+    all.into_iter().collect()
+}
