@@ -1,5 +1,7 @@
 //! The map's part in collection: it numbers each range's rounds, lets one home run them, and carries its roll calls.
 
+use std::collections::BTreeSet;
+
 use cellmesh_crdt::{CellId, Dot};
 use serde::{Deserialize, Serialize};
 
@@ -16,15 +18,19 @@ pub struct Rounds {
     pub is_open: bool,
     /// A write of the keeper's. Each replica reports to the keeper once it has that write.
     pub roll_call: Option<Dot>,
+    /// Some of the replicas that this roll call has long been waiting for, so that any cell can name them.
+    pub late: Vec<CellId>,
 }
 
 /// One step that a range's keeper asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoundStep {
     /// Opens this round if it is the next, which cancels an open one.
     Open(u64),
     /// Starts or ends a roll call.
     Call(Option<Dot>),
+    /// Names the replicas that hold the roll call back.
+    Late(Vec<CellId>),
     /// Closes this round if it is still open, and the replica list is the one that the keeper heard from.
     Close(u64),
 }
@@ -37,6 +43,11 @@ impl Map {
         last.filter(|last| Member::is_active_home(last)).or_else(first).map(|keeper| &keeper.cell)
     }
 
+    /// The cells that hold collection back in any range.
+    pub fn late_cells(&self) -> BTreeSet<&CellId> {
+        self.ranges().flat_map(|range| &range.rounds.late).collect()
+    }
+
     pub(crate) fn step_rounds(&mut self, home: &CellId, steps: &[(Claim, RoundStep)]) {
         for (claim, step) in steps {
             let range = self.range_at(claim.stretch.start);
@@ -47,6 +58,7 @@ impl Map {
             // Only the home that opened a round can close it.
             let is_open = *is_open && keeper.as_ref() == Some(home);
             let (latest, is_open, roll_call) = match *step {
+                RoundStep::Late(_) => (*latest, is_open, range.rounds.roll_call),
                 RoundStep::Open(round) if round == latest + 1 => (round, true, None),
                 RoundStep::Call(roll_call) => (*latest, is_open, roll_call),
                 RoundStep::Close(round) if is_open && round == *latest && claim.version == range.list_version => {
@@ -54,7 +66,8 @@ impl Map {
                 }
                 RoundStep::Open(_) | RoundStep::Close(_) => continue,
             };
-            let rounds = Rounds { keeper: Some(home.clone()), latest, is_open, roll_call };
+            let late = if let RoundStep::Late(late) = step { late.clone() } else { Vec::new() };
+            let rounds = Rounds { keeper: Some(home.clone()), latest, is_open, roll_call, late };
             if rounds != range.rounds {
                 self.range_mut(claim.stretch.start).rounds = rounds;
             }

@@ -61,6 +61,8 @@ impl Host for CellHost {
             ("uptime_seconds", json!(self.clock.now().uptime.as_secs())),
             ("moving_slots", json!(map.as_ref().map(|map| map.slots().filter(|slot| map.is_moving(slot)).count()))),
             ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
+            ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
+            ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
             ("links", peers.map(|peer| describe_link(&peer, syncs.get(&peer.name))).collect()),
         ];
         fields.into_iter().chain(self.describe_disk()).map(|(name, value)| (name.into(), value)).collect()

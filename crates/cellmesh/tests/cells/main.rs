@@ -3,6 +3,7 @@
 mod bad_input;
 mod checkers;
 mod clocks;
+mod collection;
 mod data;
 mod disks;
 mod growth;

@@ -13,6 +13,8 @@ use crate::Mesh;
 
 /// The wait is saved this many times on its way, so a restart makes it only a little longer.
 const SAVES_PER_WAIT: u32 = 64;
+/// The most cells that the map names for one roll call.
+const LATE_CELLS_MAX: usize = 8;
 
 pub(super) struct Keeper {
     pub stretch: Stretch,
@@ -38,6 +40,9 @@ pub(super) struct RollCall {
     purpose: Purpose,
     dot: Dot,
     waiting_for: Vec<CellId>,
+    /// Those of them that the map is to name, and since when.
+    named: Vec<CellId>,
+    named_at: Duration,
     has_all_reports: bool,
     has_asked_to_close: bool,
 }
@@ -93,9 +98,26 @@ impl Mesh {
             self.wake_by(self.now.uptime + self.config.retry_pause_max);
             None
         });
-        let roll_call = if let Step::Calling(call) = &keeper.step { Some(call.dot) } else { None };
-        let step = step.or((range.rounds.roll_call != roll_call).then_some(RoundStep::Call(roll_call)))?;
+        let step = step.or_else(|| self.announce_call(&mut keeper.step, range))?;
         Some((Claim { stretch: range.stretch, version: range.list_version }, step))
+    }
+
+    /// The step that brings the map's roll call in line with the keeper's, unless it is already.
+    fn announce_call(&mut self, step: &mut Step, range: &Range) -> Option<RoundStep> {
+        let Step::Calling(call) = step else { return range.rounds.roll_call.map(|_| RoundStep::Call(None)) };
+        if range.rounds.roll_call != Some(call.dot) {
+            return Some(RoundStep::Call(Some(call.dot)));
+        }
+        // Every cell hears of each change to the map, so the names change seldom.
+        let late = &call.waiting_for[..call.waiting_for.len().min(LATE_CELLS_MAX)];
+        if range.rounds.late != call.named {
+            return Some(RoundStep::Late(call.named.clone()));
+        }
+        if late != call.named && self.has_passed(call.named_at + self.config.rounds.survey_gap) {
+            (call.named, call.named_at) = (late.to_vec(), self.now.uptime);
+            return Some(RoundStep::Late(call.named.clone()));
+        }
+        None
     }
 
     /// Takes up the round that this run asked for, and gives up one that the map no longer bears out.
@@ -205,8 +227,9 @@ impl Mesh {
 
     fn call_roll(&mut self, range: &Range, purpose: Purpose) -> Result<Step, Refusal> {
         let dot = self.replica.write_nothing(&range.stretch.positions())?;
-        let waiting_for = Vec::new();
-        Ok(Step::Calling(RollCall { purpose, dot, waiting_for, has_all_reports: false, has_asked_to_close: false }))
+        let (waiting_for, named, has_all_reports, has_asked_to_close) = Default::default();
+        let named_at = self.now.uptime;
+        Ok(Step::Calling(RollCall { purpose, dot, waiting_for, named, named_at, has_all_reports, has_asked_to_close }))
     }
 
     /// Once every replica has reported and this cell covers the reports, returns the earliest of their clocks.

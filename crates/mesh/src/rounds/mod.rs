@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Change, Stretch};
-use serde::Serialize;
 
 use self::keeper::Keeper;
 use self::progress::Progress;
@@ -62,7 +61,7 @@ impl Default for RoundsConfig {
 }
 
 /// What a keeper is doing in one range, other than resting.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoundStatus {
     /// The map range.
     pub stretch: Stretch,

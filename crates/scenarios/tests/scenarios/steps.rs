@@ -83,7 +83,7 @@ impl World {
             ("hear", _) => cells.iter().for_each(|&cell| self.hear(cell)),
             ("talk", &[one, other]) => self.talk(one, other),
             ("dark", &[cell]) => self.hang_up(cell),
-            ("commit", &[cell]) => self.commit(cell, |step| matches!(step, RoundStep::Call(_))),
+            ("commit", &[cell]) => self.commit(cell, |step| matches!(step, RoundStep::Call(_) | RoundStep::Late(_))),
             ("hold", &[cell]) => self.change(&Change::Hold(self.name(cell), self.range().stretch)).then_some(())?,
             ("release", &[cell]) => {
                 self.change(&Change::Release(self.name(cell), self.range().stretch)).then_some(())?
