@@ -132,18 +132,18 @@ def loaded(options: Options, link: str, load: str) -> str:
 
 
 def idle(options: Options, link: str, _: str) -> str:
-    report, _, ip_bytes = run(options, link, "idle", options.seconds)
+    report, _started, ip_bytes = run(options, link, "idle", options.seconds)
     return f"{ip_bytes * 86400 / (options.seconds - WARM_UP_SECONDS) / 1e6:.1f} MB a day, links {report['links']}"
 
 
 def cut(options: Options, link: str, _: str) -> str:
     """A link is in use again when a request that was sent after its return reaches the other side."""
-    report, started, _ = run(options, link, "calm", int(sum(CUTS[-1])) + 10, CUTS)
+    report, started, _ip_bytes = run(options, link, "calm", int(sum(CUTS[-1])) + 10, CUTS)
     one_way = LINKS[link][1] / 2
     delays = []
     for start, length in CUTS:
         back = started + start + length
-        answered = next(at for at, round_trip_ms, _ in report["answers"] if at - round_trip_ms / 1000 >= back)
+        answered = next(at for at, round_trip_ms, _bytes in report["answers"] if at - round_trip_ms / 1000 >= back)
         delays.append(f"{answered - one_way - back:.1f} s after a cut of {length} s")
     return "in use " + ", ".join(delays)
 

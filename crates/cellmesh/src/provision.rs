@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use cellmesh_crdt::CellId;
-use cellmesh_settings::{ClusterFile, provision, update};
+use cellmesh_settings::{ClusterFile, User, provision, update};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -30,6 +30,9 @@ pub struct RenewArguments {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     let cluster = ClusterFile::load(&arguments.file)?;
+    // Found here, a slip in the rules costs a moment; on a ship it would keep the cell from starting.
+    let users: Vec<User> = cluster.users.iter().map(User::from).collect();
+    cellmesh_server::users(&users).with_context(|| arguments.file.display().to_string())?;
     let provisioned = provision(&cluster, &arguments.out)?;
     for name in &provisioned.added {
         println!("wrote {}", arguments.out.join(name.as_str()).display());

@@ -44,7 +44,7 @@ impl Cell {
         let network = network(&options.folder, &settings)?;
         let lock = options.folder.lock()?;
         let entry = settings.cell();
-        let users = clients::users(&settings)?;
+        let users = clients::users(&settings.users)?;
         let client_ports = ClientPorts::bind(&settings, &options.folder).await?;
         let peer_listener = listen_if_set(entry.peer_bind_address().as_ref(), "other cells").await?;
         let http_listener = listen_if_set(entry.http.as_ref(), "HTTP").await?;

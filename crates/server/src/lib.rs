@@ -16,6 +16,7 @@ mod storage;
 mod sync;
 
 pub use cell::{Cell, Options};
+pub use clients::users;
 pub use clock::Clock;
 pub use control::{Channel, Report, Request};
 pub use mesh::MeshHandle;

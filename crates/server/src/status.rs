@@ -85,11 +85,11 @@ impl Host for CellHost {
 fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {
     let (seconds, sync) = (peer.since.elapsed().as_secs(), sync.copied().unwrap_or_default());
     match &peer.link {
-        None => json!({"cell": peer.name, "up": false, "seconds": seconds, "failure": peer.failure}),
+        None => json!({"cell": peer.name, "up": false, "since_seconds": seconds, "failure": peer.failure}),
         Some(link) => json!({
             "cell": peer.name,
             "up": true,
-            "seconds": seconds,
+            "since_seconds": seconds,
             "round_trip_ms": link.round_trip().as_millis() as u64,
             "caught_up": sync.caught_up,
             "outgoing_bytes": sync.outgoing.bytes,

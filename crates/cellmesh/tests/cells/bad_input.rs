@@ -49,6 +49,7 @@ async fn a_wrong_cluster_file_names_its_mistake_and_writes_nothing() -> Result<(
     let cases = [
         (format!("copys = 3\n{cell}"), "copys"),
         (format!("horizon = 'soon'\n{cell}"), "horizon"),
+        (format!("{cell}[[user]]\nname = 'clerk'\npassword = 'x'\nrules = '+@raed'"), "@raed"),
         (cell.replace("core", "cloud"), "cloud"),
         (cell.replace("127.0.0.1:7379", "192.0.2.1:7379"), "password"),
         (cell.replace("peer = '127.0.0.1:7400'", ""), "peer"),

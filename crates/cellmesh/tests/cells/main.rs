@@ -13,6 +13,7 @@ mod moves;
 mod operations;
 mod page;
 mod redis_crate;
+mod stolen;
 mod transfer;
 mod up;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use cellmesh_session::{Account, Connection, Service, Users};
-use cellmesh_settings::{CellFolder, CellSettings};
+use cellmesh_settings::{CellFolder, CellSettings, User};
 use parking_lot::Mutex;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -27,8 +27,9 @@ const CERTIFICATE_FILE: &str = "client-tls.pem";
 /// Accepting fails while the process is out of file descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
-pub(crate) fn users(settings: &CellSettings) -> Result<Users> {
-    let accounts = settings.users.iter().cloned().map(|user| Account {
+/// Fails if a user's rules have a word that means nothing.
+pub fn users(users: &[User]) -> Result<Users> {
+    let accounts = users.iter().cloned().map(|user| Account {
         name: user.name,
         rules: user.rules,
         verify: Box::new(move |password| user.password.verify(password)),

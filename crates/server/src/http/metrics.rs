@@ -37,7 +37,7 @@ const OF_CELL: [Metric; 17] = [
 
 const OF_LINK: [Metric; 6] = [
     ("link_up", "up", Gauge, "1 while the link is up."),
-    ("link_state_seconds", "seconds", Gauge, "Time since the link came up or went down."),
+    ("link_state_seconds", "since_seconds", Gauge, "Time since the link came up or went down."),
     ("link_round_trip_seconds", "round_trip_ms", Gauge, "The link's round trip without queues."),
     ("link_outgoing_bytes", "outgoing_bytes", Gauge, "The backlog towards the peer."),
     ("link_incoming_bytes", "incoming_bytes", Gauge, "The backlog from the peer."),

@@ -110,8 +110,8 @@ function linkState(cell, link, status) {
   if (cell.standing === "retired") return [5, "quiet", "retired"];
   if (!link) return [4, "quiet", "no direct link"];
   if (link.up) return link.backlog_seconds > 0 ? [1, "busy", "merging"] : [2, "good", "linked"];
-  const since = new Date(Date.now() - link.seconds * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  return [0, "bad", `dark for ${duration(link.seconds)}, since ${since}`];
+  const since = new Date(Date.now() - link.since_seconds * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  return [0, "bad", `dark for ${duration(link.since_seconds)}, since ${since}`];
 }
 
 function showCells(status, cells) {
