@@ -26,6 +26,8 @@ pub(crate) struct Publisher {
     pub at_cut: (Arc<Knowledge>, u64),
     /// Whether history is left empty, because no link will read it.
     discards_history: bool,
+    /// Whether something other than a link reads it, so that it is kept all the same.
+    is_followed: bool,
     /// By the first position of their range.
     writes: BTreeMap<u64, Writes>,
     records: Vec<Record>,
@@ -50,7 +52,8 @@ impl Publisher {
             match entry.head {
                 Head::Write { actor, ranges, .. } => {
                     for range in ranges {
-                        let delta = if self.discards_history { None } else { keys.next().transpose()? };
+                        let delta =
+                            if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
                         self.writes_to(range, Dot { actor, sequence: entry.sequence }).extend(delta);
                     }
                 }
@@ -177,7 +180,8 @@ impl Replica {
         let knowledge = (!records.is_empty()).then(|| Arc::new(publisher.knowledge.clone()));
 
         let mut history = self.history.write();
-        let expelled = history.extend(records, if publisher.discards_history { 0 } else { self.config.history_bytes });
+        let is_unread = publisher.discards_history && !publisher.is_followed;
+        let expelled = history.extend(records, if is_unread { 0 } else { self.config.history_bytes });
         let outdated = knowledge.map(|knowledge| std::mem::replace(&mut history.published.knowledge, knowledge));
         history.published.lsn = lsn;
         drop(history);
@@ -193,6 +197,11 @@ impl Replica {
     /// Says whether any link may tail history. A cell with no peers saves the work of keeping it.
     pub fn keep_history(&self, keep: bool) {
         self.publisher.lock().discards_history = !keep;
+    }
+
+    /// Says whether keyspace notifications read history, whatever links do.
+    pub fn follow_history(&self, is_followed: bool) {
+        self.publisher.lock().is_followed = is_followed;
     }
 
     /// Syncs and publishes all that is in the log.

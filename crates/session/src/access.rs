@@ -217,6 +217,12 @@ impl User {
         if is_allowed { Ok(()) } else { Err("NOPERM No permissions to access a key".into()) }
     }
 
+    /// As in Redis, a pattern is allowed only if a rule spells it, or allows all.
+    pub fn may_subscribe(&self, name: &[u8], is_pattern: bool) -> bool {
+        let allows = |rule: &[u8]| if is_pattern { rule == b"*" || rule == name } else { glob_matches(rule, name) };
+        self.channels.iter().any(|rule| allows(rule.as_bytes()))
+    }
+
     pub fn may_use_all_keys(&self, writes: bool) -> bool {
         self.keys.iter().any(|rule| rule.pattern == "*" && if writes { rule.writes } else { rule.reads })
     }

@@ -25,6 +25,10 @@ pub struct Config {
     pub commands_per_poll_max: usize,
     /// Commands of one connection that wait for other cells. The rest of its pipeline waits in its buffer.
     pub awaited_replies_max: usize,
+    /// Channels and patterns of one connection.
+    pub subscriptions_max: usize,
+    /// A subscriber with this much unsent is closed.
+    pub notification_bytes_max: usize,
     /// Keys that one step of a scan looks at.
     pub scan_page_keys_max: usize,
     /// Keys for which a session remembers exactly what a peer showed it. For the others it waits for a little more.
@@ -75,6 +79,8 @@ impl Default for Config {
             buffered_bytes_free: 64 << 10,
             commands_per_poll_max: 1024,
             awaited_replies_max: 1024,
+            subscriptions_max: 10_000,
+            notification_bytes_max: 32 << 20,
             scan_page_keys_max: 1000,
             recent_keys_max: 128,
             checkpoint_interval: Duration::from_millis(10),

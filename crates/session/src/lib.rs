@@ -16,6 +16,7 @@ mod config;
 mod connection;
 mod forward;
 mod host;
+mod notify;
 mod service;
 mod work;
 

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 
 use crate::forward::{Answers, Router};
+use crate::notify::Notifier;
 use crate::work::Executor;
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
@@ -35,6 +36,7 @@ pub struct Service {
     pub(crate) config: Config,
     pub(crate) executor: Arc<Executor>,
     pub(crate) router: Mutex<Router>,
+    pub(crate) notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
 }
 
@@ -56,7 +58,7 @@ impl Service {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
         let router = Mutex::new(Router::new(config, executor.clone()));
-        Ok(Arc::new(Self { config, executor, router, counts: Counts::default() }))
+        Ok(Arc::new(Self { config, executor, router, notifier: Mutex::default(), counts: Counts::default() }))
     }
 
     /// Follows a new map, or a change in what the replica serves.
@@ -93,6 +95,11 @@ impl Service {
     /// Runs the timers of forwarding, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         self.router.lock().poll(waker, now)
+    }
+
+    /// Tells subscribers of new history. While it returns true, call it again whenever the replica has published.
+    pub fn poll_notifications(&self, waker: &Waker, now: Now) -> bool {
+        self.notifier.lock().poll(&self.executor, waker, now)
     }
 
     /// Ages and deletes `MESH ONCE` tokens. Call it about once a minute. It reads the disk.

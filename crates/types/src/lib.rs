@@ -10,6 +10,7 @@ mod commands;
 mod copy;
 mod edge;
 mod entry;
+mod events;
 mod expiry;
 mod failure;
 mod glob;
@@ -27,6 +28,7 @@ mod value;
 
 pub use command::{Command, KeyNames};
 pub use copy::KeyCopy;
+pub use events::events;
 pub use expiry::{EXPIRY_UNIT, deadline_ms, delete_expired};
 pub use glob::glob_matches;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};

@@ -19,6 +19,7 @@ use socket::Socket;
 use tokio::net::{TcpListener, TcpStream};
 use worker::Worker;
 
+use crate::forward::notifying_waker;
 use crate::listen::listen;
 use crate::{Clock, Storage};
 
@@ -91,11 +92,23 @@ impl ClientPorts {
         clock: Clock,
         threads: usize,
     ) -> Option<Arc<ClientTls>> {
+        tokio::spawn(notify_subscribers(service.clone(), storage.clone(), clock));
         let pool = Arc::new(Pool { service, storage, clock, threads, workers: Mutex::default() });
         tokio::spawn(pool.clone().accept(self.plain, None));
         let (listener, tls) = self.secure?;
         tokio::spawn(pool.accept(listener, Some(tls.clone())));
         Some(tls)
+    }
+}
+
+async fn notify_subscribers(service: Arc<Service>, storage: Storage, clock: Clock) {
+    let ((woken, waker), mut published) = (notifying_waker(), storage.watch_published());
+    loop {
+        let has_subscribers = service.poll_notifications(&waker, clock.now());
+        tokio::select! {
+            _ = published.changed(), if has_subscribers => {}
+            () = woken.notified() => tokio::task::yield_now().await,
+        }
     }
 }
 

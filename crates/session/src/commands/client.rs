@@ -8,8 +8,11 @@ use super::{SYNTAX, error, integer, keyword, quoted, unknown_subcommand, wrong_a
 use crate::access::DEFAULT_USER;
 use crate::connection::{Next, Session};
 
-pub(super) fn ping(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+pub(super) fn ping(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     match args {
+        [] | [_] if session.is_listening_only() => {
+            Ok(Reply::Array(vec![Reply::bulk("pong"), Reply::bulk(args.first().copied().unwrap_or_default())]).into())
+        }
         [] => Ok(Reply::status("PONG").into()),
         [message] => Ok(Reply::bulk(message).into()),
         _ => Err(wrong_arity("ping")),

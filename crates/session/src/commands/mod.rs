@@ -5,6 +5,7 @@ mod keyspace;
 mod mesh;
 mod once;
 mod server;
+mod subscribe;
 mod transaction;
 mod wait;
 
@@ -15,6 +16,8 @@ use cellmesh_resp::{Reply, parse_integer};
 use cellmesh_types::Command;
 use itertools::Itertools;
 pub(crate) use mesh::{MapCommand, propose};
+pub(crate) use once::Batch;
+pub(crate) use subscribe::Subscriptions;
 pub(crate) use transaction::Transaction;
 
 use crate::access::Action;
@@ -48,6 +51,7 @@ pub(crate) struct Builtin {
 
 const CONNECTION: [&str; 2] = ["connection"; 2];
 const TRANSACTION: [&str; 2] = ["transaction"; 2];
+const PUBSUB: [&str; 2] = ["pubsub"; 2];
 const ADMIN: [&str; 2] = ["admin", "dangerous"];
 const READ_KEYS: [&str; 2] = ["read", "keyspace"];
 const WRITE_KEYS: [&str; 2] = ["write", "dangerous"];
@@ -72,6 +76,14 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("config", -2, ADMIN, Timing::Anytime, server::config),
     Builtin::new("info", -1, ["dangerous"; 2], Timing::Anytime, server::info),
     Builtin::new("time", 1, CONNECTION, Timing::Anytime, server::time),
+    Builtin::new("subscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, false)),
+    Builtin::new("psubscribe", -2, PUBSUB, Timing::Alone, |session, args, _| subscribe::subscribe(session, args, true)),
+    Builtin::new("unsubscribe", -1, PUBSUB, Timing::Alone, |session, args, _| {
+        subscribe::unsubscribe(session, args, false)
+    }),
+    Builtin::new("punsubscribe", -1, PUBSUB, Timing::Alone, |session, args, _| {
+        subscribe::unsubscribe(session, args, true)
+    }),
     Builtin::new("scan", -2, READ_KEYS, Timing::Alone, keyspace::scan),
     Builtin::new("keys", 2, ["read", "dangerous"], Timing::Alone, keyspace::keys),
     Builtin::new("randomkey", 1, READ_KEYS, Timing::Alone, keyspace::random_key),
@@ -130,6 +142,10 @@ impl Builtin {
 
 /// Runs a builtin, or queues any command of a transaction. `data` is the data command of that name, if there is one.
 pub(crate) fn run(session: &mut Session, data: Option<&'static Command>, args: &[&[u8]], now: Now) -> Next {
+    if session.is_listening_only() && !subscribe::ALLOWED.contains(&&*keyword(args[0])) {
+        let allowed = "only (P)SUBSCRIBE / (P)UNSUBSCRIBE / PING / QUIT / RESET are allowed in this context";
+        return Reply::error(format!("ERR Can't execute '{}': {allowed}", keyword(args[0]))).into();
+    }
     if let Some(command) = data {
         return transaction::queue_command(session, command, args).into();
     }
@@ -175,6 +191,9 @@ fn wrong_arity(name: &str) -> Reply {
 fn unknown_command(args: &[&[u8]]) -> Reply {
     if args[0].eq_ignore_ascii_case(b"watch") {
         return error("ERR WATCH is not supported: other cells write too, so it could not act as a lock");
+    }
+    if args[0].eq_ignore_ascii_case(b"publish") {
+        return error("ERR PUBLISH is not supported: channels carry only keyspace notifications");
     }
     let first_args = args[1..].iter().take(8).map(|arg| format!("'{}' ", quoted(arg))).join("");
     Reply::error(format!("ERR unknown command '{}', with args beginning with: {first_args}", quoted(args[0])))

@@ -3,26 +3,25 @@
 //! A token is bound to one replica on this cell's disk before the write leaves. It moves to another replica only
 //! when the first says, from the same disk, that it never ran the write.
 
+use std::collections::BTreeSet;
+
 use cellmesh_crdt::{Blob, Now, probe};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
+use itertools::Itertools;
 
 use super::transaction::{self, Transaction};
-use super::{error, wrong_arity};
+use super::{Builtin, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Binding, Recalled, Work};
+use crate::work::{Binding, Recalled, Work, encode_reply};
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
     let name = call.first().ok_or_else(|| wrong_arity("mesh|once"))?;
-    let bytes_max = session.service.config.token_bytes_max;
-    if token.len() > bytes_max {
-        return Err(Reply::error(format!("ERR a token is longer than the limit of {bytes_max} bytes")));
-    }
     if call.len() == 1 && name.eq_ignore_ascii_case(b"exec") {
-        return transaction::exec_with(session, Some((*token).into()), now);
+        return transaction::exec_with(session, Some(admit_token(session, token)?), now);
     }
     if session.transaction.is_some() {
         return Err(transaction::refuse(session, error("ERR in a transaction, only EXEC takes a token")));
@@ -31,26 +30,71 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if !command.is_write {
         return Ok(session.run_data(command, call, now));
     }
-    let mut script = Transaction::default();
+    let (token, job) = prepare(session, token, command, call)?;
+    Ok(start(session, token, job, now))
+}
+
+fn admit_token(session: &Session, token: &[u8]) -> Result<Blob, Reply> {
+    let bytes_max = session.service.config.token_bytes_max;
+    let too_long = || Reply::error(format!("ERR a token is longer than the limit of {bytes_max} bytes"));
+    (token.len() <= bytes_max).then(|| token.into()).ok_or_else(too_long)
+}
+
+fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -> Result<(Blob, Job), Reply> {
+    let (token, mut script) = (admit_token(session, token)?, Transaction::default());
     script.add_command(command, call, &session.admit(command, call)?);
-    Ok(start(session, (*token).into(), script.into_job(false, Some((*token).into())), now))
+    Ok((token.clone(), script.into_job(false, Some(token))))
 }
 
 pub(super) fn start(session: &mut Session, token: Blob, job: Job, now: Now) -> Next {
     let executor = session.service.executor.clone();
-    if session.is_local(&job.positions) && executor.tokens.claim(&token) {
+    if session.is_local(&job.positions) && executor.tokens.claim([&token]) {
         let is_unbound = executor.tokens.binding(&token).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
-        executor.tokens.release(&token);
+        executor.tokens.release([&token]);
         if let Some(Ok(outcome)) = outcome {
             return session.reply_with(outcome);
         }
     }
-    if session.is_settled() { session.task(|port| forward(port, token, job)) } else { Next::Later }
+    if !session.is_settled() {
+        return Next::Later;
+    }
+    session.once_batch.add(token, job);
+    Next::Queued
 }
 
-/// Keeps other connections off a token until it is dropped.
-struct Claim<'a>(&'a Port, &'a Blob);
+/// Pipelined writes with distinct tokens. They share one sync here and one round trip.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    writes: Vec<(Blob, Job)>,
+    tokens: BTreeSet<Blob>,
+    request_bytes: usize,
+}
+
+impl Session {
+    /// Adds a command to the open batch, if it belongs there.
+    pub fn extend_once_batch(&mut self, args: &[&[u8]]) -> bool {
+        let [mesh, once, token, call @ ..] = args else { return false };
+        let is_once = mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once");
+        let is_allowed =
+            is_once && self.user.as_ref().is_some_and(|user| user.check(Builtin::mesh_action(once)).is_ok());
+        let command =
+            call.first().and_then(|name| Command::find(name)).filter(|command| is_allowed && command.is_write);
+        let Some(Ok((token, job))) = command.map(|command| prepare(self, token, command, call)) else { return false };
+        let batch = &self.once_batch;
+        // A write over several ranges keeps its place only by running alone.
+        let keeps_order = [&batch.writes[0].1, &job].iter().all(|job| self.is_one_range(&job.positions));
+        let fits =
+            keeps_order && batch.request_bytes < self.service.config.output_bytes_max && !batch.tokens.contains(&token);
+        if fits {
+            self.once_batch.add(token, job);
+        }
+        fits
+    }
+}
+
+/// Keeps other connections off some tokens until it is dropped.
+struct Claim<'a>(&'a Port, &'a BTreeSet<Blob>);
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
@@ -58,37 +102,85 @@ impl Drop for Claim<'_> {
     }
 }
 
-async fn forward(port: Port, token: Blob, job: Job) -> Result<Ending, Failure> {
-    let executor = &port.service.executor;
-    while !executor.tokens.claim(&token) {
-        port.sleep(port.service.config.tick).await;
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
     }
-    let _claim = Claim(&port, &token);
 
-    if let (Recalled::Reply(reply), lsn) =
-        executor.tokens.recall(&executor.cell, &token, port.protocol, &executor.view.load())?
-    {
-        return Ok(Ending::Encoded(reply, lsn));
+    fn add(&mut self, token: Blob, job: Job) {
+        self.request_bytes += job.work.request_bytes();
+        self.tokens.insert(token.clone());
+        self.writes.push((token, job));
     }
-    if let Some(binding) = executor.tokens.binding(&token)? {
-        if let Some(reply) = recall(&port, &token, &job, binding).await? {
-            return Ok(Ending::Encoded(reply, Lsn::default()));
+
+    pub async fn forward(self, port: Port) -> Result<Ending, Failure> {
+        while !port.service.executor.tokens.claim(&self.tokens) {
+            port.sleep(port.service.config.tick).await;
         }
-        executor.tokens.unbind(&token)?;
+        let _claim = Claim(&port, &self.tokens);
+        let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
+        for (token, job) in &self.writes {
+            let earlier = earlier_reply(&port, token, job).await;
+            lsn = lsn.max(earlier.as_ref().map_or(lsn, |(_, lsn)| *lsn));
+            outcomes.push(earlier.map(|(reply, _)| reply).transpose());
+        }
+        let new = self.writes.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_none()).map(|(write, _)| write);
+        let mut sent = send(&port, new.collect()).await.into_iter();
+        let replies = outcomes.into_iter().filter_map(|earlier| earlier.or_else(|| sent.next()));
+        let replies = replies.map(|reply| reply.unwrap_or_else(|failure| encode_reply(&failure.into(), port.protocol)));
+        Ok(Ending::Encoded(replies.flat_map(|reply| reply.to_vec()).collect_vec().into(), lsn))
     }
-    let mut outcome = port.run(job.choice()).await;
-    while let Outcome::Chosen(cell) = outcome {
-        let lsn = executor.tokens.bind(&token, &cell, &executor.view.load(), port.now())?;
-        port.synced(lsn).await?;
-        outcome = port.run(Job { goal: Goal::RunAt(cell), ..job.clone() }).await;
-    }
-    if matches!(&outcome, Outcome::Failed(failure) if *failure != Failure::Uncertain) {
-        executor.tokens.unbind(&token)?;
-    }
-    Ok(Ending::Encoded(outcome.into_reply()?, Lsn::default()))
 }
 
-/// The reply of an earlier try, or none if that surely did not run.
+/// The reply of an earlier try, if there was one that ran, and the place in the log that it waits for.
+async fn earlier_reply(port: &Port, token: &Blob, job: &Job) -> Result<(Option<Blob>, Lsn), Failure> {
+    let executor = &port.service.executor;
+    let (recalled, lsn) = executor.tokens.recall(&executor.cell, token, port.protocol, &executor.view.load())?;
+    if let Recalled::Reply(reply) = recalled {
+        return Ok((Some(reply), lsn));
+    }
+    let Some(binding) = executor.tokens.binding(token)? else { return Ok((None, Lsn::default())) };
+    let reply = recall(port, token, job, binding).await?;
+    if reply.is_none() {
+        executor.tokens.unbind(token)?;
+    }
+    Ok((reply, Lsn::default()))
+}
+
+/// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.
+async fn send(port: &Port, writes: Vec<&(Blob, Job)>) -> Vec<Result<Blob, Failure>> {
+    let executor = &port.service.executor;
+    let mut outcomes = port.run_all(writes.iter().map(|(_, job)| job.choice()).collect()).await;
+    loop {
+        let chosen = outcomes.iter().enumerate().filter_map(|(index, outcome)| match outcome {
+            Outcome::Chosen(cell) => Some((index, cell.clone())),
+            Outcome::Done { .. } | Outcome::Failed(_) => None,
+        });
+        let (indexes, cells): (Vec<_>, Vec<_>) = chosen.unzip();
+        if indexes.is_empty() {
+            break;
+        }
+        let bindings = indexes.iter().map(|index| &writes[*index].0).zip(&cells);
+        let bound = executor.tokens.bind(bindings, &executor.view.load(), port.now());
+        let jobs =
+            indexes.iter().zip(cells).map(|(index, cell)| Job { goal: Goal::RunAt(cell), ..writes[*index].1.clone() });
+        let jobs = jobs.collect();
+        let later = match async { port.synced(bound?).await }.await {
+            Ok(()) => port.run_all(jobs).await,
+            Err(failure) => vec![Outcome::Failed(failure); indexes.len()],
+        };
+        indexes.into_iter().zip(later).for_each(|(index, outcome)| outcomes[index] = outcome);
+    }
+    for ((token, _), outcome) in writes.iter().zip(&outcomes) {
+        if matches!(outcome, Outcome::Failed(failure) if *failure != Failure::Uncertain) {
+            // A binding that stays only makes the next try ask first.
+            drop(executor.tokens.unbind(token));
+        }
+    }
+    outcomes.into_iter().map(Outcome::into_reply).collect()
+}
+
+/// What the cell that a token was bound to replied, or none if the write surely did not run.
 async fn recall(port: &Port, token: &Blob, job: &Job, binding: Binding) -> Result<Option<Blob>, Failure> {
     if binding.cell == port.service.executor.cell {
         return Ok(None);

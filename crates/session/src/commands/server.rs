@@ -62,6 +62,7 @@ pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         ("databases", "1".into()),
         ("maxclients", config.connections_max.to_string()),
         ("maxmemory-policy", "noeviction".into()),
+        ("notify-keyspace-events", "AKE".into()),
         ("proto-max-bulk-len", config.request.arg_bytes_max.to_string()),
         ("save", String::new()),
         ("timeout", "0".into()),
@@ -73,6 +74,8 @@ pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
             let found = settings.into_iter().filter(|(name, _)| is_wanted(name));
             Ok(Reply::Map(found.map(|(name, value)| (Reply::bulk(name), Reply::bulk(value))).collect()).into())
         }
+        // They are always on, and cost nothing until someone subscribes.
+        ("set", [name, _]) if keyword(name) == "notify-keyspace-events" => Ok(Reply::OK.into()),
         ("set", [_, _, ..]) => Err(error("ERR settings cannot be changed over a connection")),
         _ => Err(unknown_subcommand("CONFIG", args[0])),
     }

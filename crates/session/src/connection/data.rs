@@ -74,7 +74,7 @@ impl Session {
         self.is_settled() || self.is_one_range(positions) || self.is_local(positions)
     }
 
-    fn is_one_range(&self, positions: &[Position]) -> bool {
+    pub fn is_one_range(&self, positions: &[Position]) -> bool {
         positions.iter().map(|position| self.table.index_of(*position)).all_equal()
     }
 

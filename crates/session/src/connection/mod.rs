@@ -109,6 +109,7 @@ impl Connection {
                     self.needs_input = true;
                     break;
                 }
+                Err(_) if !self.session.once_batch.is_empty() => self.session.start_once_batch(waker, now),
                 Err(error) => self.session.close_with(&Reply::error(format!("ERR {error}"))),
             }
             count += 1;

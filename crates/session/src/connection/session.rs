@@ -18,7 +18,7 @@ use super::task::{Ending, Port, Progress, Task};
 use super::writes::Writes;
 use crate::Service;
 use crate::access::User;
-use crate::commands::{self, Transaction};
+use crate::commands::{self, Batch, Subscriptions, Transaction};
 use crate::forward::{Failure, Goal, Job, Outcome, SessionId, Table, Ticket};
 
 /// What a session's reads do when a backlog may hold a newer value.
@@ -55,6 +55,9 @@ pub(crate) struct Session {
     pub name: Option<Blob>,
     pub read_mode: ReadMode,
     pub transaction: Option<Transaction>,
+    pub subscriptions: Subscriptions,
+    /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
+    pub once_batch: Batch,
     pub writes: Writes,
     pub replies: Replies,
     /// The table that commands run by. It changes only while nothing is outstanding, or a later command could run
@@ -85,6 +88,8 @@ impl Session {
             name: None,
             read_mode: ReadMode::default(),
             transaction: None,
+            subscriptions: Subscriptions::default(),
+            once_batch: Batch::default(),
             writes: Writes::default(),
             replies: Replies::new(service.config.output_bytes_max),
             table: service.executor.table.load_full(),
@@ -114,9 +119,10 @@ impl Session {
     }
 
     pub fn close_with(&mut self, reply: &Reply) {
+        (self.is_closing, self.transaction) = (true, None);
+        self.drop_subscriptions();
         self.replies.push(reply, self.protocol);
         self.replies.end_batch();
-        (self.is_closing, self.transaction) = (true, None);
     }
 
     pub fn is_closing(&self) -> bool {
@@ -133,7 +139,9 @@ impl Session {
     }
 
     pub fn buffered_bytes(&self) -> usize {
-        self.replies.buffered_bytes() + self.transaction.as_ref().map_or(0, Transaction::bytes)
+        self.replies.buffered_bytes()
+            + self.transaction.as_ref().map_or(0, Transaction::bytes)
+            + self.subscriptions.bytes()
     }
 
     #[inline]
@@ -165,6 +173,10 @@ impl Session {
     }
 
     pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+        if !self.once_batch.is_empty() {
+            self.start_once_batch(waker, now);
+        }
+        self.collect_messages(waker);
         if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
             self.service.router.lock().handle_late_answers(&self.table, now);
         }
@@ -181,8 +193,19 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
+        if !self.once_batch.is_empty() {
+            let is_added = self.extend_once_batch(args);
+            if !is_added {
+                self.start_once_batch(waker, now);
+                // The batch may have ended at once, and nothing else would bring this command back.
+                waker.wake_by_ref();
+            }
+            return is_added;
+        }
         let next = match Command::find(name) {
-            Some(command) if self.transaction.is_none() => self.run_data(command, args, now),
+            Some(command) if self.transaction.is_none() && !self.is_listening_only() => {
+                self.run_data(command, args, now)
+            }
             command => commands::run(self, command, args, now),
         };
         match next {
@@ -195,6 +218,12 @@ impl Session {
             Next::Later => return false,
         }
         true
+    }
+
+    pub(super) fn start_once_batch(&mut self, waker: &Waker, now: Now) {
+        let batch = std::mem::take(&mut self.once_batch);
+        self.task = Some(Task::new(self.service.clone(), self.protocol, |port| batch.forward(port)));
+        self.poll_task(waker, now);
     }
 
     pub fn task<F>(&self, start: impl FnOnce(Port) -> F) -> Next
@@ -281,6 +310,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
+        self.drop_subscriptions();
         if self.is_known_to_router {
             self.service.router.lock().close(self.id);
         }

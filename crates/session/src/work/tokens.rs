@@ -100,10 +100,18 @@ impl Tokens {
         self.replica.note(&binding_name(token))?.map(|value| Ok(decode(&value)?.1)).transpose()
     }
 
-    /// Saves where a token goes. It may be sent once the returned place in the log is synced.
-    pub fn bind(&self, token: &[u8], cell: &CellId, view: &View, now: Now) -> Result<Lsn, Refusal> {
-        let binding = Binding { cell: cell.clone(), disk: disk_of(cell, view) };
-        self.replica.put_notes(vec![Note { name: binding_name(token), value: Some(self.encode(&binding, now)) }])
+    /// Saves where tokens go. They may be sent once the returned place in the log is synced.
+    pub fn bind<'a>(
+        &self,
+        bindings: impl Iterator<Item = (&'a Blob, &'a CellId)>,
+        view: &View,
+        now: Now,
+    ) -> Result<Lsn, Refusal> {
+        let notes = bindings.map(|(token, cell)| {
+            let binding = Binding { cell: cell.clone(), disk: disk_of(cell, view) };
+            Note { name: binding_name(token), value: Some(self.encode(&binding, now)) }
+        });
+        self.replica.put_notes(notes.collect())
     }
 
     /// Forgets where a token went, once it is sure that it did not run there.
@@ -111,13 +119,19 @@ impl Tokens {
         self.replica.put_notes(vec![Note { name: binding_name(token), value: None }])
     }
 
-    /// Returns false if another connection is working on the token.
-    pub fn claim(&self, token: &Blob) -> bool {
-        self.claimed.lock().insert(token.clone())
+    /// Claims all the tokens, or none if another connection is working on one.
+    pub fn claim<'a>(&self, tokens: impl IntoIterator<Item = &'a Blob> + Copy) -> bool {
+        let mut claimed = self.claimed.lock();
+        let are_free = !tokens.into_iter().any(|token| claimed.contains(token));
+        if are_free {
+            claimed.extend(tokens.into_iter().cloned());
+        }
+        are_free
     }
 
-    pub fn release(&self, token: &Blob) {
-        self.claimed.lock().remove(token);
+    pub fn release<'a>(&self, tokens: impl IntoIterator<Item = &'a Blob>) {
+        let mut claimed = self.claimed.lock();
+        tokens.into_iter().for_each(|token| _ = claimed.remove(token));
     }
 
     /// Saves the running time, and deletes some of the tokens that have had their life.

@@ -1,0 +1,48 @@
+//! Names a change for keyspace notifications. A merged write comes with no command, so the name is read off its items.
+
+use cellmesh_crdt::{KeyDelta, Unit};
+use itertools::Itertools;
+
+use crate::expiry::EXPIRY_UNIT;
+use crate::kind::Kind;
+use crate::number::{Item, Role, is_number_part, number_parts};
+
+const DELETED: &str = "del";
+
+/// The Redis events that describe a change, each once. `exists` says whether the key shows anything now.
+pub fn events(delta: &KeyDelta, exists: impl FnOnce() -> bool) -> Vec<&'static str> {
+    let changes = delta.units.iter().filter_map(change).unique().collect_vec();
+    let has_removed = delta.whole || changes.iter().any(|(_, is_removal)| *is_removal);
+    let is_gone = has_removed && !exists();
+    let named = changes.into_iter().filter(|(name, is_removal)| *name != DELETED && !(*is_removal && delta.whole));
+    let mut names = named.map(|(name, _)| name).collect_vec();
+    if is_gone {
+        names.retain(|name| *name != "json.del");
+        names.push(DELETED);
+    }
+    names
+}
+
+/// The event for one unit, and whether it is a removal. Collection changes no value, and has none.
+fn change(unit: &Unit) -> Option<(&'static str, bool)> {
+    let is_assigned = unit.parts.iter().any(|part| !is_number_part(part) && !part.versions.is_empty());
+    if *unit.name == *EXPIRY_UNIT {
+        return is_assigned.then_some(("expire", false));
+    }
+    let [assigned, incremented, removed] = match Kind::of(unit)? {
+        Kind::String => ["set", "incrby", DELETED],
+        Kind::Document => ["json.set", "json.numincrby", "json.del"],
+        Kind::Hash => ["hset", "hincrby", "hdel"],
+        Kind::Ranked => ["zadd", "zincr", "zrem"],
+        Kind::Set => ["sadd", "sadd", "srem"],
+        Kind::Graph => ["edge.add", "edge.add", "edge.del"],
+    };
+    let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
+    if is_assigned {
+        Some((assigned, false))
+    } else if has(Role::Run) {
+        Some((incremented, false))
+    } else {
+        (!has(Role::Fold) && !has(Role::Anchor) && !has(Role::Mark)).then_some((removed, true))
+    }
+}
