@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Now, Position};
+use cellmesh_crdt::{Blob, Border, Now, Position, Unit};
 use itertools::Itertools;
 
 use crate::store::row::Content;
 use crate::store::{Table, row_key};
-use crate::{Access, Positions, Refusal, Replica, StorageError};
+use crate::{Positions, Refusal, Replica, StorageError};
 
 /// A range with at most this many units is read to find its median. For a larger one the store's estimates will do.
 const EXACT_MEDIAN_UNITS_MAX: usize = 50_000;
@@ -20,15 +20,6 @@ pub struct KeyPage {
     pub keys: Vec<(Position, Blob)>,
     /// Where the next page starts, unless this is the last.
     pub next: Option<Position>,
-}
-
-/// The size of a key as it is stored, before compression.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct KeyInfo {
-    /// The bytes of its units' names and of its payloads.
-    pub value_bytes: usize,
-    /// All other bytes of its units: dots, times, lengths and the names of parts.
-    pub metadata_bytes: usize,
 }
 
 impl Replica {
@@ -72,22 +63,11 @@ impl Replica {
         }
     }
 
-    /// The size of a served key.
-    pub fn key_info(&self, key: &[u8]) -> Result<KeyInfo, Refusal> {
-        let codec = &self.cache.backing.codec;
-        let mut info = KeyInfo::default();
-        self.execute(&[key], Access::Read, Now::default(), |keys, _| {
-            keys[0].scan(&[], &mut |unit| {
-                let mut apart_bytes = 0;
-                let row = codec.encode(&Content::Unit(unit), &mut |_, payload| apart_bytes += payload.len());
-                let versions = unit.parts.iter().flat_map(|part| &part.versions);
-                let payload_bytes: usize = versions.map(|version| version.payload.len()).sum();
-                info.value_bytes += unit.name.len() + payload_bytes;
-                info.metadata_bytes += row.map_or(0, |row| row.len()) + apart_bytes - payload_bytes;
-                ControlFlow::Continue(())
-            });
-        })?;
-        Ok(info)
+    /// The size of a unit as it is stored, with its name and before compression.
+    pub fn stored_bytes(&self, unit: &Unit) -> usize {
+        let mut apart_bytes = 0;
+        let row = self.cache.backing.codec.encode(&Content::Unit(unit), &mut |_, payload| apart_bytes += payload.len());
+        unit.name.len() + row.map_or(0, |row| row.len()) + apart_bytes
     }
 
     /// A sample of the keys that commands used since the last call, each with the number of uses that it stands for.

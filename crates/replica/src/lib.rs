@@ -42,7 +42,7 @@ use std::ops::RangeInclusive;
 use cellmesh_crdt::Position;
 
 pub use accept::Verdict;
-pub use browse::{KeyInfo, KeyPage};
+pub use browse::KeyPage;
 pub use config::Config;
 pub use damage::{mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};

@@ -104,17 +104,19 @@ pub struct KeyInfo {
     pub metadata_bytes: usize,
 }
 
-/// Measures all that this cell keeps of a key, shown or not.
-pub fn key_info(key: &mut dyn Key) -> KeyInfo {
+/// Measures all that this cell keeps of a key, shown or not, given the size that each unit is stored in.
+pub fn key_info(key: &mut dyn Key, stored_bytes: impl Fn(&Unit) -> usize) -> KeyInfo {
     let mut info = KeyInfo::default();
     for_each_unit(key, b"", |unit| {
-        let stored_bytes = postcard::experimental::serialized_size(unit).expect("a unit is plain data");
         let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part)).peekable();
         let is_value = Kind::of(unit).is_some() && (plain_parts.peek().is_some() || value::is_visible(unit, &[]));
-        let payloads = plain_parts.filter_map(|part| value::winner(&part.versions)).map(|winner| winner.payload.len());
+        let payloads = plain_parts.map(|part| match Kind::of(unit) {
+            Some(Kind::Document) => json::text_bytes(part),
+            _ => value::winner(&part.versions).map_or(0, |winner| winner.payload.len()),
+        });
         let value_bytes = if is_value { member_of(unit).len() + payloads.sum::<usize>() } else { 0 };
         info.value_bytes += value_bytes;
-        info.metadata_bytes += stored_bytes - value_bytes;
+        info.metadata_bytes += stored_bytes(unit) - value_bytes;
     });
     info
 }

@@ -64,9 +64,9 @@ async fn count_through_rounds(field_count: usize, pause: Duration, folds: usize)
             for has_folded in [false, true] {
                 let sample = || async {
                     let bytes = metadata_bytes(cluster, "core-1", COUNTER).await?;
-                    // A run takes more than 24 bytes, and a fold leaves one for each writer.
+                    // A run takes more than 18 bytes, and a fold leaves one for each writer.
                     ensure!(
-                        if has_folded { bytes * 4 < most * 3 + 240 } else { bytes > writers * 48 },
+                        if has_folded { bytes * 4 < most * 3 + 240 } else { bytes > writers * 36 },
                         "it has {bytes}"
                     );
                     Ok(bytes)
@@ -105,7 +105,9 @@ async fn remove_beside_a_dark_cell(count: usize) -> Result<()> {
     cluster.run("field-1", command!["INCRBY", COUNTER, 7]).await?;
     cluster.wait_for_reply_everywhere(command!["GET", COUNTER], "7").await?;
     cluster.wait_for_reply_everywhere(command!["SCARD", members], &(count / 2).to_string()).await?;
-    println!("a member takes {} B", metadata_bytes(cluster, "core-1", members).await? as f64 / (count / 2) as f64);
+    let member_bytes = metadata_bytes(cluster, "core-1", members).await? as f64 / (count / 2) as f64;
+    println!("a member takes {member_bytes} B");
+    assert!(member_bytes <= 16.0);
 
     cluster.relay.isolate("field-1", Cut::Reset);
     let removals = (0..count / 2).flat_map(|index| [command!["DEL", key(index)], command!["SREM", members, index]]);
@@ -122,7 +124,7 @@ async fn remove_beside_a_dark_cell(count: usize) -> Result<()> {
     cluster.wait_for("the dark cell to be named", is_named).await?;
     let kept = metadata_bytes(cluster, "core-1", COUNTER).await?;
     println!("a removed counter with one other writer keeps {kept} B");
-    assert!((1..=2 * 48).contains(&kept));
+    assert!((1..=64).contains(&kept));
 
     cluster.relay.rejoin("field-1");
     wait_for_metadata(cluster, COUNTER, 0).await?;

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::{Actor, Blob, Border, Dot, Position, RING};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, KeyInfo, Lsn, Note, Refusal};
+use cellmesh_replica::{Access, Config, Lsn, Note, Refusal};
 
 use crate::support::{Cell, NOW, tiny};
 
@@ -152,7 +152,13 @@ fn a_member_of_a_large_set_has_under_sixteen_bytes_of_metadata() {
     let cell = Cell::open(MemoryDisk::default(), Config::default(), u64::MAX);
     (0..1000).for_each(|member| _ = cell.put("set", &format!("{member:04}"), ""));
     // Sequence numbers from 128 on take two bytes.
-    assert_eq!(cell.key_info(b"set").unwrap(), KeyInfo { value_bytes: 4000, metadata_bytes: 8 * 1000 - 127 });
+    let mut stored_bytes = 0;
+    let mut add = |unit: &_| {
+        stored_bytes += cell.stored_bytes(unit);
+        std::ops::ControlFlow::Continue(())
+    };
+    cell.execute(&[b"set"], Access::Read, Default::default(), |keys, _| keys[0].scan(&[], &mut add)).unwrap();
+    assert_eq!(stored_bytes, 4000 + 8 * 1000 - 127);
 }
 
 #[test]

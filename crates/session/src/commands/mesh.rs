@@ -103,7 +103,9 @@ fn locate(map: &Map, key: &[u8]) -> Value {
 
 fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> {
     check_readable(session, key)?;
-    let info = match session.service.executor.replica.execute(&[key], Access::Read, now, |keys, _| key_info(keys[0])) {
+    let replica = &session.service.executor.replica;
+    let stored_bytes = |unit: &_| replica.stored_bytes(unit);
+    let info = match replica.execute(&[key], Access::Read, now, |keys, _| key_info(keys[0], stored_bytes)) {
         Ok(executed) => {
             session.replies.depend_on(executed.lsn);
             executed.value

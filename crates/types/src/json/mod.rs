@@ -70,6 +70,12 @@ pub(crate) fn is_assignment(part: &Part) -> bool {
     *part.name == *stored::Role::Assigned.at(place::place_of(part))
 }
 
+/// The length of the JSON that shows of a part, if it holds any.
+pub(crate) fn text_bytes(part: &Part) -> usize {
+    let holds_text = is_assignment(part) || *part.name == *stored::Role::Added.at(place::place_of(part));
+    stored::Value::winner(&part.versions).filter(|_| holds_text).map_or(0, |value| value.text.len())
+}
+
 /// The whole document as JSON, unless it shows nothing.
 pub(crate) fn text_of(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
     node::Node::root(&stored::spots(unit, closings)).map(|root| Blob::new(&root.json()))

@@ -58,7 +58,7 @@ proptest! {
     fn a_command_answers_and_writes_nothing_if_it_fails(items in vec(item(), 0..6), commands in vec(command(), 60)) {
         let [mut cell] = cells();
         cell.with_key("k", |key| items.iter().for_each(|(unit, part, payload)| key.put(unit, part, 1, payload[..].into())));
-        cell.with_key("k", |key| (conflicts(key), key_info(key), delete_expired(key, 0)));
+        cell.with_key("k", |key| (conflicts(key), key_info(key, cellmesh_crdt::Unit::content_bytes), delete_expired(key, 0)));
         for words in commands {
             let before = cell.units("k");
             let reply = cell.call(&words.iter().map(|word| word.as_bytes()).collect::<Vec<_>>());
