@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::{cellmesh, start};
 
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
-const FAULTS: &str = "faults --core 3 --copies 2 --field 2 --rate 2000";
+const FAULTS: &str = "faults --core 3 --copies 2 --field 2";
 
 /// Runs a subcommand with a planted bug, or with none, and returns its report.
 async fn report(arguments: &str, bug: &str) -> Result<Value> {
@@ -63,7 +63,8 @@ const LOSS: [&str; 4] =
 
 #[tokio::test]
 async fn the_fault_suite_catches_a_reply_before_the_sync() -> Result<()> {
-    the_fault_suite_catches("reply-before-sync", "kill-all", &LOSS).await
+    // A kill must fall between a reply and its write to the log, and only under heavy load is there nearly always one.
+    the_fault_suite_catches("reply-before-sync", "kill-all --rate 50000", &LOSS).await
 }
 
 #[tokio::test]

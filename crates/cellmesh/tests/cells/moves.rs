@@ -81,7 +81,8 @@ async fn increments_sent_again_with_their_tokens_count_once() -> Result<()> {
             60 => cluster.move_slot(cell, slot, &homes[0], &others[1]).await?,
             _ => {}
         }
-        cluster.wait_for("every increment to be answered", || run_all(&cluster, cell, commands.clone())).await?;
+        let send = |share: &[Command]| run_all(&cluster, cell, share.to_vec());
+        cluster.wait_for("every increment to be answered", || try_join_all(commands.chunks(50).map(send))).await?;
     }
     cluster.wait_for_reply_everywhere("GET stock", "100000").await
 }
