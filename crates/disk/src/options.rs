@@ -86,7 +86,8 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
     let delay = Options::default().get_options_from_string("bottommost_file_compaction_delay=3600");
     let mut options = delay.expect("RocksDB knows the option");
     options.set_block_based_table_factory(&blocks);
-    options.set_compression_type(DBCompressionType::Lz4);
+    // Flushed files are soon compacted, so compressing them would be wasted work.
+    options.set_compression_per_level(&[DBCompressionType::None, DBCompressionType::Lz4]);
     let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };
     options.set_write_buffer_size(memtable_bytes);
     options.set_arena_block_size(256 * KIB);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::Blob;
-use cellmesh_replica::{Batch, RowVisitor, Rows, StorageError, Store, Table};
+use cellmesh_replica::{Batch, Change, RowVisitor, Rows, StorageError, Store, Table};
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{ColumnFamily, DB, ErrorKind, FlushOptions, ReadOptions, Snapshot, WriteBatch, WriteOptions, properties};
@@ -147,25 +147,28 @@ impl Rows for RocksStore {
 
 impl Store for RocksStore {
     fn write(&self, batch: &Batch) -> Result<(), StorageError> {
-        // Rows in order go into a memtable at a fraction of the cost. Their first bytes nearly always decide.
-        let first_bytes = |key: &[u8]| key.first_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
-        let mut changes: Vec<_> =
-            batch.changes.iter().map(|change| (change.table, first_bytes(&change.key), change)).collect();
-        changes.sort_unstable_by(|left, right| {
-            (left.0, left.1).cmp(&(right.0, right.1)).then_with(|| left.2.key.cmp(&right.2.key))
-        });
+        // Rows in order go into a memtable at a fraction of the cost. Their first bytes mostly decide.
+        let prefix = |change: &Change| {
+            let mut bytes = [change.table as u8; 16];
+            bytes[1..]
+                .iter_mut()
+                .zip(change.key.iter().chain(std::iter::repeat(&0)))
+                .for_each(|(to, from)| *to = *from);
+            u128::from_be_bytes(bytes)
+        };
+        let mut changes: Vec<_> = batch.changes().map(|change| (prefix(&change), change)).collect();
+        changes.sort_unstable_by_key(|(prefix, change)| (*prefix, change.key));
 
-        let bytes =
-            batch.changes.iter().map(|change| change.key.len() + change.value.as_ref().map_or(0, Blob::len) + 12);
+        let bytes = changes.iter().map(|(_, change)| change.key.len() + change.value.map_or(0, <[u8]>::len) + 12);
         let mut rows = WriteBatch::with_capacity_bytes(bytes.sum());
         for (table, keys) in &batch.cleared {
             self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..])?;
         }
         let families = Table::ALL.map(|table| family(&self.database, table));
-        for (table, _, change) in changes {
-            match &change.value {
-                Some(value) => rows.put_cf(families[table as usize], &change.key, value),
-                None => rows.delete_cf(families[table as usize], &change.key),
+        for (_, Change { table, key, value }) in changes {
+            match value {
+                Some(value) => rows.put_cf(families[table as usize], key, value),
+                None => rows.delete_cf(families[table as usize], key),
             }
         }
         let mut options = WriteOptions::default();

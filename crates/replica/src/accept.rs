@@ -166,7 +166,7 @@ impl Merge<'_> {
 
         let mut knowledge = replica.knowledge.lock();
         knowledge.raise(&span, upto);
-        let mut tail = replica.tail.lock();
+        let mut tail = replica.lock_tail();
         tail.keep_merged(Merged { origin, keys });
         let appended = replica.append(tail, &body, dirtied_bytes);
         drop(knowledge);

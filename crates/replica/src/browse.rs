@@ -65,9 +65,9 @@ impl Replica {
 
     /// The size of a unit as it is stored, with its name and before compression.
     pub fn stored_bytes(&self, unit: &Unit) -> usize {
-        let mut apart_bytes = 0;
-        let row = self.cache.backing.codec.encode(&Content::Unit(unit), &mut |_, payload| apart_bytes += payload.len());
-        unit.name.len() + row.map_or(0, |row| row.len()) + apart_bytes
+        let (mut row, mut apart) = (Vec::new(), Vec::new());
+        self.cache.backing.codec.encode(&Content::Unit(unit), &mut row, &mut apart);
+        unit.name.len() + row.len() + apart.iter().map(|(_, payload)| payload.len()).sum::<usize>()
     }
 
     /// A sample of the keys that commands used since the last call, each with the number of uses that it stands for.

@@ -132,7 +132,7 @@ impl Replica {
             .filter(|served| (served.range.first, served.range.last) == (range.start().0, range.end().0))
             .ok_or(Refusal::NotServed)?;
         let mut unstored_notes = self.notes.lock();
-        let mut tail = self.tail.lock();
+        let mut tail = self.lock_tail();
         let dot = tail.next_dot([served.index].into_iter());
         let notes = notes_for(dot);
         let head = Head::Write { actor: dot.actor, ranges: smallvec![served.range], notes: notes.clone() };

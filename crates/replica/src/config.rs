@@ -24,6 +24,8 @@ pub struct Config {
     pub segment_bytes_max: usize,
     /// A key with more units than this is stored as one row for each.
     pub units_per_row_max: usize,
+    /// So is a key with more than a few units that take more memory than this, since a change rewrites its row.
+    pub shared_row_bytes_max: usize,
     /// A scan of a key with at most this many units keeps them all in the cache.
     pub units_cached_by_scan_max: u64,
     /// A payload of this size or more is stored apart from its dot.
@@ -47,6 +49,7 @@ impl Config {
             segment_bytes_min: MIB,
             segment_bytes_max: 32 * MIB,
             units_per_row_max: 32,
+            shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
             payload_apart_bytes_min: KIB,
             piece_units_max: 256,

@@ -21,7 +21,7 @@ const COPY_BYTES: usize = 8 << 20;
 
 fn write_note(store: &dyn Store, name: &[u8], value: &impl serde::Serialize) -> Result<(), StorageError> {
     let mut batch = Batch::default();
-    batch.set(Table::Meta, notes::row_key(name), Note::encoding(name, value).value);
+    batch.set(Table::Meta, &notes::row_key(name), Note::encoding(name, value).value.as_deref());
     store.write(&batch)?;
     store.flush()
 }
@@ -46,7 +46,7 @@ pub fn salvage(damaged: &dyn Rows, copy: &dyn Store) -> Result<Vec<Positions>, S
         unreadable: earlier.map_or(Ok(Vec::new()), |ranges| postcard::from_bytes(&ranges))?,
     };
     damaged.scan(Table::Meta, &[][..]..&[u8::MAX][..], &mut |row, value| {
-        salvage.add(Table::Meta, row.to_vec(), value.into()).map(ControlFlow::Continue)
+        salvage.add(Table::Meta, row, value).map(ControlFlow::Continue)
     })?;
     let mut next = Some(0);
     while let Some(from) = next {
@@ -67,7 +67,7 @@ struct Salvage<'a> {
 }
 
 impl Salvage<'_> {
-    fn add(&mut self, table: Table, row: Vec<u8>, value: Blob) -> Result<(), StorageError> {
+    fn add(&mut self, table: Table, row: &[u8], value: &[u8]) -> Result<(), StorageError> {
         self.batch_bytes += row.len() + value.len();
         self.batch.set(table, row, Some(value));
         if self.batch_bytes < COPY_BYTES {
@@ -86,8 +86,8 @@ impl Salvage<'_> {
             reached = row_key::parse(row)?.position.0;
             let payloads = self.payloads(row, value).inspect_err(|_| is_one_key = true)?;
             written = (payloads.into_iter().enumerate())
-                .try_for_each(|(ordinal, payload)| self.add(Table::Payloads, row_key::payload(row, ordinal), payload))
-                .and_then(|()| self.add(Table::Items, row.to_vec(), value.into()));
+                .try_for_each(|(ordinal, payload)| self.add(Table::Payloads, &row_key::payload(row, ordinal), &payload))
+                .and_then(|()| self.add(Table::Items, row, value));
             Ok(if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         });
         written?;

@@ -1,6 +1,5 @@
 //! Running a command: lock its keys, let it read and change them, and log the change as one entry.
 
-use std::cell::RefCell;
 use std::mem::take;
 
 use cellmesh_crdt::planted::{self, Bug};
@@ -12,15 +11,8 @@ use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Appended;
 use crate::open_key::OpenKey;
+use crate::scope::Served;
 use crate::{Lsn, Note, Notes, Refusal, Replica};
-
-/// A buffer that has grown beyond this is freed after use.
-const BODY_BYTES_KEPT: usize = 64 << 10;
-
-thread_local! {
-    /// Where a log entry is encoded before the log is locked.
-    static BODY: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
 
 /// Whether a command may write. Nothing can be undone, so a write that cannot be saved is refused before it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,38 +123,42 @@ impl Replica {
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
             return Ok((Executed { value, lsn, dot: None }, None));
         }
-        let (appended, dot) = BODY.with_borrow_mut(|body| {
-            let committed = self.commit(open, notes.written, body);
-            body.clear();
-            body.shrink_to(BODY_BYTES_KEPT);
-            committed
-        });
+        let (appended, dot) = match open {
+            [key] if notes.written.is_empty() => self.commit_one(key),
+            _ => self.commit_many(open, notes.written),
+        };
+        if let Some(dot) = dot {
+            changed(open).for_each(|key| key.stamp(dot, appended.lsn));
+        }
         Ok((Executed { value, lsn: appended.lsn, dot }, Some(appended)))
     }
 
-    fn commit(&self, open: &mut [OpenKey], notes: Vec<Note>, body: &mut Vec<u8>) -> (Appended<'_>, Option<Dot>) {
+    fn commit_one(&self, key: &mut OpenKey) -> (Appended<'_>, Option<Dot>) {
+        let Served { actor, index, range, .. } = key.served;
+        let (appended, sequence) = self.append_write(index, take(&mut key.entry.dirtied_bytes), |body| {
+            Head::Write { actor, ranges: SmallVec::from_buf([range]), notes: Vec::new() }.encode([], body);
+            key.encode_delta(body);
+        });
+        (appended, Some(Dot { actor, sequence }))
+    }
+
+    fn commit_many(&self, open: &mut [OpenKey], notes: Vec<Note>) -> (Appended<'_>, Option<Dot>) {
         let actor = open.first().map_or_else(|| self.actor(), |key| key.served.actor);
-        let mut ranges = SmallVec::new();
-        changed(open).for_each(|key| ranges.push(key.served.range));
-        let has_keys = !ranges.is_empty();
-        let head = Head::Write { actor, ranges, notes };
-        head.encode([], body);
-        let Head::Write { notes, .. } = head else { unreachable!("the head was made above") };
+        let ranges: SmallVec<_> = changed(open).map(|key| key.served.range).collect();
+        let (has_keys, mut body) = (!ranges.is_empty(), Vec::with_capacity(1024));
+        Head::Write { actor, ranges, notes: notes.clone() }.encode([], &mut body);
         let mut dirtied_bytes = if notes.is_empty() { 0 } else { body.len() };
         for key in changed(open) {
-            key.encode_delta(body);
+            key.encode_delta(&mut body);
             dirtied_bytes += take(&mut key.entry.dirtied_bytes);
         }
 
         let unstored_notes = (!notes.is_empty()).then(|| self.notes.lock());
-        let mut tail = self.tail.lock();
+        let mut tail = self.lock_tail();
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
-        let appended = self.append(tail, body, dirtied_bytes);
+        let appended = self.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
             unstored_notes.record(notes, appended.lsn);
-        }
-        if let Some(dot) = dot {
-            changed(open).for_each(|key| key.stamp(dot, appended.lsn));
         }
         (appended, dot)
     }

@@ -24,6 +24,12 @@ fn codec() -> RowCodec {
     RowCodec { actors: ActorTable::new(vec![DOT.actor]), payload_apart_bytes_min: 10 }
 }
 
+fn head_row() -> Vec<u8> {
+    let mut row = Vec::new();
+    codec().encode(&Content::Whole(&[unit()]), &mut row, &mut Vec::new());
+    row
+}
+
 fn log_block() -> Block {
     let delta = KeyDelta { position: Position(9), key: "key".into(), whole: false, units: [unit()].into() };
     let (mut block, mut body) = (Block::new(Lsn(0), Vec::new()), Vec::new());
@@ -63,7 +69,7 @@ proptest! {
     }
 
     #[test]
-    fn rows(bytes in bytes_like(codec().encode(&Content::Whole(&[unit()]), &mut |_, _| ()).unwrap().to_vec())) {
+    fn rows(bytes in bytes_like(head_row())) {
         let _ = (codec().decode(None, &bytes), codec().decode(Some(b"unit"), &bytes));
     }
 

@@ -59,7 +59,7 @@ impl UnstoredNotes {
 
     pub fn write_cut(&self, batch: &mut Batch) {
         for (name, value) in &self.cut {
-            batch.set(Table::Meta, row_key(name), value.clone());
+            batch.set(Table::Meta, &row_key(name), value.as_deref());
         }
     }
 
@@ -152,7 +152,7 @@ impl Replica {
 
     pub(crate) fn log_notes(&self, notes: Vec<Note>) -> Lsn {
         let mut unstored = self.notes.lock();
-        let tail = self.tail.lock();
+        let tail = self.lock_tail();
         let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
         let lsn = self.append_head(tail, &head).lsn;
         unstored.record(notes, lsn);

@@ -33,7 +33,7 @@ impl Replica {
         let lsn = replay.lsn;
 
         replica.synced.store(lsn.0, Ordering::Release);
-        replica.tail.get_mut().resume_after(lsn);
+        replica.lock_tail().resume_after(lsn);
         let knowledge = replica.knowledge.get_mut().clone();
         let published = &mut replica.history.get_mut().published;
         // Position 0 stands for the store as it was opened, which history does not reach back to.
@@ -166,7 +166,7 @@ impl Replay<'_> {
     /// Brings the store up to the last entry, with no entry of its own in the log.
     fn write_back(&mut self) -> Result<(), StorageError> {
         let replica = self.replica;
-        replica.tail.lock().resume_after(self.lsn);
+        replica.lock_tail().resume_after(self.lsn);
         self.raise_knowledge();
         let knowledge = Arc::new(replica.knowledge.lock().clone());
         let cut = replica.cut(|tail| tail.lsn()).map_err(cause)?;

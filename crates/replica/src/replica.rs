@@ -11,8 +11,10 @@ use crate::cache::{Backing, Cache};
 use crate::closings::ClosingLedger;
 use crate::health::Health;
 use crate::history::History;
+use crate::log::commit::LogWriter;
+use crate::log::lanes::Lanes;
 use crate::log::segments::Segments;
-use crate::log::tail::{Commit, LogWriter, Tail};
+use crate::log::tail::{Commit, Tail};
 use crate::notes::UnstoredNotes;
 use crate::publish::Publisher;
 use crate::scope::Layout;
@@ -33,6 +35,8 @@ pub struct Replica {
     pub(crate) knowledge: Mutex<Knowledge>,
     pub(crate) closings: RwLock<ClosingLedger>,
     pub(crate) notes: Mutex<UnstoredNotes>,
+    pub(crate) lanes: Lanes,
+    /// It lacks what is still in the lanes: use [`Replica::lock_tail`] for anything but its counts of bytes.
     pub(crate) tail: CachePadded<Mutex<Tail>>,
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) segments: Segments,
@@ -68,7 +72,9 @@ impl Replica {
         let backing = Backing {
             store,
             codec: Arc::new(RowCodec { actors, payload_apart_bytes_min: config.payload_apart_bytes_min }),
+            hash_seed: actor.0,
             units_per_row_max: config.units_per_row_max,
+            shared_row_bytes_max: config.shared_row_bytes_max,
             units_cached_by_scan_max: config.units_cached_by_scan_max,
         };
         Self {
@@ -79,6 +85,7 @@ impl Replica {
             knowledge: Mutex::new(knowledge),
             closings: RwLock::default(),
             notes: Mutex::default(),
+            lanes: Lanes::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),
             segments,
@@ -104,17 +111,17 @@ impl Replica {
 
     /// The actor that writes now.
     pub fn actor(&self) -> Actor {
-        self.last_dot().actor
+        self.tail.lock().last_dot.actor
     }
 
     /// The actor's last write, synced or not. Its sequence number is 0 if there was none.
     pub fn last_dot(&self) -> Dot {
-        self.tail.lock().last_dot
+        self.lock_tail().last_dot
     }
 
     /// The end of the log, synced or not.
     pub fn appended(&self) -> Lsn {
-        self.tail.lock().lsn()
+        self.lock_tail().lsn()
     }
 
     /// The place up to which the log is on disk.

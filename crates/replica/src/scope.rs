@@ -81,7 +81,7 @@ impl Replica {
         assert!(ranges.is_sorted_by(|left, right| left.end() < right.start()), "served ranges overlap");
         let mut shards = self.cache.lock_all();
         let (knowledge, _) = self.lock_knowledge();
-        self.tail.lock().rises = Rises::over(ranges.iter().cloned());
+        self.lock_tail().rises = Rises::over(ranges.iter().cloned());
         change_layout(&mut shards, |layout| {
             let with_round = |range: Positions| {
                 let span = Border::around(range.clone());
@@ -113,7 +113,7 @@ impl Replica {
     pub fn renew_actor(&self, actor: Actor) {
         let mut shards = self.cache.lock_all();
         let _rises_taken = self.lock_knowledge();
-        self.tail.lock().last_dot = Dot { actor, sequence: 0 };
+        self.lock_tail().last_dot = Dot { actor, sequence: 0 };
         change_layout(&mut shards, |layout| layout.actor = actor);
         self.note_served(&shards[0].ledger.layout);
     }
@@ -169,7 +169,7 @@ impl Replica {
         let vector = Vector::from_iter([dot]);
         if !knowledge.covers(&span, &vector) {
             knowledge.raise(&span, &vector);
-            self.append_head(self.tail.lock(), &Head::Raise { span, dot });
+            self.append_head(self.lock_tail(), &Head::Raise { span, dot });
         }
     }
 
@@ -198,7 +198,7 @@ impl Replica {
         let (mut knowledge, _) = self.lock_knowledge();
         knowledge.set(span, Vector::default());
         let mut unstored_notes = self.notes.lock();
-        let lsn = self.append_head(self.tail.lock(), &Head::Drop { positions, notes: notes.clone() }).lsn;
+        let lsn = self.append_head(self.lock_tail(), &Head::Drop { positions, notes: notes.clone() }).lsn;
         unstored_notes.record(notes, lsn);
         Ok(lsn)
     }

@@ -4,10 +4,9 @@ use std::mem::take;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, Knowledge};
-use parking_lot::MutexGuard;
 
 use crate::log::entry::Head;
-use crate::log::tail::Tail;
+use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
 use crate::store::meta::{self, Meta};
 use crate::store::{Batch, Table, row_key};
@@ -15,8 +14,9 @@ use crate::{Lsn, Refusal, Replica, StorageError};
 
 /// An ended epoch, encoded.
 pub(crate) struct Cut {
-    pub batch: Batch,
-    pub lsn: Lsn,
+    batch: Batch,
+    lsn: Lsn,
+    has_meta: bool,
 }
 
 impl Replica {
@@ -40,8 +40,8 @@ impl Replica {
     }
 
     /// Ends the epoch and encodes it, unless nothing was logged in it. `place` says where in the log it ends.
-    pub(crate) fn cut(&self, place: impl FnOnce(MutexGuard<Tail>) -> Lsn) -> Result<Option<Cut>, Refusal> {
-        if self.tail.lock().is_cut() {
+    pub(crate) fn cut(&self, place: impl FnOnce(LockedTail) -> Lsn) -> Result<Option<Cut>, Refusal> {
+        if self.lock_tail().is_cut() {
             return Ok(None);
         }
         let mut shards = self.cache.lock_all();
@@ -51,8 +51,8 @@ impl Replica {
         // With these two held as well, nothing else can be logged.
         let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());
         notes.cut();
-        let lsn = place(self.tail.lock());
-        let mut tail = self.tail.lock();
+        let lsn = place(self.lock_tail());
+        let mut tail = self.lock_tail();
         (tail.cut, tail.cut_bytes) = (lsn, take(&mut tail.dirty_bytes));
         drop((tail, notes, knowledge, shards));
 
@@ -61,7 +61,7 @@ impl Replica {
         for (positions, _) in layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch) {
             batch.clear_items(row_key::span(&Border::around(positions.clone())));
         }
-        Ok(Some(Cut { batch, lsn }))
+        Ok(Some(Cut { batch, lsn, has_meta: false }))
     }
 
     /// Writes an epoch's batch, with the knowledge at its end.
@@ -72,11 +72,12 @@ impl Replica {
         history_position: u64,
     ) -> Result<(), StorageError> {
         let backing = &self.cache.backing;
-        let meta = Meta::encode(cut.lsn, &knowledge, &backing.codec.actors);
-        cut.batch.set(Table::Meta, meta::ROW_KEY.to_vec(), Some(meta.into()));
-        let written = backing.store.write(&cut.batch);
-        cut.batch.changes.pop();
-        written?;
+        // After a full disk the batch is written again, and has this row already.
+        if !std::mem::replace(&mut cut.has_meta, true) {
+            let meta = Meta::encode(cut.lsn, &knowledge, &backing.codec.actors);
+            cut.batch.set(Table::Meta, meta::ROW_KEY, Some(&meta));
+        }
+        backing.store.write(&cut.batch)?;
         let stored = Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position };
         *self.stored.lock() = Arc::new(stored);
         self.notes.lock().cut_is_stored();

@@ -14,6 +14,8 @@ use crate::{Lsn, StorageError};
 
 /// What a heap allocation costs beyond its content.
 const ALLOCATION_BYTES: usize = 32;
+/// A key with no more units than this stays in one row whatever their size, as a document with its expiry should.
+const FEW_UNITS: usize = 4;
 
 /// About how much memory a unit takes.
 pub(crate) fn weight(unit: &Unit) -> usize {
@@ -77,7 +79,7 @@ impl Entry {
                 self.unit_bytes = units.iter().map(weight).sum();
                 (self.body, self.payloads) = (Body::Whole(units), payloads);
             }
-            Head::Split { units } => self.body = Body::Split(Box::new(Overlay::over_store(units))),
+            Head::Split { units } => self.body = Body::Split(Box::new(Overlay::over_store(backing, units))),
         }
         Ok(())
     }
@@ -88,11 +90,17 @@ impl Entry {
             Body::Whole(_) => self.unit_bytes.saturating_sub(size_of::<Unit>()),
             Body::Split(overlay) => overlay.memory_bytes(),
         };
-        size_of::<Self>() + ALLOCATION_BYTES + self.key.len() + units + self.memo_bytes()
+        size_of::<Self>()
+            + ALLOCATION_BYTES
+            + self.key.len()
+            + units
+            + self.memo.as_ref().map_or(0, |memo| memo.memory_bytes())
     }
 
-    pub fn memo_bytes(&self) -> usize {
-        self.memo.as_ref().map_or(0, |memo| memo.memory_bytes())
+    /// Whether it would take long to learn again what is kept of this key beside its units.
+    pub fn is_costly(&self) -> bool {
+        const COSTLY_UNITS: u64 = 16_384;
+        matches!(&self.body, Body::Split(overlay) if overlay.unit_count() >= COSTLY_UNITS)
     }
 
     pub fn is_split(&self) -> bool {
@@ -200,9 +208,10 @@ impl Entry {
         };
         self.unit_bytes = self.unit_bytes + after_bytes - before_bytes;
         self.dirtied_bytes += if was_written { self.unit_bytes } else { after_bytes.saturating_sub(before_bytes) };
-        if units.len() > backing.units_per_row_max {
+        let is_bulky = units.len() > FEW_UNITS && self.unit_bytes > backing.shared_row_bytes_max;
+        if units.len() > backing.units_per_row_max || is_bulky {
             probe!("a key is split into rows");
-            self.body = Body::Split(Box::new(Overlay::of_new_units(take(units), epoch)));
+            self.body = Body::Split(Box::new(Overlay::of_new_units(backing, take(units), epoch)?));
             self.unit_bytes = 0;
         }
         Ok(result)
@@ -262,7 +271,7 @@ impl Entry {
             Body::Whole(units) => Content::Whole(units),
             Body::Split(overlay) => overlay.write(&Owner { backing, position: self.position, key: &self.key }, batch),
         };
-        backing.codec.write(row_key::head(self.position, &self.key), &head, &mut self.payloads, batch);
+        backing.codec.write(&row_key::head(self.position, &self.key), &head, &mut self.payloads, batch);
     }
 
     /// Forgets the units of a large key that the store has.

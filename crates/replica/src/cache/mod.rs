@@ -8,6 +8,7 @@ pub(crate) mod entry;
 mod hot;
 mod overlay;
 pub(crate) mod shard;
+mod slots;
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -41,7 +42,10 @@ const LOCK_RESTARTS: usize = 16;
 pub(crate) struct Backing {
     pub store: Arc<dyn Store>,
     pub codec: Arc<RowCodec>,
+    /// Keeps clients from choosing names that collide in a table.
+    pub hash_seed: u64,
     pub units_per_row_max: usize,
+    pub shared_row_bytes_max: usize,
     pub units_cached_by_scan_max: u64,
 }
 

@@ -1,19 +1,15 @@
 //! The cached part of a large key, laid over its rows, so that work on one unit never loads the others.
 
-use std::collections::BTreeMap;
-use std::mem::take;
-use std::ops::{Bound, ControlFlow};
+use std::mem::{size_of, take};
+use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Position, Unit, probe};
 
-use super::entry::weight;
+use super::slots::{Rest, Slot, Slots};
 use super::{Backing, Epoch};
 use crate::StorageError;
 use crate::store::row::{Content, Fingerprints, Units};
 use crate::store::{Batch, Table, damaged, row_key};
-
-/// What a slot costs beyond its unit: its other fields, and its share of the tree.
-const SLOT_BYTES: usize = 72;
 
 /// The key that an overlay belongs to, and where its rows are.
 pub(super) struct Owner<'a> {
@@ -50,32 +46,9 @@ impl Owner<'_> {
     }
 }
 
-/// A cached unit. With no parts, it says that there is no such unit, whatever the store has.
-struct Slot {
-    unit: Unit,
-    changed_in: Epoch,
-    payloads: Fingerprints,
-}
-
-impl Slot {
-    fn absent(name: &[u8]) -> Self {
-        Self { unit: Unit::named(name.into()), changed_in: 0, payloads: Fingerprints::default() }
-    }
-
-    fn live(&self) -> Option<&Unit> {
-        (!self.unit.parts.is_empty()).then_some(&self.unit)
-    }
-
-    fn memory_bytes(&self) -> usize {
-        SLOT_BYTES + weight(&self.unit)
-    }
-}
-
-#[derive(Default)]
 pub(super) struct Overlay {
-    slots: BTreeMap<Blob, Box<Slot>>,
-    /// Whether every unit is here, so that the store need not be asked.
-    complete: bool,
+    slots: Slots,
+    rest: Rest,
     /// The number of units in the key.
     units: u64,
     /// The changed units that are in no batch yet.
@@ -86,38 +59,49 @@ pub(super) struct Overlay {
     written_in: Epoch,
     /// The last stored epoch and the number of slots after the last shedding.
     shed_at: (Epoch, usize),
-    bytes: usize,
 }
 
 impl Overlay {
-    pub fn over_store(units: u64) -> Self {
-        Self { units, ..Self::default() }
+    pub fn over_store(backing: &Backing, units: u64) -> Self {
+        let (unwritten, written, written_in, shed_at) = Default::default();
+        Self {
+            slots: Slots::new(backing.hash_seed),
+            rest: Rest::Unknown,
+            units,
+            unwritten,
+            written,
+            written_in,
+            shed_at,
+        }
     }
 
     /// The overlay of a key that has just outgrown one row.
-    pub fn of_new_units(units: Units, epoch: Epoch) -> Self {
-        let mut overlay = Self { complete: true, units: units.len() as u64, ..Self::default() };
+    pub fn of_new_units(backing: &Backing, units: Units, epoch: Epoch) -> Result<Self, StorageError> {
+        let mut overlay = Self { rest: Rest::Nothing, ..Self::over_store(backing, units.len() as u64) };
         for unit in units {
-            overlay.unwritten.push(unit.name.clone());
-            overlay.insert(Slot { unit, changed_in: epoch, payloads: Fingerprints::default() });
+            let name = unit.name.clone();
+            overlay
+                .slots
+                .get_or_make(&name, || Ok(Slot { unit, changed_in: epoch, payloads: Fingerprints::default() }))?;
+            overlay.unwritten.push(name);
         }
-        overlay
+        Ok(overlay)
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.bytes
+        let rest_bytes = if let Rest::Hashed(hashes) = &self.rest { hashes.allocation_size() } else { 0 };
+        size_of::<Self>() + self.slots.bytes + rest_bytes + self.written.len() * size_of::<Blob>()
     }
 
-    fn insert(&mut self, slot: Slot) {
-        self.bytes += slot.memory_bytes();
-        self.slots.insert(slot.unit.name.clone(), Box::new(slot));
+    pub fn unit_count(&self) -> u64 {
+        self.units
     }
 
     pub fn unit(&mut self, owner: &Owner, name: &[u8]) -> Result<Option<&Unit>, StorageError> {
-        if !self.complete && !self.slots.contains_key(name) {
-            self.insert(owner.read(name)?);
+        if self.rest.may_have(self.slots.hash(name)) {
+            return Ok(self.slots.get_or_make(name, || owner.read(name))?.0.live());
         }
-        Ok(self.slots.get(name).and_then(|slot| slot.live()))
+        Ok(self.slots.get(name).and_then(Slot::live))
     }
 
     pub fn cached_unit(&mut self, name: &[u8]) -> Option<&mut Unit> {
@@ -136,18 +120,13 @@ impl Overlay {
         dirtied_bytes: &mut usize,
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
-        let slot = match self.slots.entry(name.into()) {
-            std::collections::btree_map::Entry::Occupied(occupied) => occupied.into_mut(),
-            std::collections::btree_map::Entry::Vacant(vacant) => {
-                let slot = if self.complete { Slot::absent(name) } else { owner.read(name)? };
-                self.bytes += slot.memory_bytes();
-                vacant.insert(Box::new(slot))
-            }
-        };
+        let hash = self.slots.hash(name);
+        let make = || if self.rest.may_have(hash) { owner.read(name) } else { Ok(Slot::absent(name)) };
+        let (slot, bytes) = self.slots.get_or_make(name, make)?;
         let (before_bytes, was_live) = (slot.memory_bytes(), slot.live().is_some());
         let result = change(&mut slot.unit);
         let after_bytes = slot.memory_bytes();
-        self.bytes = self.bytes + after_bytes - before_bytes;
+        *bytes = *bytes + after_bytes - before_bytes;
         self.units = self.units + u64::from(slot.live().is_some()) - u64::from(was_live);
         if slot.changed_in == epoch {
             *dirtied_bytes += after_bytes.saturating_sub(before_bytes);
@@ -165,20 +144,21 @@ impl Overlay {
         from: &[u8],
         visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        if !self.complete && self.units <= owner.backing.units_cached_by_scan_max {
-            self.load_all(owner)?;
+        if !self.rest.is_nothing() && self.units <= owner.backing.units_cached_by_scan_max {
+            owner.scan(&[], |name, decode| self.slots.get_or_make(name, decode).map(|_| ControlFlow::Continue(())))?;
+            self.rest = Rest::Nothing;
         }
-        let mut cached = self.slots.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).peekable();
+        let mut cached = self.slots.in_order(from).peekable();
         let mut visit_slot = |slot: &Slot| slot.live().map_or(ControlFlow::Continue(()), &mut *visit);
         let mut flow = ControlFlow::Continue(());
-        if !self.complete {
+        if !self.rest.is_nothing() {
             probe!("a large key is scanned in the store");
             owner.scan(from, |name, decode| {
                 let mut overlaid = false;
                 while flow.is_continue()
-                    && let Some((cached_name, slot)) = cached.next_if(|(cached_name, _)| ***cached_name <= *name)
+                    && let Some(slot) = cached.next_if(|slot| *slot.unit.name <= *name)
                 {
-                    overlaid = **cached_name == *name;
+                    overlaid = *slot.unit.name == *name;
                     flow = visit_slot(slot);
                 }
                 if flow.is_continue() && !overlaid {
@@ -188,35 +168,24 @@ impl Overlay {
             })?;
         }
         if flow.is_continue() {
-            let _ = cached.try_for_each(|(_, slot)| visit_slot(slot));
+            let _ = cached.try_for_each(visit_slot);
         }
-        Ok(())
-    }
-
-    fn load_all(&mut self, owner: &Owner) -> Result<(), StorageError> {
-        owner.scan(&[], |name, decode| {
-            if !self.slots.contains_key(name) {
-                self.insert(decode()?);
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        self.complete = true;
         Ok(())
     }
 
     /// Adds the changed units to the batch, and returns what the key's head row is to hold.
     pub fn write(&mut self, owner: &Owner, batch: &mut Batch) -> Content<'static> {
         self.written = take(&mut self.unwritten);
-        // In order of name, the walks through the tree find their nodes in the processor's cache.
-        self.written.sort_unstable();
+        let mut row = row_key::unit(owner.position, owner.key, &[]);
+        let name_offset = row.len();
         for name in &self.written {
             let slot = self.slots.get_mut(name).expect("an unwritten unit is never shed");
             let content = if slot.unit.parts.is_empty() { Content::Nothing } else { Content::Unit(&slot.unit) };
-            let row = row_key::unit(owner.position, owner.key, name);
-            owner.backing.codec.write(row, &content, &mut slot.payloads, batch);
+            row.truncate(name_offset);
+            row.extend_from_slice(name);
+            owner.backing.codec.write(&row, &content, &mut slot.payloads, batch);
             self.written_in = slot.changed_in;
-            if self.complete && slot.live().is_none() {
-                self.bytes -= slot.memory_bytes();
+            if self.rest.is_nothing() && slot.live().is_none() {
                 self.slots.remove(name);
             }
         }
@@ -225,17 +194,21 @@ impl Overlay {
 
     /// Forgets the units that the store has.
     pub fn shed(&mut self, stored: Epoch) {
-        // A complete overlay keeps no slot for a removed unit, so it must stay complete until the row is gone.
-        let awaits_removals = self.complete && self.written_in > stored;
+        // With every unit here no slot is kept for a removed one, so the store must not be read until its row is gone.
+        let awaits_removals = self.rest.is_nothing() && self.written_in > stored;
         let little_to_gain = self.shed_at.0 == stored && self.slots.len() <= self.shed_at.1 * 2;
         if awaits_removals || little_to_gain {
             return;
         }
         probe!("a large key sheds units");
-        let count_before = self.slots.len();
-        self.slots.retain(|_, slot| slot.changed_in > stored);
-        self.complete &= self.slots.len() == count_before;
-        self.bytes = self.slots.values().map(|slot| slot.memory_bytes()).sum();
+        self.slots.shed(stored, &mut self.rest);
+        // Hashes of removed units stay, so a key whose units keep changing would gather them for ever.
+        if matches!(&self.rest, Rest::Hashed(hashes) if hashes.len() as u64 > self.units * 2) {
+            self.rest = Rest::Unknown;
+        }
+        if self.written_in <= stored {
+            self.written = Vec::new();
+        }
         self.shed_at = (stored, self.slots.len());
     }
 }

@@ -13,10 +13,8 @@ use crate::scope::Layout;
 use crate::store::Batch;
 use crate::{Positions, StorageError};
 
-/// A memo this large takes long to build again, so it is kept while its key is in use.
-const COSTLY_MEMO_BYTES: usize = 1 << 20;
-/// For how many seconds after its last use a key with a costly memo counts as in use.
-const COSTLY_MEMO_SECONDS: u32 = 60;
+/// For how many seconds after its last use a very large key keeps its memo and what it knows of its units.
+const COSTLY_KEY_SECONDS: u32 = 60;
 
 /// What the shard keeps track of for each entry.
 #[derive(Default)]
@@ -172,10 +170,7 @@ impl Shard {
             let Ok(mut bucket) = self.entries.get_bucket_entry(self.hand) else { continue };
             let entry = bucket.get_mut();
             let idle_seconds = cache.second().saturating_sub(entry.usage.used_at_second);
-            let costly = entry.is_split()
-                && entry.memo_bytes() >= COSTLY_MEMO_BYTES
-                && idle_seconds < COSTLY_MEMO_SECONDS
-                && !cache.is_far_over_budget();
+            let costly = entry.is_costly() && idle_seconds < COSTLY_KEY_SECONDS && !cache.is_far_over_budget();
             let reused = take(&mut entry.usage.reused);
             if !reused && !costly && entry.changed_in <= stored {
                 probe!("a key is evicted");

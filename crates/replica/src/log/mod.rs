@@ -1,7 +1,9 @@
 //! The cell's one log: entries, gathered into checksummed blocks, in reused segments.
 
 pub(crate) mod block;
+pub(crate) mod commit;
 pub(crate) mod entry;
+pub(crate) mod lanes;
 pub(crate) mod segments;
 pub(crate) mod tail;
 

@@ -1,6 +1,7 @@
-//! The end of the log, where changes take their place and dots get their numbers, and the group commit.
+//! The end of the log, where changes take their place and dots get their numbers.
 
 use std::mem::{replace, take};
+use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, Vector};
@@ -9,8 +10,8 @@ use parking_lot::MutexGuard;
 use super::Lsn;
 use super::block::Block;
 use super::entry::{Head, PREFIX_BYTES};
-use super::segments::Open;
-use crate::{Event, Origin, Positions, Refusal, Replica, StorageError};
+use super::lanes::{Held, Place, Taken};
+use crate::{Event, Origin, Positions, Replica};
 
 /// A buffer above this size is freed after use instead of being filled again.
 const REUSED_BUFFER_BYTES_MAX: usize = 4 << 20;
@@ -66,6 +67,7 @@ pub(crate) struct Tail {
     pub cut_bytes: usize,
     pub unpublished_bytes: usize,
     buffers: Vec<Vec<u8>>,
+    taken: Taken,
 }
 
 impl Tail {
@@ -79,6 +81,7 @@ impl Tail {
             cut_bytes: 0,
             unpublished_bytes: 0,
             buffers: Vec::new(),
+            taken: Taken::default(),
         }
     }
 
@@ -116,11 +119,37 @@ impl Tail {
         }
     }
 
-    fn take_commit(&mut self) -> Option<Commit> {
+    pub fn take_commit(&mut self) -> Option<Commit> {
         (!self.commit.block.is_empty()).then(|| {
             let block = Block::new(self.lsn(), self.buffers.pop().unwrap_or_default());
             replace(&mut self.commit, Commit { block, merged: Vec::new() })
         })
+    }
+}
+
+/// The tail with every write in it, and no other to come until this is dropped.
+pub(crate) struct LockedTail<'a> {
+    lanes: Held<'a>,
+    tail: MutexGuard<'a, Tail>,
+}
+
+impl Deref for LockedTail<'_> {
+    type Target = Tail;
+
+    fn deref(&self) -> &Tail {
+        &self.tail
+    }
+}
+
+impl DerefMut for LockedTail<'_> {
+    fn deref_mut(&mut self) -> &mut Tail {
+        &mut self.tail
+    }
+}
+
+impl Drop for LockedTail<'_> {
+    fn drop(&mut self) {
+        self.lanes.go_on_after(Place { lsn: self.tail.lsn(), sequence: self.tail.last_dot.sequence });
     }
 }
 
@@ -138,36 +167,79 @@ impl Drop for Appended<'_> {
     }
 }
 
-/// The state of the one caller that writes to the device.
-#[derive(Default)]
-pub(crate) struct LogWriter {
-    open: Option<Open>,
-    /// A commit that found the disk full.
-    waiting: Option<Commit>,
-}
-
 impl Replica {
-    /// Puts an encoded entry in the log. `dirtied_bytes` is what its change adds to the store's next batch.
-    pub(crate) fn append(&self, mut tail: MutexGuard<Tail>, body: &[u8], dirtied_bytes: usize) -> Appended<'_> {
-        let write_back_bytes = self.config.unwritten_bytes_max / 2;
-        let dirty_bytes = tail.dirty_bytes + dirtied_bytes;
-        let due = [
-            tail.commit.block.is_empty().then_some(Event::LogPending),
-            tail.is_cut().then_some(Event::Changed),
-            (tail.dirty_bytes <= write_back_bytes && write_back_bytes < dirty_bytes).then_some(Event::WriteBackDue),
-        ];
-        let sequence = tail.last_dot.sequence;
-        let lsn = tail.commit.block.push(sequence, body);
-        tail.dirty_bytes = dirty_bytes;
-        tail.unpublished_bytes += PREFIX_BYTES + body.len();
-        if self.is_behind(&tail) {
+    pub(crate) fn lock_tail(&self) -> LockedTail<'_> {
+        // The first round does nearly all the copying, while the lanes are free again.
+        let mut tail = self.gather();
+        let lanes = self.lanes.hold(&mut tail.taken);
+        self.move_taken(&mut tail);
+        LockedTail { lanes, tail }
+    }
+
+    /// The tail with every write that was made before the call. The lanes go on.
+    pub(super) fn gather(&self) -> MutexGuard<'_, Tail> {
+        let mut tail = self.tail.lock();
+        drop(self.lanes.hold(&mut tail.taken));
+        self.move_taken(&mut tail);
+        tail
+    }
+
+    fn move_taken(&self, tail: &mut Tail) {
+        if tail.taken.is_empty() {
+            return;
+        }
+        let was_cut = tail.is_cut();
+        let Tail { taken, commit, last_dot, rises, unpublished_bytes, .. } = tail;
+        let dirtied_bytes = taken.drain(|range, body| {
+            last_dot.sequence += 1;
+            rises.note(range, last_dot.sequence);
+            commit.block.push(last_dot.sequence, body);
+            *unpublished_bytes += PREFIX_BYTES + body.len();
+        });
+        self.count_growth(tail, was_cut, dirtied_bytes)
+            .into_iter()
+            .flatten()
+            .for_each(|event| self.health.announce(event));
+    }
+
+    /// Takes note of new entries, and returns the events of the write-back that they cause.
+    fn count_growth(&self, tail: &mut Tail, was_cut: bool, dirtied_bytes: usize) -> [Option<Event>; 2] {
+        let due_bytes = self.config.unwritten_bytes_max / 2;
+        let was_due = tail.dirty_bytes > due_bytes;
+        tail.dirty_bytes += dirtied_bytes;
+        if self.is_behind(tail) {
             self.busy.store(true, Ordering::Relaxed);
         }
-        Appended { lsn, replica: self, due }
+        [was_cut.then_some(Event::Changed), (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue)]
+    }
+
+    /// Puts a write to one served range in the log, by way of a lane. Returns its sequence number too.
+    pub(crate) fn append_write(
+        &self,
+        range: usize,
+        dirtied_bytes: usize,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> (Appended<'_>, u64) {
+        let entered = self.lanes.enter(range, dirtied_bytes, encode);
+        // Only the tail can tell that the disk is behind, so a lane must not hold much.
+        if entered.lane_bytes > self.config.unwritten_bytes_max.min(self.config.unpublished_bytes_max) / 8 {
+            drop(self.gather());
+        }
+        let due = [entered.is_first.then_some(Event::LogPending), None, None];
+        (Appended { lsn: entered.place.lsn, replica: self, due }, entered.place.sequence)
+    }
+
+    /// Puts an encoded entry in the log. `dirtied_bytes` is what its change adds to the store's next batch.
+    pub(crate) fn append(&self, mut tail: LockedTail, body: &[u8], dirtied_bytes: usize) -> Appended<'_> {
+        let (was_empty, was_cut, sequence) = (tail.commit.block.is_empty(), tail.is_cut(), tail.last_dot.sequence);
+        let lsn = tail.commit.block.push(sequence, body);
+        tail.unpublished_bytes += PREFIX_BYTES + body.len();
+        let [changed, due] = self.count_growth(&mut tail, was_cut, dirtied_bytes);
+        Appended { lsn, replica: self, due: [was_empty.then_some(Event::LogPending), changed, due] }
     }
 
     /// Puts an entry with no keys in the log.
-    pub(crate) fn append_head(&self, tail: MutexGuard<Tail>, head: &Head) -> Appended<'_> {
+    pub(crate) fn append_head(&self, tail: LockedTail, head: &Head) -> Appended<'_> {
         let mut body = Vec::new();
         head.encode([], &mut body);
         self.append(tail, &body, body.len())
@@ -191,47 +263,12 @@ impl Replica {
     /// The knowledge at the end of the log, synced or not, and that place. Merges wait while it is held.
     pub(crate) fn lock_knowledge(&self) -> (MutexGuard<'_, Knowledge>, Lsn) {
         let mut knowledge = self.knowledge.lock();
-        let mut tail = self.tail.lock();
+        let mut tail = self.gather();
         let (rises, actor, lsn) = (tail.rises.take(), tail.last_dot.actor, tail.lsn());
         drop(tail);
         for (range, sequence) in rises {
             knowledge.raise(&Border::around(range), &Vector::from_iter([Dot { actor, sequence }]));
         }
         (knowledge, lsn)
-    }
-
-    /// Writes and syncs all pending entries as one block, and returns whether there were any.
-    ///
-    /// Entries that arrive meanwhile make up the next block, so the commit groups itself with no timer. After
-    /// [`Refusal::DiskFull`] the entries are kept for the next call.
-    pub fn write_log(&self) -> Result<bool, Refusal> {
-        let mut writer = self.log_writer.lock();
-        self.health.check_not_stopped()?;
-        let waiting = writer.waiting.take();
-        let retried = self.write_commit(&mut writer, waiting)?;
-        let commit = self.tail.lock().take_commit();
-        Ok(self.write_commit(&mut writer, commit)? || retried)
-    }
-
-    fn write_commit(&self, writer: &mut LogWriter, commit: Option<Commit>) -> Result<bool, Refusal> {
-        let Some(mut commit) = commit else { return Ok(false) };
-        let overflowed = match self.segments.append(&mut writer.open, &mut commit.block) {
-            Ok(overflowed) => overflowed,
-            Err(error) => {
-                writer.waiting = (error == StorageError::Full).then_some(commit);
-                return Err(self.health.write_failed(error));
-            }
-        };
-        let lsn = commit.block.last;
-        self.synced_commits.lock().push(commit);
-        self.synced.store(lsn.0, Ordering::Release);
-        self.health.announce(Event::Synced(lsn));
-        if overflowed {
-            self.health.announce(Event::SpareNeeded);
-            if self.is_trim_due() {
-                self.health.announce(Event::TrimDue);
-            }
-        }
-        Ok(true)
     }
 }

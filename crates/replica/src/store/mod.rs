@@ -1,6 +1,7 @@
 //! The sorted store behind the cache, and how keys are laid out in it.
 
 pub(crate) mod actors;
+mod batch;
 pub(crate) mod meta;
 pub(crate) mod row;
 pub(crate) mod row_key;
@@ -10,6 +11,7 @@ use std::ops::{ControlFlow, Range};
 use cellmesh_crdt::Blob;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::{Batch, Change};
 use crate::StorageError;
 
 /// One of the store's sorted tables.
@@ -26,42 +28,6 @@ pub enum Table {
 impl Table {
     /// Every table, in the order of their discriminants.
     pub const ALL: [Self; 3] = [Self::Meta, Self::Items, Self::Payloads];
-}
-
-/// One row to write or delete.
-#[derive(Clone, Debug)]
-pub struct Change {
-    /// The row's table.
-    pub table: Table,
-    /// The row's key.
-    pub key: Vec<u8>,
-    /// Its new value, or none to delete it.
-    pub value: Option<Blob>,
-}
-
-/// Changes that take effect together: first the cleared ranges, then the rows.
-#[derive(Debug, Default)]
-pub struct Batch {
-    /// Ranges of row keys to empty.
-    pub cleared: Vec<(Table, Range<Vec<u8>>)>,
-    /// Rows to write or delete, each at most once.
-    pub changes: Vec<Change>,
-}
-
-impl Batch {
-    pub(crate) fn set(&mut self, table: Table, key: Vec<u8>, value: Option<Blob>) {
-        self.changes.push(Change { table, key, value });
-    }
-
-    /// Empties a range of rows, and the payloads that are stored apart from them.
-    pub(crate) fn clear_items(&mut self, rows: Range<Vec<u8>>) {
-        self.cleared.extend([(Table::Items, rows.clone()), (Table::Payloads, rows)]);
-    }
-
-    pub(crate) fn append(&mut self, other: Self) {
-        self.cleared.extend(other.cleared);
-        self.changes.extend(other.changes);
-    }
 }
 
 /// Takes a row's key and value, and says whether to go on.

@@ -2,8 +2,6 @@
 //!
 //! A head row holds a small key whole, or else the number of units that the key is split into.
 
-use std::slice;
-
 use cellmesh_crdt::{Blob, Dot, Part, Unit, Version};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -83,46 +81,40 @@ pub(crate) struct RowCodec {
 
 impl RowCodec {
     /// Adds a row to the batch, with the changes to its payloads since `stored` was last brought up to date.
-    pub fn write(&self, row: Vec<u8>, content: &Content, stored: &mut Fingerprints, batch: &mut Batch) {
-        let mut fingerprints = Vec::new();
-        let value = self.encode(content, &mut |fingerprint, payload| {
-            if stored.get(fingerprints.len()) != Some(&fingerprint) {
-                batch.set(Table::Payloads, row_key::payload(&row, fingerprints.len()), Some(payload.clone()));
-            }
-            fingerprints.push(fingerprint);
-        });
-        for ordinal in fingerprints.len()..stored.len() {
-            batch.set(Table::Payloads, row_key::payload(&row, ordinal), None);
+    pub fn write(&self, row: &[u8], content: &Content, stored: &mut Fingerprints, batch: &mut Batch) {
+        let mut apart = Vec::new();
+        match content {
+            Content::Nothing => batch.set(Table::Items, row, None),
+            _ => batch.put(Table::Items, row, |value| self.encode(content, value, &mut apart)),
         }
-        *stored = fingerprints.into();
-        batch.set(Table::Items, row, value);
+        for ordinal in apart.len()..stored.len() {
+            batch.set(Table::Payloads, &row_key::payload(row, ordinal), None);
+        }
+        let stored_before = std::mem::replace(stored, apart.iter().map(|(fingerprint, _)| *fingerprint).collect());
+        for (ordinal, (fingerprint, payload)) in apart.into_iter().enumerate() {
+            if stored_before.get(ordinal) != Some(&fingerprint) {
+                batch.put_payload(row_key::payload(row, ordinal), payload);
+            }
+        }
     }
 
-    /// A row's value. Each payload that belongs apart is passed to `apart` with its fingerprint.
-    pub fn encode(&self, content: &Content, apart: &mut dyn FnMut(u64, &Blob)) -> Option<Blob> {
-        let mut value = Vec::with_capacity(512);
-        let units = match *content {
-            Content::Nothing => return None,
-            Content::Split { units } => {
-                put(&mut value, &(SPLIT, units));
-                &[]
-            }
+    /// Appends a row's value. Each payload that belongs apart is added to `apart` with its fingerprint.
+    pub fn encode(&self, content: &Content, value: &mut Vec<u8>, apart: &mut Vec<(u64, Blob)>) {
+        match *content {
+            Content::Nothing => {}
+            Content::Split { units } => put(value, &(SPLIT, units)),
             Content::Whole(units) => {
                 value.push(WHOLE);
-                units
+                for unit in units {
+                    put(value, &unit.name);
+                    self.encode_parts(unit, value, apart);
+                }
             }
-            Content::Unit(unit) => slice::from_ref(unit),
-        };
-        for unit in units {
-            if matches!(content, Content::Whole(_)) {
-                put(&mut value, &unit.name);
-            }
-            self.encode_parts(unit, &mut value, apart);
+            Content::Unit(unit) => self.encode_parts(unit, value, apart),
         }
-        Some(Blob::new(&value))
     }
 
-    fn encode_parts(&self, unit: &Unit, value: &mut Vec<u8>, apart: &mut dyn FnMut(u64, &Blob)) {
+    fn encode_parts(&self, unit: &Unit, value: &mut Vec<u8>, apart: &mut Vec<(u64, Blob)>) {
         put(value, &unit.parts.len());
         for part in &unit.parts {
             put(value, &(&part.name, part.versions.len()));
@@ -131,7 +123,7 @@ impl RowCodec {
                 let size = payload.len() << 1 | usize::from(is_apart);
                 put(value, &(self.actors.index(dot.actor), dot.sequence, time_ms, size));
                 if is_apart {
-                    apart(fingerprint(&unit.name, &part.name, *dot), payload);
+                    apart.push((fingerprint(&unit.name, &part.name, *dot), payload.clone()));
                 } else {
                     value.extend_from_slice(payload);
                 }

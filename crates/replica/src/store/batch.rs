@@ -1,0 +1,91 @@
+//! Changes to the store that take effect together.
+
+use std::ops::Range;
+
+use cellmesh_crdt::Blob;
+
+use super::Table;
+
+/// One row to write or delete.
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    /// The row's table.
+    pub table: Table,
+    /// The row's key.
+    pub key: &'a [u8],
+    /// Its new value, or none to delete it.
+    pub value: Option<&'a [u8]>,
+}
+
+/// Rows that lie one after the other in one buffer, since a batch may have a million.
+#[derive(Debug, Default)]
+struct Packed {
+    bytes: Vec<u8>,
+    /// Each row's table, and where its key and its value end. A row with no value is deleted.
+    rows: Vec<(Table, usize, usize)>,
+    /// Large payloads with their keys, shared with the cache instead of being copied.
+    payloads: Vec<(Vec<u8>, Blob)>,
+}
+
+impl Packed {
+    fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        let rows = self.rows.iter().scan(0, |start, &(table, key_end, end)| {
+            let key = &self.bytes[std::mem::replace(start, end)..key_end];
+            Some(Change { table, key, value: self.bytes[key_end..end].strip_prefix(&[HAS_VALUE]) })
+        });
+        rows.chain(self.payloads.iter().map(|(key, value)| Change { table: Table::Payloads, key, value: Some(value) }))
+    }
+}
+
+/// Comes before each packed value, so that an empty one differs from none.
+const HAS_VALUE: u8 = 1;
+
+/// Changes that take effect together: first the cleared ranges, then the rows.
+#[derive(Debug, Default)]
+pub struct Batch {
+    /// Ranges of row keys to empty.
+    pub cleared: Vec<(Table, Range<Vec<u8>>)>,
+    own: Packed,
+    appended: Vec<Packed>,
+}
+
+impl Batch {
+    /// The rows to write or delete, in no order. Each comes at most once.
+    pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.appended.iter().chain([&self.own]).flat_map(Packed::changes)
+    }
+
+    /// Writes a row whose value `encode` appends.
+    pub(crate) fn put(&mut self, table: Table, key: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
+        let Packed { bytes, rows, .. } = &mut self.own;
+        bytes.extend_from_slice(key);
+        let key_end = bytes.len();
+        bytes.push(HAS_VALUE);
+        encode(bytes);
+        rows.push((table, key_end, bytes.len()));
+    }
+
+    /// Writes a row, or with no value deletes it.
+    pub(crate) fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        if let Some(value) = value {
+            return self.put(table, key, |bytes| bytes.extend_from_slice(value));
+        }
+        self.own.bytes.extend_from_slice(key);
+        self.own.rows.push((table, self.own.bytes.len(), self.own.bytes.len()));
+    }
+
+    pub(crate) fn put_payload(&mut self, key: Vec<u8>, payload: Blob) {
+        self.own.payloads.push((key, payload));
+    }
+
+    /// Empties a range of rows, and the payloads that are stored apart from them.
+    pub(crate) fn clear_items(&mut self, rows: Range<Vec<u8>>) {
+        self.cleared.extend([(Table::Items, rows.clone()), (Table::Payloads, rows)]);
+    }
+
+    pub(crate) fn append(&mut self, other: Self) {
+        self.cleared.extend(other.cleared);
+        self.appended
+            .extend(other.appended.into_iter().chain([other.own]).filter(|packed| packed.changes().next().is_some()));
+    }
+}
