@@ -67,6 +67,7 @@ impl Cell {
                 network: network.clone(),
                 mesh: mesh.clone(),
                 syncer: syncer.clone(),
+                runtime: tokio::runtime::Handle::current(),
                 storage: storage.clone(),
                 data_path: options.folder.data_path(),
                 clock,

@@ -16,6 +16,7 @@ pub(crate) struct CellHost {
     pub network: Network,
     pub mesh: MeshHandle,
     pub syncer: Syncer,
+    pub runtime: tokio::runtime::Handle,
     pub storage: Storage,
     pub data_path: PathBuf,
     pub clock: Clock,
@@ -41,6 +42,14 @@ impl Host for CellHost {
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
         let mesh = self.mesh.clone();
         Box::pin(async move { mesh.propose(change).await.map(drop) })
+    }
+
+    fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>> {
+        let Some(consensus) = self.mesh.consensus().cloned() else {
+            return Box::pin(async { Err("run this on a core cell") });
+        };
+        let restoring = self.runtime.spawn(async move { consensus.restore_voters().await });
+        Box::pin(async { restoring.await.unwrap_or(Err("the cell is stopping")) })
     }
 
     fn status(&self) -> Map<String, Value> {

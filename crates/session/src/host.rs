@@ -15,6 +15,9 @@ pub trait Host: Send + Sync {
     /// Proposes an operator's change, and ends once this cell's map has it. Only core cells are asked.
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>>;
 
+    /// After the loss of their majority, makes the core cells in reach the map's voters, and returns them.
+    fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>>;
+
     /// The fields of `MESH STATUS` that describe links and backlogs.
     fn status(&self) -> Map<String, Value>;
 

@@ -51,6 +51,10 @@ impl Host for Surroundings {
         unreachable!("simulated clients send no commands that change the map, such as {change:?}")
     }
 
+    fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>> {
+        unreachable!("simulated clients send no commands that change the map")
+    }
+
     fn status(&self) -> serde_json::Map<String, serde_json::Value> {
         serde_json::Map::new()
     }

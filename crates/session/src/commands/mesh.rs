@@ -53,6 +53,13 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             return Ok(session.task(async |port| Ok(Reply::bulk(port.fetch::<String>(job).await?).into())));
         }
         ("scan", [cursor, options @ ..]) => return scan_page(session, cursor, options, true),
+        ("restorevoters", []) => {
+            let restoring = session.service.executor.host.restore_voters();
+            return Ok(session.task(async |_| {
+                let voters = restoring.await.map_err(|reason| format!("ERR {reason}"))?;
+                Ok(Reply::Array(voters.iter().map(|voter| Reply::bulk(voter.as_str())).collect()).into())
+            }));
+        }
         ("conflicts", []) => return list_conflicts(session, b"0", &[]),
         ("conflicts", [word, cursor, options @ ..]) if keyword(word) == "cursor" => {
             return list_conflicts(session, cursor, options);

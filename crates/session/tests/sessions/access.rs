@@ -1,0 +1,70 @@
+//! Passwords, rights, and what a stolen field cell can reach.
+
+use cellmesh_session::{Account, Config, Users};
+
+use crate::world::{FIELD, UserPlan, World};
+
+const ADMIN: UserPlan = ("default", "secret", "~* &* +@all");
+const CLERK: UserPlan =
+    ("clerk", "pen", "~stock:* %R~price:* &__keyspace@0__:* +@read +@write +@pubsub -del +mesh|once");
+
+#[test]
+fn nothing_works_before_the_right_password() {
+    let mut world = World::with(Config::default(), &[ADMIN, ("gone", "x", "off +@all")]);
+    let replies = world
+        .run_at(FIELD, "GET k; PING; HELLO 3; MESH STATUS; AUTH wrong; AUTH gone x; AUTH secret; GET k; RESET; GET k");
+    assert_eq!(replies, "-NOAUTH; -NOAUTH; -NOAUTH; -NOAUTH; -WRONGPASS; -WRONGPASS; OK; nil; RESET; -NOAUTH");
+}
+
+#[test]
+fn rules_limit_commands_and_keys() {
+    let mut world = World::with(Config::default(), &[ADMIN, CLERK]);
+    let client = world.connect(FIELD);
+    assert_eq!(
+        world.run(client, "AUTH clerk pen; INCR stock:1; GET price:1; MESH ONCE t INCR stock:1"),
+        "OK; 1; nil; 2"
+    );
+    let refused = [
+        "GET pay:1",
+        "SET price:1 0",
+        "DEL stock:1",
+        "MGET stock:1 pay:1",
+        "MESH ONCE u SET pay:1 0",
+        "MESH CONFLICTS pay:1",
+        "MESH BALANCE OFF",
+        "FLUSHALL",
+        "PSUBSCRIBE *",
+    ];
+    for command in refused {
+        assert_eq!(world.run(client, command), "-NOPERM", "{command}");
+    }
+}
+
+#[test]
+fn a_rule_that_names_nothing_is_an_error() {
+    for word in ["+gett", "-@nothing", "%X~*", ">password", "é"] {
+        let account = Account { name: "u".into(), rules: format!("~* {word}"), verify: Box::new(|_| true) };
+        assert!(
+            Users::new(vec![account])
+                .unwrap_err()
+                .to_string()
+                .starts_with(&format!("user 'u': '{word}' is not a rule"))
+        );
+    }
+}
+
+#[test]
+fn a_stolen_field_cell_reaches_nothing_beyond_its_holds() {
+    let mut world = World::with(Config::default(), &[ADMIN, CLERK]);
+    assert_eq!(world.run_at(FIELD, "AUTH secret; SET k private; MESH BALANCE OFF"), "OK; OK; OK");
+    // The thief rewrites the cell's settings to let himself in, and knows one lesser password.
+    world.start(FIELD, world.cells[FIELD].disk.copy(), vec![("default", "mine", ADMIN.2), ("clerk", "pen", ADMIN.2)]);
+    for login in ["AUTH mine", "AUTH clerk pen"] {
+        for command in
+            ["GET k", "DEL k", "SINTER k {own}k", "MESH CONFLICTS k", "MESH ONCE t DEL k", "FLUSHALL", "MESH RETIRE a"]
+        {
+            assert_eq!(world.run_at(FIELD, &format!("{login}; {command}")), "OK; -NOPERM", "{command}");
+        }
+    }
+    assert_eq!(world.run_at(FIELD, "AUTH mine; KEYS *; INCR {own}k"), "OK; -NOPERM; 1");
+}

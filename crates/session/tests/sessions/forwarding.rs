@@ -1,0 +1,220 @@
+//! The session guarantees while the replica that answers changes.
+
+use std::time::Duration;
+
+use cellmesh_crdt::planted::{self, Bug};
+use cellmesh_map::Change;
+
+use crate::world::{CORES, FIELD, STEP, World};
+
+#[test]
+fn no_reply_leaves_before_its_sync() {
+    let mut world = World::new();
+    let [home, _] = world.homes("k");
+    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    let (writer, reader, far) = (world.connect(home), world.connect(home), world.connect(FIELD));
+    world.send(writer, "SET k 1; PING");
+    world.send(reader, "GET k");
+    world.send(far, "INCR k");
+    world.pass(Duration::from_secs(1));
+    assert_eq!([writer, reader, far].map(|client| world.take(client)), ["", "", ""]);
+    world.cells.get_mut(home).unwrap().is_disk_stuck = false;
+    assert_eq!(
+        [(writer, 2), (reader, 1), (far, 1)].map(|(client, count)| world.receive(client, count)),
+        ["OK; PONG", "1", "2"]
+    );
+}
+
+#[test]
+fn local_and_forwarded_replies_keep_their_order() {
+    let mut world = World::new();
+    let replies = world.run_at(FIELD, "INCR k; INCRBY {own}k 10; INCR j; PING; INCR k; GET {own}k; HELLO 2 BAD; GET k");
+    assert_eq!(replies, "1; 10; 1; PONG; 2; 10; -ERR; 2");
+}
+
+#[test]
+fn a_dark_cell_serves_what_it_holds_and_refuses_the_rest() {
+    let mut world = World::new();
+    world.isolate(FIELD);
+    let replies =
+        world.run_at(FIELD, "SET {own}k 1; SET k 1; GET k; MSET {own}j 1 k 1; EXISTS {own}j; SCAN 0; KEYS {own}*");
+    assert_eq!(replies, "OK; -NOREPLICA; -NOREPLICA; -NOREPLICA; 0; -NOREPLICA; [{own}k]");
+}
+
+#[test]
+fn only_a_session_that_saw_a_lost_homes_last_write_must_wait() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    let neighbour = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
+    let (earlier, writer, reader) = (world.connect(FIELD), world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(earlier, "SET k old"), "OK");
+    world.replicate(first, second);
+    world.pass(Duration::from_millis(100));
+    assert_eq!([world.run(writer, "SET k new"), world.run(reader, "GET k")], ["OK", "new"]);
+
+    world.isolate(first);
+    assert_eq!(world.run(writer, &format!("GET k; INCR k; GET {neighbour}")), "-TRYAGAIN; -TRYAGAIN; nil");
+    assert_eq!(world.run(reader, "GET k"), "-TRYAGAIN");
+    assert_eq!([world.run(earlier, "GET k"), world.run_at(FIELD, "GET k; GET k")], ["old", "old; old"]);
+    assert_eq!(world.run(reader, "RESET; GET k"), "RESET; old");
+
+    world.replicate(first, second);
+    assert_eq!(world.run(writer, "GET k"), "new");
+}
+
+#[test]
+fn the_planted_bug_gives_a_stale_read() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET k 1"), "OK");
+    planted::plant(Some(Bug::StaleSessionRead));
+    world.isolate(world.homes("k")[0]);
+    assert_eq!(world.run(client, "GET k"), if planted::ENABLED { "nil" } else { "-TRYAGAIN" });
+}
+
+#[test]
+fn a_new_connection_sees_an_answered_write_as_soon_as_its_cell_is_in_reach_again() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "GET k"), "nil");
+    world.rejoin(first);
+    assert_eq!(world.run_at(FIELD, "GET k"), "1");
+
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "INCRBY k 10"), "10");
+    world.rejoin(first);
+    assert_eq!(world.run_at(FIELD, "GET k"), "-TRYAGAIN", "each home lacks a write that the other answered");
+    world.replicate(first, second);
+    assert_eq!(world.run_at(FIELD, "GET k"), "11");
+}
+
+#[test]
+fn a_lost_answer_makes_a_write_uncertain_and_a_read_run_again() {
+    let mut world = World::new();
+    let [first, _] = world.homes("k");
+    let (writer, reader) = (world.connect(FIELD), world.connect(FIELD));
+    world.muted.insert(first);
+    world.send(writer, "GET k; INCR k");
+    world.send(reader, "GET k");
+    world.pass(STEP * 10);
+    world.isolate(first);
+    assert_eq!([world.receive(writer, 2), world.receive(reader, 1)], ["-TRYAGAIN; -UNCERTAIN", "nil"]);
+    assert_eq!(world.run_at(first, "GET k"), "1");
+}
+
+#[test]
+fn a_stalled_home_is_given_up_and_its_late_answer_is_ignored() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    let stall = |world: &mut World, is_stalled| {
+        world.cells.get_mut(first).unwrap().is_disk_stuck = is_stalled;
+        world.cells[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.now);
+    };
+    stall(&mut world, true);
+    let started = world.now.uptime;
+    assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
+    assert_eq!(world.run(client, "INCRBY k 10"), "10");
+    assert!(world.now.uptime - started < world.config.stall_wait + STEP * 10);
+    stall(&mut world, false);
+    world.pass(STEP * 10);
+    assert_eq!(world.run(client, "GET k"), "10");
+}
+
+#[test]
+fn what_a_restored_home_has_lost_holds_up_only_the_session_that_saw_it() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    let backup = world.cells[first].disk.copy();
+    assert_eq!(world.run(client, "SET k lost"), "OK");
+    world.start(first, backup, Vec::new());
+    let later = world.connect(FIELD);
+    assert_eq!(
+        [world.run(later, "INCR k"), world.run(later, "INCR k"), world.run(client, "GET k")],
+        ["1", "2", "-TRYAGAIN"]
+    );
+}
+
+#[test]
+fn a_cell_that_stops_serving_forwards_only_to_a_home_with_its_writes() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET {own}k 1"), "OK");
+    world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
+    world.tell_map(FIELD);
+    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-TRYAGAIN"; 2]);
+    world.restart(FIELD);
+    assert_eq!(world.run_at(FIELD, "GET {own}k"), "-TRYAGAIN");
+}
+
+#[test]
+fn a_cell_that_starts_serving_first_covers_what_it_was_answered() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("{new}k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "INCR {new}k"), "1");
+    world.map.apply(&Change::Hold(FIELD.into(), "{new}".parse().unwrap())).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+    world.send(client, "INCR {new}k; INCR {new}k");
+    world.pass(Duration::from_secs(1));
+    world.replicate(first, FIELD);
+    assert_eq!(world.receive(client, 2), "2; 3");
+    assert_eq!(world.run_at(first, "GET {new}k"), "1");
+}
+
+#[test]
+fn a_pipeline_keeps_its_order_when_its_home_hears_of_a_move_first() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    assert_eq!(world.run(client, "APPEND k a"), "1");
+    world.replicate(first, second);
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
+    world.activate_all();
+    world.tell_map(first);
+    assert_eq!(world.run(client, "APPEND k b; APPEND k c; GET k"), "2; 3; abc");
+    assert_eq!(world.run_at(second, "GET k"), "abc");
+}
+
+#[test]
+fn a_field_cell_answers_for_the_core_only_while_no_home_can() {
+    let mut world = World::new();
+    let homes = world.homes("{own}k");
+    let third = CORES.into_iter().find(|core| !homes.contains(core)).unwrap();
+    homes.into_iter().for_each(|home| world.isolate(home));
+    assert_eq!(world.run_at(third, "INCR {own}k"), "1");
+    world.replicate(FIELD, homes[0]);
+    world.rejoin(homes[0]);
+    assert_eq!([world.run_at(third, "INCR {own}k"), world.run_at(FIELD, "GET {own}k")], ["2", "1"]);
+}
+
+#[test]
+fn a_transaction_moves_its_ranges_to_the_one_cell_that_holds_both() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    let other = world.key_where(|key| world.homes(key).contains(&second) && !world.homes(key).contains(&first));
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "INCR k"), "1");
+    let transaction = format!("MULTI; INCR k; INCR {other}; EXEC; GET k");
+    assert_eq!(world.run(client, &transaction), "OK; QUEUED; QUEUED; -TRYAGAIN; 1");
+    world.replicate(first, second);
+    assert_eq!(world.run(client, &transaction), "OK; QUEUED; QUEUED; [2 1]; 2");
+
+    let apart = world.key_where(|key| !world.homes(key).contains(&second));
+    assert!(world.run(client, &format!("MULTI; INCR k; INCR {other}; INCR {apart}; EXEC")).ends_with("-CROSSSLOT"));
+}
+
+#[test]
+fn wait_counts_the_disks_besides_the_one_that_saved() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(client, "SET k 1; WAIT 1 50"), "OK; 0");
+    world.send(client, "WAIT 1 0");
+    world.pass(Duration::from_secs(1));
+    world.replicate(first, second);
+    assert_eq!(world.receive(client, 1), "1");
+    assert_eq!(world.run(client, "WAIT 2 50; SET {own}k 1; WAIT 1 50"), "1; OK; 0");
+    world.replicate(FIELD, world.homes("{own}k")[1]);
+    assert_eq!(world.run(client, "WAIT 1 50"), "1");
+}

@@ -1,0 +1,78 @@
+//! What happens past each limit.
+
+use std::task::Waker;
+
+use cellmesh_session::Config;
+
+use crate::world::{FIELD, STEP, World};
+
+#[test]
+fn a_client_that_never_reads_is_cut_off_within_the_budget() {
+    let config = Config { buffered_bytes_max: 4 << 20, ..Config::default() };
+    for key in ["{own}k", "k"] {
+        let mut world = World::with(config, &[]);
+        world.run_at(FIELD, &format!("SET {key} {}", "x".repeat(10_000)));
+        let (mut connection, requests) = (world.connection(FIELD), format!("GET {key}\n").repeat(5000));
+        let mut sent_bytes = 0;
+        while !connection.is_finished() {
+            assert!(connection.output().len() <= config.buffered_bytes_max && sent_bytes <= config.buffered_bytes_max);
+            let input = if connection.wants_input() { requests.as_bytes() } else { &[] };
+            connection.poll(input, Waker::noop(), world.now);
+            sent_bytes += input.len();
+            world.step();
+        }
+        assert_eq!(world.run_at(FIELD, &format!("STRLEN {key}")), "10000");
+    }
+}
+
+#[test]
+fn a_long_pipeline_that_is_read_only_at_its_end_is_answered_in_full() {
+    let mut world = World::new();
+    let (mut connection, count) = (world.connection(FIELD), 100_000);
+    for piece in "INCR {own}k\nINCR k\n".repeat(count / 2).as_bytes().chunks(1000) {
+        while !connection.wants_input() {
+            world.step();
+            connection.poll(&[], Waker::noop(), world.now);
+            connection.output();
+        }
+        connection.poll(piece, Waker::noop(), world.now);
+    }
+    connection.handle_end(world.now);
+    let mut received = Vec::new();
+    while !connection.is_finished() {
+        world.step();
+        connection.poll(&[], Waker::noop(), world.now);
+        let length = connection.output().len();
+        received.extend_from_slice(connection.output());
+        connection.sent(length);
+    }
+    let expected: String = (1..=count / 2).map(|number| format!(":{number}\r\n:{number}\r\n")).collect();
+    assert!(received == expected.as_bytes());
+}
+
+#[test]
+fn long_keys_tokens_and_transactions_are_refused_and_the_connection_goes_on() {
+    let mut config = Config { key_bytes_max: 8, token_bytes_max: 2, ..Config::default() };
+    config.request.request_bytes_max = 100;
+    let mut world = World::with(config, &[]);
+    assert_eq!(world.run_at("a", "SET 123456789 1; MESH ONCE abc INCR k; SET 12345678 1"), "-ERR; -ERR; OK");
+    assert_eq!(world.run_at("a", "MULTI; INCR k; INCR k; EXEC; GET k"), "OK; QUEUED; -ERR; -EXECABORT; nil");
+}
+
+#[test]
+fn one_connection_too_many_is_told_so() {
+    let mut world = World::with(Config { connections_max: 1, ..Config::default() }, &[]);
+    let (first, mut second) = (world.connection("a"), world.connection("a"));
+    assert_eq!(second.output(), b"-ERR max number of clients reached\r\n");
+    drop((first, second));
+    assert_eq!(world.run_at("a", "PING"), "PONG");
+}
+
+#[test]
+fn a_malformed_request_ends_the_connection_after_the_earlier_replies() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    world.send(client, "INCR k; MESH ONCE t INCR k;*x\r; INCR k");
+    world.pass(STEP * 50);
+    assert_eq!((&*world.take(client), world.is_closed(client)), ("1; 2; -ERR", true));
+}

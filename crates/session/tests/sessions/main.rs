@@ -1,0 +1,10 @@
+//! Sessions on a few cells in memory. Data moves between replicas only when a test says so.
+
+mod access;
+mod commands;
+mod forwarding;
+mod fuzz;
+mod limits;
+mod notifications;
+mod once;
+mod world;

@@ -1,0 +1,95 @@
+//! `MESH ONCE` across lost answers, restarts and moves.
+
+use std::time::Duration;
+
+use cellmesh_map::{Change, DiskId};
+use cellmesh_replica::memory::MemoryDisk;
+
+use crate::world::{CORES, FIELD, STEP, World};
+
+/// Sends a token's write to its home, which runs it or never hears of it, and then breaks the link.
+fn lose(world: &mut World, muted: &'static str) -> [&'static str; 2] {
+    let (homes, client) = (world.homes("k"), world.connect(FIELD));
+    world.muted.insert(muted);
+    world.send(client, "MESH ONCE t INCR k");
+    world.pass(STEP * 20);
+    world.muted.clear();
+    world.isolate(homes[0]);
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
+    homes
+}
+
+#[test]
+fn a_repeat_returns_the_first_reply_here_and_forwarded() {
+    let mut world = World::new();
+    let pipeline =
+        "MESH ONCE a INCR k; MESH ONCE b INCR {own}k; MESH ONCE c INCR k; MESH ONCE a INCR k; MESH ONCE d GET k";
+    assert_eq!(world.run_at(FIELD, pipeline), "1; 1; 2; 1; 2");
+    world.restart(FIELD);
+    assert_eq!(world.run_at(FIELD, pipeline), "1; 1; 2; 1; 2");
+    for _ in 0..2 {
+        assert_eq!(
+            world.run_at(FIELD, "MULTI; INCR k; INCR k; MESH ONCE e EXEC; GET k"),
+            "OK; QUEUED; QUEUED; [3 4]; 4"
+        );
+    }
+}
+
+#[test]
+fn a_repeat_speaks_its_own_connections_protocol() {
+    let mut world = World::new();
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t ZINCRBY k 2 m"), "2");
+    assert!(world.run_at(FIELD, "HELLO 3; MESH ONCE t ZINCRBY k 2 m").ends_with("; 2.0"));
+}
+
+#[test]
+fn a_retry_goes_only_to_the_home_that_may_have_run_it_even_after_a_move() {
+    let mut world = World::new();
+    let first = world.homes("k")[0];
+    let [_, second] = lose(&mut world, first);
+    world.restart(FIELD);
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k; GET k"), "-UNCERTAIN; nil");
+
+    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    world.replicate(first, second);
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+    world.restart(first);
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k; GET k"), "1; 1");
+}
+
+#[test]
+fn a_write_that_never_arrived_runs_on_the_retry() {
+    let mut world = World::new();
+    let [first, _] = lose(&mut world, FIELD);
+    world.rejoin(first);
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k; MESH ONCE t INCR k; GET k"), "1; 1; 1");
+}
+
+#[test]
+fn a_home_on_a_new_disk_cannot_say_that_it_never_ran_the_write() {
+    let mut world = World::new();
+    let first = world.homes("k")[0];
+    lose(&mut world, first);
+    let cell = world.map.cell(&first.into()).unwrap().clone();
+    world.map.apply(&Change::Announce { spec: cell.spec, disk: DiskId(2), replaces: cell.announced }).unwrap();
+    world.start(first, MemoryDisk::default(), Vec::new());
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "-UNCERTAIN");
+}
+
+#[test]
+fn tokens_age_by_running_time_across_restarts_and_not_by_the_clock() {
+    let mut world = World::new();
+    let run_for = |world: &mut World, days: u64| {
+        world.now.uptime = Duration::from_secs(days * 24 * 3600);
+        world.cells[FIELD].service.maintain(world.now).unwrap();
+        let reply = world.run_at(FIELD, "MESH ONCE t INCR {own}k");
+        world.now.uptime = Duration::ZERO;
+        world.now.unix_ms += 365 * 24 * 3600 * 1000;
+        world.restart(FIELD);
+        reply
+    };
+    assert_eq!([0, 4, 2, 2].map(|days| run_for(&mut world, days)), ["1", "1", "1", "2"]);
+}
