@@ -54,6 +54,8 @@ pub enum Fault {
     Move,
     /// Have a field cell hold or release a busy tag
     Hold,
+    /// Drain the last core cell, or let it take slots again
+    Drain,
     /// Empty one cell's disk
     Wipe,
     /// Put an earlier copy of one cell's disk back
@@ -63,7 +65,8 @@ pub enum Fault {
 const PROCESS_FAULTS: [Fault; 6] =
     [Fault::Kill, Fault::Kill, Fault::Pause, Fault::Pause, Fault::Restart, Fault::KillAll];
 const LINK_FAULTS: [Fault; 5] = [Fault::Isolate, Fault::Isolate, Fault::Partition, Fault::Slow, Fault::Strand];
-const MAP_FAULTS: [Fault; 4] = [Fault::Split, Fault::Move, Fault::Move, Fault::Hold];
+const MAP_FAULTS: [Fault; 7] =
+    [Fault::Split, Fault::Split, Fault::Move, Fault::Move, Fault::Move, Fault::Hold, Fault::Drain];
 
 /// A copy of a cell's disk, and when it was made.
 struct Backup {
@@ -153,7 +156,7 @@ impl<'a> Nemesis<'a> {
                 self.linger(FAULT_MS_MAX).await;
                 self.cluster.resume(self.name(cell))
             }
-            Fault::Split | Fault::Move | Fault::Hold => {
+            Fault::Split | Fault::Move | Fault::Hold | Fault::Drain => {
                 self.change_map(fault, None).await;
                 Ok(())
             }
@@ -235,6 +238,10 @@ impl<'a> Nemesis<'a> {
         if fault == Fault::Hold {
             let field = self.pick(&self.cluster.names_in(Tier::Field));
             return Ok(command!["MESH", self.pick(&["HOLD", "RELEASE"]), field, Tag::Spare]);
+        }
+        if fault == Fault::Drain {
+            let last_core = self.name(usize::from(self.suite.options.core) - 1);
+            return Ok(command!["MESH", self.pick(&["DRAIN", "ADMIT", "ADMIT"]), last_core]);
         }
         let number: u32 = self.random.lock().random();
         let keys = Tag::COMMON.map(|tag| format!("{tag}:{number}"));

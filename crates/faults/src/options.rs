@@ -40,6 +40,9 @@ pub struct Options {
     /// How long replicas may take to agree after a round
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub patience: Duration,
+    /// How long a session waits for a reply before it connects again. It must outlast a pause, which is up to 6 s
+    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    pub reply_patience: Duration,
     /// The seed of the requests and faults. Timing still differs between runs
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

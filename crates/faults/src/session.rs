@@ -16,8 +16,6 @@ use crate::history::{Event, Outcome, Source};
 use crate::keys::{Action, Elements, Family, Key, Tag, each};
 use crate::rounds::Suite;
 
-/// Longer than any pause, so that only a request that waits on a dead link meets it.
-const REPLY_PATIENCE: Duration = Duration::from_secs(20);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// A session whose last write went with a disk is refused for good, so it starts anew after this many refusals.
 const REFUSALS_MAX: usize = 200;
@@ -78,7 +76,7 @@ impl Session {
             let mut commands: Vec<_> = requests.iter().map(|request| request.command.clone()).collect();
             commands.extend(self.waits_for_copies.then(|| command!["WAIT", 1, 500]));
             let sent = self.suite.now();
-            let replies = exchange(&mut client, &commands).await;
+            let replies = exchange(&mut client, &commands, self.suite.options.reply_patience).await;
             let answered = self.suite.now();
             let confirmation = replies.as_ref().ok().and_then(|replies| replies.get(requests.len()));
             let is_copied = confirmation.and_then(Reply::as_integer) >= Some(1);
@@ -104,7 +102,7 @@ impl Session {
     /// A refusal of the second try says nothing about the first, so only success changes the outcome.
     async fn send_again(&mut self, client: &mut Client) {
         let commands: Vec<_> = self.unanswered.iter().map(|(_, _, command)| command.clone()).collect();
-        let replies = exchange(client, &commands).await.unwrap_or_default();
+        let replies = exchange(client, &commands, self.suite.options.reply_patience).await.unwrap_or_default();
         for (index, (key, mut event, _)) in self.unanswered.drain(..).enumerate() {
             if replies.get(index).is_some_and(|reply| !reply.is_error()) {
                 (event.outcome, event.answered) = (Outcome::Saved { is_copied: false }, self.suite.now());
@@ -165,11 +163,8 @@ impl Session {
 }
 
 /// The replies, or else the outcome of every one of the commands.
-async fn exchange(client: &mut Client, commands: &[Command]) -> Result<Vec<Reply>, Outcome> {
-    timeout(REPLY_PATIENCE, client.pipeline(commands))
-        .await
-        .map_err(|_| Outcome::Silence)?
-        .map_err(|_| Outcome::Uncertain)
+async fn exchange(client: &mut Client, commands: &[Command], patience: Duration) -> Result<Vec<Reply>, Outcome> {
+    timeout(patience, client.pipeline(commands)).await.map_err(|_| Outcome::Silence)?.map_err(|_| Outcome::Uncertain)
 }
 
 pub fn outcome(key: Key, action: Action, reply: &Reply, is_copied: bool) -> Outcome {

@@ -161,3 +161,23 @@ async fn an_expired_key_is_deleted_unless_a_dark_cell_gave_it_a_longer_life() ->
     wait_for_metadata(cluster, "{stock}:ends", 0).await?;
     cluster.wait_for_reply_everywhere("GET {stock}:lives", "2").await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_replica_with_the_shares_from_before_a_fold_changes_no_total() -> Result<()> {
+    let cluster = start(2).await?;
+    // No round can end while one replica is dark, so the copy has each writer's share by itself.
+    cluster.relay.isolate("field-2", Cut::Reset);
+    for cell in cluster.names() {
+        cluster.run(&cell, command!["INCRBY", COUNTER, 10]).await?;
+    }
+    cluster.wait_for_reply("field-1", command!["GET", COUNTER], "40").await?;
+    assert!(metadata_bytes(&cluster, "field-1", COUNTER).await? > 64);
+    let stale = cluster.back_up("field-1").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere(command!["GET", COUNTER], "50").await?;
+    wait_for_metadata(&cluster, COUNTER, 64).await?;
+
+    cluster.restore("field-1", &stale).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.wait_for_reply_everywhere(command!["GET", COUNTER], "50").await
+}

@@ -5,8 +5,9 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{Cluster, Cut, Reply, ReplyExt, command, render};
+use futures_util::FutureExt;
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 
@@ -159,6 +160,33 @@ async fn damage_is_never_served_or_spread_and_is_refilled() -> Result<()> {
     cluster.relay.isolate("core-1", Cut::Reset);
     for cell in cluster.names() {
         crates.wait_for_all(&cluster, &cell).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_is_whole_to_readers_and_after_a_crash() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let transfer = ["MULTI", "DECR {stock}:depot", "INCR {stock}:camp", "EXEC"].map(cellmesh_harness::Command::from);
+    let is_balanced = |reply: Reply| {
+        let [depot, camp] = reply.elements()? else { bail!("{reply:?}") };
+        ensure!(depot.number()? + camp.number()? == 0, "{reply:?}");
+        camp.number()
+    };
+    let (read, mut seen) = ("MGET {stock}:depot {stock}:camp", 0);
+    cluster.connect("core-1").await?.pipeline(&transfer).await?;
+    for _ in 0..5 {
+        let (mut writer, mut reader) = (cluster.connect("core-1").await?, cluster.connect("core-1").await?);
+        let write = async { while writer.pipeline(&vec![transfer.clone(); 50].concat()).await.is_ok() {} };
+        let read_and_kill = async {
+            for _ in 0..100 {
+                seen = is_balanced(reader.run(read).await?)?;
+            }
+            cluster.kill("core-1").await
+        };
+        tokio::try_join!(write.map(Ok), read_and_kill)?;
+        cluster.serve_all().await?;
+        assert!(is_balanced(cluster.connect("core-1").await?.run(read).await?)? >= seen);
     }
     Ok(())
 }

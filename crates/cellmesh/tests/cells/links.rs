@@ -1,6 +1,7 @@
 //! Links that are cut, slow or flapping, and data that is too large for them.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, ReplyExt, Shape, command};
@@ -152,4 +153,31 @@ async fn a_catch_up_that_is_cut_again_and_again_under_writes_never_starts_over()
     let ((), cut_count) = tokio::try_join!(churn, flap)?;
     assert!(cut_count >= 4);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn default_reads_are_right_long_before_a_backlog_has_crossed() -> Result<()> {
+    let cluster = start(2, 1).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    // Each direction needs ten minutes.
+    let crates = Crates { count: 20_000, size_bytes: 2000 };
+    crates.write(&cluster, "field-1").await?;
+    let depot_key = |index| format!("{{depot}}:{index}");
+    let set = |index| command!["SET", depot_key(index), noise(index, crates.size_bytes)];
+    run_all(&cluster, "core-1", (0..crates.count).map(set)).await?;
+    cluster.relay.shape("field-1", Shape { round_trip: Duration::from_millis(100), ..capped(50e3) });
+    cluster.relay.heal();
+
+    let all_are_right = || async {
+        for index in (0..crates.count).step_by(2000) {
+            for (cell, key) in
+                [("core-1", Crates::key(index)), ("core-2", Crates::key(index)), ("field-1", depot_key(index))]
+            {
+                let value = cluster.run(cell, command!["GET", key]).await?;
+                ensure!(value == noise(index, crates.size_bytes), "{key} is {value:.20} at {cell}");
+            }
+        }
+        Ok(())
+    };
+    cluster.wait_for("default reads to be right", all_are_right).await
 }
