@@ -15,6 +15,9 @@ build: packages
 drill: build
 	target/release/cellmesh drill
 
+faults: build
+	target/release/cellmesh faults --duration 30m
+
 test: packages
 	$(call need,chromium,chromium)
 	cargo test --release --locked --workspace --all-features --no-fail-fast
