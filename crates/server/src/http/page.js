@@ -59,7 +59,7 @@ function showSummary(status, earlier) {
   else if (status.attached) showState("busy", "merging");
   else showState("bad", "not linked for all it holds");
 
-  const perSecond = (field) => Math.max(0, status[field] - earlier[field]) / ((status.at - earlier.at) / 1000 || 1);
+  const perSecond = (field) => Math.max(0, status[field] - earlier[field]) / (status.uptime_seconds - earlier.uptime_seconds || 1);
   const figures = {
     "Commands a second": Math.round(perSecond("commands")).toLocaleString(),
     "Link traffic": `${bytes(perSecond("link_bytes_sent") + perSecond("link_bytes_received"))}/s`,
@@ -110,7 +110,8 @@ function linkState(cell, link, status) {
   if (cell.standing === "retired") return [5, "quiet", "retired"];
   if (!link) return [4, "quiet", "no direct link"];
   if (link.up) return link.backlog_seconds > 0 ? [1, "busy", "merging"] : [2, "good", "linked"];
-  const since = new Date(Date.now() - link.since_seconds * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  const format = { weekday: "short", hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
+  const since = new Date(Date.now() - link.since_seconds * 1000).toLocaleString([], format);
   return [0, "bad", `dark for ${duration(link.since_seconds)}, since ${since}`];
 }
 
@@ -162,7 +163,6 @@ async function searchConflicts() {
 async function refresh(earlier) {
   try {
     const { status, slots, cells, hot_keys: hotKeys } = await ask("status.json");
-    status.at = performance.now();
     showSummary(status, earlier ?? status);
     showRing(slots ?? [], cells ?? []);
     showCells(status, cells);

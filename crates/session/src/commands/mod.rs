@@ -116,7 +116,7 @@ impl Builtin {
 
     pub fn action<'a>(&self, subcommand: &'a [u8]) -> Action<'a> {
         let categories = match (self.name, &*keyword(subcommand)) {
-            ("mesh", "status" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => ["read"; 2],
+            ("mesh", "status" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => ["read"; 2],
             ("mesh", "reads" | "once") | ("acl", "whoami") => CONNECTION,
             _ => self.categories,
         };
