@@ -13,7 +13,8 @@ use cellmesh_server::{Cell, Options};
 use cellmesh_settings::CellFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
@@ -30,7 +31,7 @@ pub struct Arguments {
     memory: ByteSize,
     /// What to log: error, warn, info or debug, or a list such as info,cellmesh_net=debug
     #[arg(long, value_name = "FILTER", env = "CELLMESH_LOG", default_value = "info,openraft=off")]
-    log: String,
+    log: Targets,
     /// Log one JSON object for each line
     #[arg(long, env = "CELLMESH_LOG_JSON")]
     log_json: bool,
@@ -48,7 +49,7 @@ pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    start_logging(&arguments)?;
+    start_logging(&arguments);
     stop_on_panic();
     raise_open_file_limit()?;
 
@@ -98,16 +99,15 @@ fn start_again() -> Result<()> {
     Err(process::Command::new(std::env::current_exe()?).args(arguments).exec()).context("cannot start again")
 }
 
-fn start_logging(arguments: &Arguments) -> Result<()> {
-    let filter = EnvFilter::try_new(&arguments.log).context("--log is not a log filter")?;
+fn start_logging(arguments: &Arguments) {
     // With internal errors on, a log that cannot be written, as on a full disk, would panic the cell.
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    let logs = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let filtered = tracing_subscriber::registry().with(arguments.log.clone());
     if arguments.log_json {
-        logs.json().flatten_event(true).init();
+        filtered.with(logs.json().flatten_event(true)).init();
     } else {
-        logs.with_ansi(io::stderr().is_terminal()).init();
+        filtered.with(logs.with_ansi(io::stderr().is_terminal())).init();
     }
-    Ok(())
 }
 
 /// A panic is a broken invariant. If only its task ended, the rest of the cell could spread the damage to its peers.
