@@ -60,7 +60,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         memory_bytes: arguments.memory.as_u64(),
         accept_data_loss: arguments.accept_data_loss,
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    // Clients and syncing have threads of their own, so a large machine needs fewer of these, and each costs memory.
+    let workers = threads.min(8).max(threads / 4);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
     // A thread may still wait on standard input or a name server.
     runtime.shutdown_background();

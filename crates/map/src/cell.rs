@@ -24,12 +24,22 @@ pub struct CellSpec {
     pub holds: Vec<Stretch>,
     /// The field cells that it dials, and syncs with while either reaches no home.
     pub neighbors: Vec<CellId>,
+    /// The bytes a second that syncing may use each way on each of its links.
+    pub sync_limit: Option<u64>,
 }
 
 impl CellSpec {
     /// A cell with no zone, address, holds or neighbours.
     pub fn new(name: &str, tier: Tier) -> Self {
-        Self { name: name.into(), tier, zone: None, peer: None, holds: Vec::new(), neighbors: Vec::new() }
+        Self {
+            name: name.into(),
+            tier,
+            zone: None,
+            peer: None,
+            holds: Vec::new(),
+            neighbors: Vec::new(),
+            sync_limit: None,
+        }
     }
 }
 
@@ -88,6 +98,7 @@ impl Cell {
     /// Whether the map has what these settings say of the cell. Holds do not count, since operators change them.
     pub fn is_described_by(&self, spec: &CellSpec) -> bool {
         (&self.spec.zone, &self.spec.peer, &self.spec.neighbors) == (&spec.zone, &spec.peer, &spec.neighbors)
+            && self.spec.sync_limit == spec.sync_limit
     }
 
     /// Whether both cells name the same zone.

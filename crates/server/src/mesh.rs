@@ -291,7 +291,9 @@ impl Driver {
         self.known.send_replace(Some(map.clone()));
         self.storage.replica().keep_history(map.cells().len() > 1);
         self.syncer.set_priorities(map.priorities().map(|(span, priority)| (span.clone(), priority)).collect());
+        let own_limit = map.cell(&self.network.identity().name).and_then(|cell| cell.spec.sync_limit);
         for cell in map.cells() {
+            self.syncer.set_rate_limit(cell.name(), own_limit.into_iter().chain(cell.spec.sync_limit).min());
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
         }
         let map = map.clone();

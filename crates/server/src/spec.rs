@@ -14,5 +14,6 @@ pub fn spec_of(cell: &CellEntry) -> Result<CellSpec> {
         peer: cell.peer.as_ref().map(ToString::to_string),
         holds: holds.collect::<Result<_>>()?,
         neighbors: cell.neighbors.clone(),
+        sync_limit: cell.sync_limit.map(|limit| limit.as_u64()),
     })
 }

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use cellmesh_crdt::{CellId, Tier};
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,8 @@ pub struct CellEntry {
     /// Field cells that this one syncs with directly.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub neighbors: Vec<CellId>,
+    /// The bytes a second that syncing may use each way on each link of this cell.
+    pub sync_limit: Option<ByteSize>,
     /// Addresses at which this cell dials certain others, in place of their `peer`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub via: BTreeMap<CellId, Address>,
@@ -110,6 +113,7 @@ impl CellEntry {
             client,
             client_tls: None,
             http: None,
+            sync_limit: None,
             holds,
             neighbors,
             via,

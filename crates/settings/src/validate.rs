@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytesize::ByteSize;
 use cellmesh_crdt::Tier;
 use cellmesh_map::Stretch;
 
 use crate::{Address, CellEntry, CellSettings, ClusterFile, UserEntry};
 
+const SYNC_LIMIT_MIN: ByteSize = ByteSize::kb(1);
 const NAME_LENGTH_MAX: usize = 63;
 
 /// Returns the first broken rule, in words for the operator.
@@ -91,6 +93,9 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         && !has_password
     {
         return Err(format!("{address} is not a loopback address, so the file needs a `password` above its cells"));
+    }
+    if cell.sync_limit.is_some_and(|limit| limit < SYNC_LIMIT_MIN) {
+        return Err("`sync_limit` is in bytes a second, such as \"50kB\", and at least 1kB".into());
     }
     for hold in &cell.holds {
         Stretch::parse(hold.as_bytes()).map_err(|error| format!("in `holds`, {error}"))?;
