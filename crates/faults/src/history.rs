@@ -37,6 +37,8 @@ pub enum Outcome {
     Read(Shown),
     /// `NOREPLICA`, `TRYAGAIN` or `LOADING`: it was not applied.
     Refused(Box<str>),
+    /// An edit that found no document, and was not applied.
+    NoDocument,
     /// `UNCERTAIN`, or a broken connection.
     Uncertain,
     /// No reply came in time.
@@ -70,7 +72,7 @@ impl Event {
     /// When it may have taken effect. An uncertain write may do so at any later time.
     pub fn possible_period(&self) -> Option<Range<Time>> {
         match self.outcome {
-            Outcome::Refused(_) => None,
+            Outcome::Refused(_) | Outcome::NoDocument => None,
             Outcome::Saved { .. } | Outcome::Read(_) => Some(self.sent..self.answered),
             _ => Some(self.sent..Time::MAX),
         }
@@ -92,6 +94,7 @@ impl fmt::Display for Outcome {
             Self::Saved { is_copied: false } => write!(formatter, "saved"),
             Self::Read(shown) => write!(formatter, "shows [{}]", each(shown.elements).join(" ")),
             Self::Refused(text) | Self::Nonsense(text) => write!(formatter, "{text}"),
+            Self::NoDocument => write!(formatter, "no document"),
             Self::Uncertain => write!(formatter, "uncertain"),
             Self::Silence => write!(formatter, "no reply"),
         }

@@ -55,6 +55,10 @@ pub enum Model {
     Hash,
     Ranking,
     Graph,
+    /// A document with a field for each element. Element 0 makes the document.
+    Object,
+    /// The same with an array.
+    Array,
     Counter,
     FieldCounter,
     ScoreCounter,
@@ -74,7 +78,7 @@ pub enum Family {
 }
 
 impl Model {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Counter,
         Self::Set,
         Self::Text,
@@ -84,11 +88,18 @@ impl Model {
         Self::Document,
         Self::ScoreCounter,
         Self::Graph,
+        Self::Object,
+        Self::Array,
     ];
+
+    /// Whether a removal takes just what it saw. Removing an array also takes later appends that had not seen that.
+    pub fn allows_removal(self) -> bool {
+        self != Self::Array && self.family() != Family::Assignments
+    }
 
     pub fn family(self) -> Family {
         match self {
-            Self::Set | Self::Hash | Self::Ranking | Self::Graph => Family::Members,
+            Self::Set | Self::Hash | Self::Ranking | Self::Graph | Self::Object | Self::Array => Family::Members,
             Self::Counter | Self::FieldCounter | Self::ScoreCounter => Family::Increments,
             Self::Text | Self::Document => Family::Assignments,
         }
@@ -136,6 +147,10 @@ impl Key {
             (Action::Add(element), Model::Hash) => command!["HSET", self, element, "x"],
             (Action::Add(element), Model::Ranking) => command!["ZADD", self, element, element, 0, filler(element, 1)],
             (Action::Add(element), Model::Graph) => command!["EDGE.ADD", self, "hub", element, 1],
+            (Action::Add(0), Model::Object) => command!["JSON.SET", self, "$", r#"{"0":1}"#],
+            (Action::Add(element), Model::Object) => command!["JSON.SET", self, format!("$['{element}']"), 1],
+            (Action::Add(0), Model::Array) => command!["JSON.SET", self, "$", "[0]"],
+            (Action::Add(element), Model::Array) => command!["JSON.ARRAPPEND", self, "$", element],
             (Action::Add(element), Model::Counter) => command!["INCRBY", self, amount(element)],
             (Action::Add(element), Model::FieldCounter) => command!["HINCRBY", self, "count", amount(element)],
             (Action::Add(element), Model::ScoreCounter) => command!["ZINCRBY", self, amount(element), "count"],
@@ -146,11 +161,14 @@ impl Key {
             (Action::Remove(element), Model::Hash) => command!["HDEL", self, element],
             (Action::Remove(element), Model::Ranking) => command!["ZREM", self, element],
             (Action::Remove(element), Model::Graph) => command!["EDGE.DEL", self, "hub", element],
+            (Action::Remove(element), Model::Object) => command!["JSON.DEL", self, format!("$['{element}']")],
             (Action::Remove(element), _) => command!["SREM", self, element],
             (Action::Read, Model::Set) => command!["SMEMBERS", self],
             (Action::Read, Model::Hash) => command!["HKEYS", self],
             (Action::Read, Model::Ranking) => command!["ZRANGE", self, 0, -1],
             (Action::Read, Model::Graph) => command!["EDGE.OUT", self, "hub"],
+            (Action::Read, Model::Object) => command!["JSON.OBJKEYS", self, "."],
+            (Action::Read, Model::Array) => command!["JSON.GET", self],
             (Action::Read, Model::Counter | Model::Text) => command!["GET", self],
             (Action::Read, Model::FieldCounter) => command!["HGET", self, "count"],
             (Action::Read, Model::ScoreCounter) => command!["ZSCORE", self, "count"],
@@ -158,10 +176,16 @@ impl Key {
         }
     }
 
+    /// Whether this action gets an error at a cell that has not heard of the key's document.
+    pub fn needs_document(&self, action: Action) -> bool {
+        matches!(self.model, Model::Object | Model::Array) && matches!(action, Action::Add(1..))
+    }
+
     /// What the reply to [`Action::Read`] shows.
     pub fn shown(&self, reply: &Reply) -> Result<Shown> {
         let numbers: Vec<i64> = match (self.model.family(), reply) {
-            (_, Reply::Null) => Vec::new(),
+            (_, Reply::Null | Reply::NullArray) => Vec::new(),
+            (Family::Members, _) if self.model == Model::Array => reply.json()?,
             (Family::Members, _) => {
                 let name = |member: &Reply| member.as_list().and_then(<[_]>::first).unwrap_or(member).number();
                 reply.elements()?.iter().map(name).filter_ok(|number| *number >= 0).try_collect()?

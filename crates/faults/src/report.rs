@@ -34,6 +34,7 @@ impl Report {
             Outcome::Saved { is_copied: true } => "saved and confirmed by WAIT",
             Outcome::Read(_) => "reads",
             Outcome::Refused(_) => "refused",
+            Outcome::NoDocument => "edits of no document",
             Outcome::Uncertain => "uncertain",
             Outcome::Silence => "unanswered",
             Outcome::Nonsense(_) => "illegal replies",

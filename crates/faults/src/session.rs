@@ -118,12 +118,10 @@ impl Session {
         let recent = self.recent.iter().copied().choose(&mut self.random);
         let (key, action) = match (self.random.random_range(0..100), recent) {
             (0..35, Some((key, _))) => (key, Action::Read),
-            (35..45, Some((key, seen))) if key.model.family() == Family::Members && seen != 0 => {
+            (35..45, Some((key, seen))) if key.model.allows_removal() && key.model.family() == Family::Members => {
                 (key, each(seen).choose(&mut self.random).map_or(Action::Read, Action::Remove))
             }
-            (35..40, Some((key, _)))
-                if key.model.family() != Family::Assignments && key.number.is_multiple_of(CLEARED_ONE_IN) =>
-            {
+            (35..40, Some((key, _))) if key.model.allows_removal() && key.number.is_multiple_of(CLEARED_ONE_IN) => {
                 (key, Action::Clear)
             }
             (45..55, _) if let Some(key) = self.suite.any_key(&self.tags, &mut self.random) => (key, Action::Read),
@@ -171,6 +169,7 @@ pub fn outcome(key: Key, action: Action, reply: &Reply, is_copied: bool) -> Outc
     match (reply.error_code(), action) {
         (Some("NOREPLICA" | "TRYAGAIN" | "LOADING"), _) => Outcome::Refused(render(reply).into()),
         (Some("UNCERTAIN"), _) => Outcome::Uncertain,
+        (Some("ERR"), _) if key.needs_document(action) => Outcome::NoDocument,
         (Some(_), _) => Outcome::Nonsense(render(reply).into()),
         (None, Action::Read) => {
             key.shown(reply).map_or_else(|error| Outcome::Nonsense(error.to_string().into()), Outcome::Read)

@@ -76,6 +76,7 @@ impl Checker<'_> {
             let known = duties.settled.join(duties.session).join(duties.pool).added;
             let verdict = match &event.outcome {
                 Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking),
+                Outcome::NoDocument => self.check_read(event, Shown::default(), duties, &ranking),
                 Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),
                 Outcome::Refused(_) | Outcome::Silence if self.must_be_served(event) => {
                     Err((Promise::HeldKeysAreServed, "the cell holds this key", 0))
