@@ -10,3 +10,12 @@ pub struct Now {
     /// Milliseconds since 1970 by the cell's own clock, which may be wrong by years and may jump.
     pub unix_ms: u64,
 }
+
+impl Now {
+    /// This reading by a wall clock that showed `origin_ms` at uptime zero, if one is given.
+    #[must_use]
+    pub fn corrected(self, origin_ms: Option<i64>) -> Self {
+        let since_origin = |origin_ms| (self.uptime.as_millis() as u64).saturating_add_signed(origin_ms);
+        Self { unix_ms: origin_ms.map_or(self.unix_ms, since_origin), ..self }
+    }
+}

@@ -223,16 +223,9 @@ impl Mesh {
     }
 
     pub(crate) fn on_ask(&mut self, from: &CellId, questions: Vec<Question>) {
-        for question in questions {
-            if let Some(start) = self.range_start(question.claim.stretch) {
-                self.peer_mut(from).questions.insert(start, question);
-            }
-        }
-    }
-
-    /// Keys a peer's request by the map range that it starts in, which bounds how many can wait.
-    pub(crate) fn range_start(&self, stretch: Stretch) -> Option<Position> {
-        Some(self.map()?.range_at(stretch.start).stretch.start)
+        self.peer_mut(from)
+            .questions
+            .extend(questions.into_iter().map(|question| (question.claim.stretch.start, question)));
     }
 
     pub(crate) fn on_tell(&mut self, from: &CellId, answers: Vec<(Question, Knowledge)>) {

@@ -17,6 +17,9 @@ use crate::{Effect, Mesh};
 /// Most peers are at one of a few versions.
 const DIFFS_KEPT_MAX: usize = 4;
 
+/// A peer has one or two requests open for each map range.
+const REQUESTS_MAX: usize = 1 << 17;
+
 #[derive(Default)]
 pub(crate) struct Gossip {
     next_push_at: Duration,
@@ -118,13 +121,15 @@ impl Mesh {
         self.map().zip(self.peers[cell].map).is_some_and(|(map, stamp)| map.cluster() != stamp.cluster)
     }
 
-    /// Ends the links to retired cells and to those of another cluster.
+    /// Ends the links to retired cells, to those of another cluster, and to those that ask without end.
     pub(crate) fn close_strangers(&mut self) {
         let Some(map) = self.map() else { return };
         let reason = |cell: &CellId| {
             let is_retired = map.cell(cell).is_some_and(Cell::is_retired);
             let stranger = self.is_stranger(cell).then_some("its data belongs to another cluster");
-            Some((cell.clone(), stranger.or(is_retired.then_some("it is retired"))?))
+            let requests = self.peers[cell].questions.len() + self.peers[cell].covers.len();
+            let flood = (requests > REQUESTS_MAX).then_some("too many of its requests are waiting");
+            Some((cell.clone(), stranger.or(is_retired.then_some("it is retired")).or(flood)?))
         };
         for (cell, reason) in self.peers.keys().filter_map(reason).collect::<Vec<_>>() {
             probe!("mesh: closed a link to a retired or foreign cell");

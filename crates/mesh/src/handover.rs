@@ -131,11 +131,7 @@ impl Mesh {
     }
 
     pub(crate) fn on_cover(&mut self, from: &CellId, goals: Vec<(Claim, Knowledge)>) {
-        for (claim, goal) in goals {
-            if let Some(start) = self.range_start(claim.stretch) {
-                self.peer_mut(from).covers.insert(start, (claim, goal));
-            }
-        }
+        self.peer_mut(from).covers.extend(goals.into_iter().map(|(claim, goal)| (claim.stretch.start, (claim, goal))));
     }
 
     /// Tells each leaver what is on this disk now. A request under an older list is dropped: the leaver asks again.

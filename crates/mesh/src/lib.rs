@@ -6,6 +6,7 @@
 mod attach;
 mod balancing;
 mod catch_up;
+mod clock;
 mod config;
 mod gossip;
 mod handover;

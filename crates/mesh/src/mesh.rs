@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::attach::Tree;
 use crate::balancing::Balancing;
 use crate::catch_up::CatchUp;
+use crate::clock::Clocks;
 use crate::gossip::Gossip;
 use crate::handover::Handovers;
 use crate::lineage::Lineage;
@@ -57,6 +58,8 @@ pub enum Effect {
 ///
 /// Call [`poll`](Self::poll) after any `handle_*`, at [`wake_at`](Self::wake_at), and when the replica has synced or
 /// published more while [`watches_replica`](Self::watches_replica). Extra calls do no harm.
+///
+/// It is always told the time by the cell's own clock. All else in the cell should apply [`View::clock_origin_ms`].
 pub struct Mesh {
     pub(crate) config: Config,
     pub(crate) identity: Identity,
@@ -73,6 +76,7 @@ pub struct Mesh {
     pub(crate) collection: Collection,
     /// The map ranges that list this cell.
     pub(crate) listed: Vec<Stretch>,
+    pub(crate) clocks: Clocks,
     pub(crate) gossip: Gossip,
     pub(crate) lineage: Lineage,
     pub(crate) started_at: Duration,
@@ -91,6 +95,7 @@ impl Mesh {
         let mut mesh = Self {
             view: Arc::new(View::empty(identity.spec.name.clone())),
             collection: Collection::open(&replica)?,
+            clocks: Clocks::start(notebook.state.correction, now),
             config,
             identity,
             replica,
@@ -132,7 +137,9 @@ impl Mesh {
             self.handle_link_down(cell);
         }
         self.peers.insert(cell.clone(), Peer::new(tier, now.uptime, self.notebook.version()));
+        self.set_time(now);
         self.send_hello(cell);
+        self.ask_time(cell);
     }
 
     /// The link to this cell has ended.
@@ -144,6 +151,7 @@ impl Mesh {
         self.handovers.forget(cell);
         self.proposals.forget(cell);
         self.balancing.forget(cell);
+        self.clocks.forget(cell);
         self.collection.forget(cell);
     }
 
@@ -159,7 +167,7 @@ impl Mesh {
 
     /// A message has come on the control lane of the present link to this cell.
     pub fn handle_message(&mut self, from: &CellId, bytes: &[u8], now: Now) {
-        self.now = now;
+        self.set_time(now);
         if !self.peers.contains_key(from) {
             return;
         }
@@ -170,6 +178,9 @@ impl Mesh {
             Ok(Message::Resend) => self.on_resend(from),
             Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
             Ok(Message::Mark(mark)) => self.marks.hear(from, mark),
+            Ok(Message::AskTime(asked_at)) => self.on_ask_time(from, asked_at),
+            Ok(Message::Time(asked_at, reading)) => self.on_time(from, asked_at, reading),
+            Ok(Message::TimeChanged) => self.ask_time(from),
             Ok(Message::Ask(questions)) => self.on_ask(from, questions),
             Ok(Message::Tell(answers)) => self.on_tell(from, answers),
             Ok(Message::Cover(goals)) => self.on_cover(from, goals),
@@ -184,8 +195,10 @@ impl Mesh {
 
     /// Does all that is due, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
-        (self.now, self.wake_at) = (now, None);
+        self.wake_at = None;
+        self.set_time(now);
         self.close_strangers();
+        self.correct_clock();
         self.drop_handed_over();
         self.attach();
         self.catch_up();
@@ -236,6 +249,7 @@ impl Mesh {
             loading: self.catch_up.loading_spans(),
             linked: self.peers.keys().cloned().collect(),
             attached: self.is_attached(),
+            clock_origin_ms: self.clocks.corrected,
             rounds: self.collection.status.clone(),
         };
         if view != *self.view {

@@ -1,12 +1,14 @@
 //! What cells say on the control lane, and its encoding.
 
 use std::io::Read;
+use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans};
 use cellmesh_map::{Change, Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
+use crate::clock::Reading;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::rounds;
@@ -44,6 +46,12 @@ pub(crate) enum Message {
     },
     /// The sender's disk has come this far.
     Mark(Mark),
+    /// What time is it? The sender asks at this uptime of its own.
+    AskTime(Duration),
+    /// The answer to the question that was asked at that uptime.
+    Time(Duration, Reading),
+    /// The sender's answer would now be a different one.
+    TimeChanged,
     /// What do you know of these ranges?
     Ask(Vec<Question>),
     /// What the sender knew when it could first answer each question.

@@ -12,6 +12,7 @@ use rangemap::RangeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Correction;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 
@@ -37,6 +38,8 @@ pub(crate) struct State {
     pub is_behind: bool,
     /// The hash slots that the map has yet to pin.
     pub pins: BTreeSet<u16>,
+    /// How the wall clock was last corrected, if it was far off.
+    pub correction: Option<Correction>,
     /// The actors of the latest run.
     pub actors: Vec<Actor>,
     /// How far this disk has come.
@@ -93,6 +96,7 @@ impl Notebook {
             dropped_at: 0,
             is_behind: false,
             pins: BTreeSet::new(),
+            correction: None,
             actors: Vec::new(),
             progress: 0,
             marks: BTreeMap::new(),

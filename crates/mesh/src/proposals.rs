@@ -93,7 +93,7 @@ impl Mesh {
     /// Proposes an operator's change, to take effect at most once. An [`Effect::Outcome`] follows; if that is a
     /// version, this cell's map has reached it.
     pub fn propose(&mut self, change: Change, now: Now) -> Ticket {
-        self.now = now;
+        self.set_time(now);
         let change = Change::Once { token: self.random(), change: Box::new(change) };
         self.open_proposal(change, Origin::Caller)
     }

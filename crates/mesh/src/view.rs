@@ -26,6 +26,8 @@ pub struct View {
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
     pub attached: bool,
+    /// The time at uptime zero by the core cells' clocks, if this cell's own is far off.
+    pub clock_origin_ms: Option<i64>,
     /// The collection that is under way in the ranges that it is the keeper of.
     pub rounds: Vec<RoundStatus>,
 }
@@ -34,7 +36,7 @@ impl View {
     /// The view of a cell that knows nothing yet.
     pub fn empty(cell: CellId) -> Self {
         let (served, loading, linked) = (Spans::new(), Spans::new(), BTreeSet::new());
-        Self { cell, map: None, served, loading, linked, attached: false, rounds: Vec::new() }
+        Self { cell, map: None, served, loading, linked, attached: false, clock_origin_ms: None, rounds: Vec::new() }
     }
 
     /// Whether this cell answers for the position from its own disk.

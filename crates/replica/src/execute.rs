@@ -21,6 +21,16 @@ pub enum Access {
     Read,
     /// It may change its keys.
     Write,
+    /// It changes nothing, and passes over many keys, so it does not count as load on them.
+    Browse,
+    /// It may change its keys, but is the cell's own work, so it does not count as load on them.
+    Upkeep,
+}
+
+impl Access {
+    fn is_load(self) -> bool {
+        matches!(self, Self::Read | Self::Write)
+    }
 }
 
 /// The outcome of a command.
@@ -69,7 +79,9 @@ impl Replica {
         let mut shard = self.cache.lock(position);
         let _stop_on_panic = StopOnPanic(&self.health);
         let served = shard.ledger.layout.served(position, key).ok_or(Refusal::NotServed)?;
-        shard.ledger.count_use(position, now);
+        if access.is_load() {
+            shard.ledger.count_use(position, now);
+        }
         self.admit(access)?;
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
@@ -95,7 +107,9 @@ impl Replica {
         let served = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key));
         let served: Vec<_> = served.collect::<Option<_>>().ok_or(Refusal::NotServed)?;
         self.admit(access)?;
-        positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
+        if access.is_load() {
+            positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
+        }
         let taken = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).take(&self.cache, at, key, None));
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
@@ -111,8 +125,8 @@ impl Replica {
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {
         match access {
-            Access::Read => self.health.check_readable(),
-            Access::Write => self.check_writable(),
+            Access::Read | Access::Browse => self.health.check_readable(),
+            Access::Write | Access::Upkeep => self.check_writable(),
         }
     }
 

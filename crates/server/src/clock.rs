@@ -1,24 +1,42 @@
 //! The one place where a cell reads the time.
 
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use cellmesh_crdt::Now;
+
+const UNCORRECTED: i64 = i64::MIN;
 
 /// Gives every driver the same origin for [`Now::uptime`].
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     started: Instant,
     shift_ms: i64,
+    /// The time at uptime zero by the core cells' clocks, or `UNCORRECTED`.
+    origin_ms: &'static AtomicI64,
 }
 
 impl Clock {
     /// Starts the uptime at zero.
     pub fn start() -> Self {
-        Self { started: Instant::now(), shift_ms: planted_shift_seconds().saturating_mul(1000) }
+        // A process runs one cell, and this way every driver can copy the clock.
+        let origin_ms = Box::leak(Box::new(AtomicI64::new(UNCORRECTED)));
+        Self { started: Instant::now(), origin_ms, shift_ms: planted_shift_seconds().saturating_mul(1000) }
     }
 
-    /// Reads both clocks. A wall clock before 1970 reads as 1970.
+    /// Reads both clocks, with the mesh's correction if the wall clock is far off.
     pub fn now(&self) -> Now {
+        let origin_ms = self.origin_ms.load(Ordering::Relaxed);
+        self.uncorrected().corrected(Some(origin_ms).filter(|origin_ms| *origin_ms != UNCORRECTED))
+    }
+
+    /// Sets the time at uptime zero, or goes back to the machine's clock.
+    pub(crate) fn correct(&self, origin_ms: Option<i64>) {
+        self.origin_ms.store(origin_ms.unwrap_or(UNCORRECTED), Ordering::Relaxed);
+    }
+
+    /// Reads both of the machine's clocks. A wall clock before 1970 reads as 1970.
+    pub(crate) fn uncorrected(&self) -> Now {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now {
             uptime: self.started.elapsed(),

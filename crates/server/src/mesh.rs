@@ -65,7 +65,7 @@ impl MeshHandle {
         let seeds = cores.map(|cell| cell.name.clone()).collect();
         let identity = Identity { spec: spec_of(settings.cell())?, seeds, entropy: rand::random() };
         let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
-        let mesh = Mesh::open(config, identity, storage.replica().clone(), clock.now())
+        let mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;
         let known = watch::Sender::new(mesh.map().cloned());
         let consensus = match settings.cell().tier {
@@ -206,7 +206,7 @@ impl Driver {
     }
 
     fn step(&mut self, inputs: Vec<Input>) {
-        let now = self.clock.now();
+        let now = self.clock.uncorrected();
         for input in inputs {
             match input {
                 Input::LinkUp(link) => {
@@ -275,7 +275,11 @@ impl Driver {
     }
 
     fn publish(&mut self, view: Arc<View>) {
+        self.clock.correct(view.clock_origin_ms);
         let earlier = self.view.send_replace(view.clone());
+        if view.clock_origin_ms.is_some() && earlier.clock_origin_ms.is_none() {
+            tracing::warn!("this machine's clock is far off; the cell goes by the core cells' time instead");
+        }
         if view.served != earlier.served || view.attached != earlier.attached {
             let (served, loading) = (view.served.len(), view.loading.len());
             tracing::info!(served, loading, attached = view.attached, "the spans that this cell serves changed");

@@ -129,7 +129,7 @@ impl Mesh {
 
     fn visit(&self, pass: &mut Pass, snapshot: &Snapshot, stored: &StoredUnit) -> Result<(), Refusal> {
         let write = |change: &dyn Fn(&mut dyn Key)| {
-            self.replica.execute(&[&stored.key], Access::Write, self.now, |keys, _| change(keys[0])).map(drop)
+            self.replica.execute(&[&stored.key], Access::Upkeep, self.now, |keys, _| change(keys[0])).map(drop)
         };
         let name = &stored.unit.name;
         if **name == *EXPIRY_UNIT {

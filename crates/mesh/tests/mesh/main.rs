@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod clocks;
 mod disks;
 mod moves;
 mod random;

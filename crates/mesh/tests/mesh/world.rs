@@ -13,6 +13,8 @@ use cellmesh_replica::{Access, Replica, Source};
 /// One way over any link.
 pub const TICK: Duration = Duration::from_millis(50);
 
+pub const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
+
 pub struct Running {
     pub mesh: Mesh,
     pub replica: Arc<Replica>,
@@ -33,6 +35,7 @@ pub struct World {
     pub cut: BTreeSet<(CellId, CellId)>,
     /// Cells that take no frames.
     pub clogged: BTreeSet<CellId>,
+    pub clock_errors_ms: BTreeMap<CellId, i64>,
     pub saved: Vec<(Position, Dot)>,
     pub message_count: usize,
     pub time: Duration,
@@ -57,6 +60,7 @@ impl World {
             dark: BTreeSet::new(),
             cut: BTreeSet::new(),
             clogged: BTreeSet::new(),
+            clock_errors_ms: BTreeMap::new(),
             saved: Vec::new(),
             message_count: 0,
             time: Duration::ZERO,
@@ -98,7 +102,8 @@ impl World {
         let replica = Arc::new(disk.open(config, Actor(self.starts)).unwrap());
         let seeds = self.specs.values().filter(|spec| spec.tier == Tier::Core).map(|spec| spec.name.clone()).collect();
         let identity = Identity { spec: self.specs[&name.into()].clone(), seeds, entropy: self.starts };
-        let mesh = Mesh::open(Config::default(), identity, replica.clone(), Now::default()).unwrap();
+        let now = Now { uptime: Duration::ZERO, unix_ms: self.clock_ms(&name.into()) };
+        let mesh = Mesh::open(Config::default(), identity, replica.clone(), now).unwrap();
         let (dials, links, outcomes) = Default::default();
         self.running.insert(name.into(), Running { mesh, replica, started: self.time, dials, links, outcomes });
         self.disks.insert(name.into(), disk);
@@ -117,7 +122,15 @@ impl World {
     }
 
     pub fn now(&self, name: &CellId) -> Now {
-        Now { uptime: self.time - self.running[name].started, unix_ms: self.time.as_millis() as u64 }
+        Now { uptime: self.time - self.running[name].started, unix_ms: self.clock_ms(name) }
+    }
+
+    pub fn true_ms(&self) -> u64 {
+        FIRST_UNIX_MS + self.time.as_millis() as u64
+    }
+
+    fn clock_ms(&self, name: &CellId) -> u64 {
+        self.true_ms().saturating_add_signed(self.clock_errors_ms.get(name).copied().unwrap_or(0))
     }
 
     /// Saves a write, if the cell serves the key.

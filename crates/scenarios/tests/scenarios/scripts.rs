@@ -66,6 +66,8 @@ scripts! {
         "dial 1 0; incr 0; sweep 0 1; incr 1; flow 1 0";
     a_cell_that_dropped_a_range_is_sent_its_own_writes: homes(2).holders(1), [],
         "incr 2; leave 2 0 1; hear 2; refuses 2; hold 2; join 2 0; serves 2";
+    a_leaver_that_heard_of_a_split_first_hands_over_both_halves: homes(2).holders(1), [],
+        "incr 2; release 2; hear 2 0 1; split; hear 2; talk 2 0";
     a_scan_spares_the_other_versions_of_an_item: homes(3), [],
         "set 0; sync 0 2; del 0; set 1; sync 1 2; sweep 0 1; sync 1 2";
     a_swept_record_shares_no_window: homes(3), [],

@@ -87,7 +87,7 @@ impl Executor {
                 continue;
             }
             let look =
-                self.replica.execute(&[&key], Access::Read, now, |locked, _| scan.filter.wants_value(locked[0]))?;
+                self.replica.execute(&[&key], Access::Browse, now, |locked, _| scan.filter.wants_value(locked[0]))?;
             lsn = lsn.max(look.lsn);
             page.seen_count += usize::from(look.value.is_some());
             if look.value != Some(true) {

@@ -1,0 +1,149 @@
+//! Corrects a wall clock that is far off, so that expiry means the same at every cell.
+//!
+//! Core cells take the median of their own clocks, so one wrong clock drags nobody along. A field cell takes the time
+//! that its core cells have agreed on. A clock that is nearly right is left alone.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Now, Tier, probe};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::Mesh;
+use crate::message::Message;
+
+/// A clock that is off by less is trusted. An answer that took longer is asked for again, so it errs by half at most.
+const TOLERANCE_MS: u64 = 4000;
+
+/// A clock's reading less this cell's uptime. It stays the same while both run on.
+type Origin = i64;
+
+/// What a core cell says of the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    own_ms: u64,
+    /// The time that it goes by, unless too few core cells have confirmed that.
+    agreed_ms: Option<u64>,
+}
+
+/// A correction as it is kept for a start in the dark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Correction {
+    shift_ms: i64,
+    /// The corrected time when it was made.
+    made_at_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Clocks {
+    /// The cell's own clock.
+    own: Origin,
+    /// The corrected clock, if the cell's own is far off.
+    pub corrected: Option<Origin>,
+    /// Each linked core cell's own clock, or for a field cell the one that it has agreed on.
+    heard: BTreeMap<CellId, Origin>,
+    /// What the peers were last told: this cell's own clock and the agreed one.
+    told: (Origin, Option<Origin>),
+}
+
+fn origin(unix_ms: u64, uptime: Duration) -> Origin {
+    i64::try_from(unix_ms).unwrap_or(i64::MAX) - uptime.as_millis() as i64
+}
+
+fn is_near(left: Origin, right: Origin) -> bool {
+    left.abs_diff(right) < TOLERANCE_MS
+}
+
+impl Clocks {
+    /// The clock may be as wrong as before, or may have been set right since. Time has not gone back, so this takes the
+    /// earliest guess that is not before the correction.
+    pub fn start(saved: Option<Correction>, now: Now) -> Self {
+        let guess = |saved: Correction| {
+            let guesses = [now.unix_ms, now.unix_ms.saturating_add_signed(saved.shift_ms)];
+            guesses.into_iter().filter(|guess| *guess >= saved.made_at_ms).min().unwrap_or(saved.made_at_ms)
+        };
+        let corrected = saved.map(guess).filter(|guess| *guess != now.unix_ms).map(|guess| origin(guess, now.uptime));
+        Self { corrected, told: (origin(now.unix_ms, now.uptime), None), ..Self::default() }
+    }
+
+    pub fn forget(&mut self, cell: &CellId) {
+        self.heard.remove(cell);
+    }
+}
+
+impl Mesh {
+    /// Takes a reading of the cell's own clocks.
+    pub(crate) fn set_time(&mut self, now: Now) {
+        self.clocks.own = origin(now.unix_ms, now.uptime);
+        self.now = now.corrected(self.clocks.corrected);
+    }
+
+    pub(crate) fn ask_time(&mut self, cell: &CellId) {
+        if self.peers[cell].tier == Tier::Core {
+            self.send(cell, &Message::AskTime(self.now.uptime));
+        }
+    }
+
+    pub(crate) fn on_ask_time(&mut self, from: &CellId, asked_at: Duration) {
+        let agreed_ms = self.clocks.told.1.map(|agreed| self.now.corrected(Some(agreed)).unix_ms);
+        self.send(
+            from,
+            &Message::Time(asked_at, Reading { own_ms: self.now.corrected(Some(self.clocks.own)).unix_ms, agreed_ms }),
+        );
+    }
+
+    pub(crate) fn on_time(&mut self, from: &CellId, asked_at: Duration, reading: Reading) {
+        let round_trip = self.now.uptime.saturating_sub(asked_at);
+        if round_trip > Duration::from_millis(TOLERANCE_MS) {
+            return self.ask_time(from);
+        }
+        let unix_ms = if self.is_core() { Some(reading.own_ms) } else { reading.agreed_ms };
+        match unix_ms.filter(|_| self.peers[from].tier == Tier::Core) {
+            Some(unix_ms) => {
+                self.clocks.heard.insert(from.clone(), origin(unix_ms, self.now.uptime - round_trip / 2));
+            }
+            None => self.clocks.forget(from),
+        }
+    }
+
+    /// The median of what was heard, unless that is too little to go by.
+    fn agreed_clock(&self, own: Origin) -> Option<Origin> {
+        let heard = self.clocks.heard.values().copied();
+        let clocks = heard.chain(self.is_core().then_some(own)).sorted().collect_vec();
+        let middles = clocks.get(clocks.len().saturating_sub(1) / 2..=clocks.len() / 2)?;
+        let is_alone = self.map()?.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none();
+        let is_enough = match clocks[..] {
+            [_] => !self.is_core() || is_alone,
+            [first, second] => is_near(first, second),
+            _ => true,
+        };
+        middles.iter().copied().min_by_key(|middle| middle.abs_diff(own)).filter(|_| is_enough)
+    }
+
+    /// With nothing to go by, an earlier correction stays.
+    pub(crate) fn correct_clock(&mut self) {
+        let own = self.clocks.own;
+        let agreed = self.agreed_clock(own).map(|agreed| if is_near(agreed, own) { own } else { agreed });
+        if let Some(agreed) = agreed
+            && (!is_near(agreed, self.clocks.corrected.unwrap_or(own)) || agreed == own)
+        {
+            self.clocks.corrected = (agreed != own).then_some(agreed);
+            self.now = self.now.corrected(Some(agreed));
+            self.notebook.state.correction = self.clocks.corrected.map(|agreed| {
+                probe!("mesh: corrected a wrong clock");
+                Correction { shift_ms: agreed.saturating_sub(own), made_at_ms: self.now.unix_ms }
+            });
+        }
+        let (told_own, told_agreed) = self.clocks.told;
+        // A clock that goes from one wrong time to another changes nobody's median.
+        let has_jumped = !is_near(own, told_own) && agreed.is_none_or(|agreed| agreed == own || is_near(agreed, told_own));
+        let is_news = has_jumped || agreed.is_some_and(|new| !told_agreed.is_some_and(|old| is_near(old, new)));
+        if is_news && self.is_core() {
+            self.clocks.told = (own, agreed);
+            for cell in self.peers.keys().cloned().collect_vec() {
+                self.send(&cell, &Message::TimeChanged);
+            }
+        }
+    }
+}
