@@ -137,7 +137,8 @@ impl Mesh {
         }
         let (told_own, told_agreed) = self.clocks.told;
         // A clock that goes from one wrong time to another changes nobody's median.
-        let has_jumped = !is_near(own, told_own) && agreed.is_none_or(|agreed| agreed == own || is_near(agreed, told_own));
+        let has_jumped =
+            !is_near(own, told_own) && agreed.is_none_or(|agreed| agreed == own || is_near(agreed, told_own));
         let is_news = has_jumped || agreed.is_some_and(|new| !told_agreed.is_some_and(|old| is_near(old, new)));
         if is_news && self.is_core() {
             self.clocks.told = (own, agreed);

@@ -20,7 +20,7 @@ impl World {
     pub fn execute(&self, cell: usize, line: &str) -> Option<Executed<(Reply, u64)>> {
         let arguments = line.split(' ').map(str::as_bytes).collect_vec();
         let command = Command::find(arguments[0]).unwrap_or_else(|| panic!("there is no command for `{line}`"));
-        let access = if command.is_write { Access::Write } else { Access::Read };
+        let access = if command.is_write { Access::Write } else { Access::Browse };
         let replica = &self.awake(cell)?.replica;
         let executed = replica.execute(&command.keys(&arguments), access, self.cells[cell].now(self.now), |keys, _| {
             (command.run(&arguments, keys), keys[0].hybrid_time_ms())
