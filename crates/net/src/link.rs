@@ -23,13 +23,16 @@ pub enum Lane {
     Forward,
     /// The sync protocol's small messages.
     SyncControl,
+    /// Keys that are read ahead of a backlog. They are paced like frames, and go before them.
+    Fetch,
     /// Frames. They are paced to the link's measured rate, so that they fill no buffer on the way.
     SyncBulk,
 }
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 5] = [Self::Control, Self::Raft, Self::Forward, Self::SyncControl, Self::SyncBulk];
+    pub const ALL: [Self; 6] =
+        [Self::Control, Self::Raft, Self::Forward, Self::SyncControl, Self::Fetch, Self::SyncBulk];
 }
 
 /// Names one connection. Ids rise, and are never reused within a process.

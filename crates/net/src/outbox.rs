@@ -38,10 +38,10 @@ impl Outbox {
     /// piece of at most that size.
     pub(crate) fn pop_piece(&mut self, bulk_bytes_max: usize, out: &mut BytesMut) -> Option<Lane> {
         let waiting = Lane::ALL.into_iter().filter(|&lane| {
-            !self.queues[lane as usize].messages.is_empty() && (lane != Lane::SyncBulk || bulk_bytes_max > 0)
+            !self.queues[lane as usize].messages.is_empty() && (lane < Lane::Fetch || bulk_bytes_max > 0)
         });
         let lane = waiting.min_by_key(|&lane| self.queues[lane as usize].overtaken_bytes < OVERTAKEN_BYTES_MAX)?;
-        let limit = if lane == Lane::SyncBulk { bulk_bytes_max } else { usize::MAX }.min(wire::PIECE_BYTES_MAX);
+        let limit = if lane >= Lane::Fetch { bulk_bytes_max } else { usize::MAX }.min(wire::PIECE_BYTES_MAX);
 
         let queue = &mut self.queues[lane as usize];
         let message = queue.messages.front_mut()?;

@@ -12,7 +12,7 @@ use crate::control::Control;
 use crate::http::Site;
 use crate::listen::listen_if_set;
 use crate::status::CellHost;
-use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward};
+use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, read_ahead};
 
 /// What the command line says about one cell.
 #[derive(Clone, Debug)]
@@ -62,6 +62,7 @@ impl Cell {
             tier: entry.tier,
             config: cellmesh_session::Config::default(),
             replica: storage.replica().clone(),
+            ahead: read_ahead::start(&network, &storage, &syncer, clock, options),
             users,
             host: Arc::new(CellHost {
                 network: network.clone(),

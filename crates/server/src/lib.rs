@@ -10,6 +10,7 @@ mod forward;
 mod http;
 mod listen;
 mod mesh;
+mod read_ahead;
 mod spec;
 mod status;
 mod storage;

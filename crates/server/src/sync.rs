@@ -31,6 +31,8 @@ struct Shared {
     backlog_turns: Semaphore,
     state: RwLock<State>,
     changed: watch::Sender<()>,
+    /// Tells reading ahead that what is pending has changed.
+    pending_changed: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -40,9 +42,10 @@ struct State {
     connections: BTreeMap<CellId, Arc<Connection>>,
 }
 
-struct Connection {
-    socket: cellmesh_net::Link,
-    link: Link,
+/// The data protocol over one of the network's links.
+pub(crate) struct Connection {
+    pub socket: cellmesh_net::Link,
+    pub link: Link,
     send_due: Notify,
     receive_due: Notify,
 }
@@ -59,6 +62,7 @@ impl Syncer {
             backlog_turns: Semaphore::new((options.threads / 2).max(2)),
             state: RwLock::default(),
             changed: watch::Sender::default(),
+            pending_changed: Arc::default(),
         });
         network.add_handler(&[Lane::SyncControl, Lane::SyncBulk], Arc::new(Self(shared.clone())));
         Self(shared)
@@ -130,6 +134,14 @@ impl Syncer {
         state.connections.values().map(|connection| connection.link.backlog_time()).max().unwrap_or_default()
     }
 
+    pub(crate) fn connections(&self) -> Vec<Arc<Connection>> {
+        self.0.state.read().connections.values().cloned().collect()
+    }
+
+    pub(crate) fn pending_changed(&self) -> Arc<Notify> {
+        self.0.pending_changed.clone()
+    }
+
     /// Changes whenever a peer may have confirmed more, and when a link ends.
     pub fn changed(&self) -> watch::Receiver<()> {
         self.0.changed.subscribe()
@@ -159,6 +171,7 @@ impl Handler for Syncer {
             connection.wake(Half::Send);
             connection.wake(Half::Receive);
         }
+        self.0.pending_changed.notify_one();
         self.0.changed.send_replace(());
     }
 }
@@ -221,25 +234,29 @@ impl Shared {
     fn poll(&self, connection: &Connection, half: Half) -> Result<Step, Error> {
         let Connection { socket, link, .. } = connection;
         let (replica, now) = (self.storage.replica(), self.clock.now());
-        let path = Path {
-            round_trip: socket.round_trip(),
-            bytes_per_second: socket.rate_bytes_per_second(),
-            queued_bytes: socket.queued_bytes(Lane::SyncBulk),
-        };
         let mut step = match half {
             // Frames still in hand from a link that has ended may be from a disk that was replaced.
             _ if !socket.is_open() => Step::default(),
-            Half::Send => link.poll_send(replica, path, now)?,
+            Half::Send => link.poll_send(replica, connection.path(Lane::SyncBulk), now)?,
             Half::Receive => link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?,
         };
         for (lane, message) in step.messages.drain(..) {
             socket.send(if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
+        step.pending_changed.then(|| self.pending_changed.notify_one());
         Ok(step)
     }
 }
 
 impl Connection {
+    pub fn path(&self, lane: Lane) -> Path {
+        Path {
+            round_trip: self.socket.round_trip(),
+            bytes_per_second: self.socket.rate_bytes_per_second(),
+            queued_bytes: self.socket.queued_bytes(lane),
+        }
+    }
+
     fn due(&self, half: Half) -> &Notify {
         match half {
             Half::Send => &self.send_due,
@@ -251,7 +268,7 @@ impl Connection {
         self.due(half).notify_one();
     }
 
-    fn fail(&self, error: &Error) {
+    pub fn fail(&self, error: &Error) {
         tracing::warn!(peer = %self.socket.peer(), "ending the link: {error}");
         self.socket.close(error);
     }

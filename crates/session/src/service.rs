@@ -7,6 +7,7 @@ use std::task::Waker;
 use cellmesh_crdt::{CellId, Now, Tier};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Refusal, Replica};
+use cellmesh_sync::ReadAhead;
 use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 
@@ -25,6 +26,8 @@ pub struct Setup {
     pub config: Config,
     /// Its data.
     pub replica: Arc<Replica>,
+    /// What it has read ahead of a backlog.
+    pub ahead: Arc<ReadAhead>,
     /// Who may connect.
     pub users: Users,
     /// The rest of the cell.

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, RING, Tier};
 use cellmesh_map::{CellSpec, Map};
 use cellmesh_mesh::{Identity, Mesh};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_session::Service;
-use cellmesh_sync::Budget;
+use cellmesh_sync::{Budget, ReadAhead};
 use rand::RngExt;
 
 use crate::Script;
@@ -62,6 +63,10 @@ pub struct Process {
     pub budget: Arc<Budget>,
     /// By the index of the peer.
     pub ends: BTreeMap<usize, End>,
+    pub ahead: Arc<ReadAhead>,
+    /// What has arrived for it, by connection, and whether it waits for the log.
+    pub fetch_messages: Vec<(u64, Bytes)>,
+    pub ahead_awaits_log: bool,
     pub service: Arc<Service>,
     pub surroundings: Arc<Surroundings>,
     pub sessions: BTreeMap<usize, Session>,
@@ -152,8 +157,12 @@ impl World {
         cell.disk.durable = replica.published().knowledge;
         let (wake, woken) = mpsc::channel();
         let surroundings = Surroundings::new(wake);
+        let ahead = Arc::new(ReadAhead::new(self.limits.ahead.clone(), replica.clone()));
         cell.process = Some(Process {
-            service: surroundings.service(&cell.spec, replica.clone(), self.limits.session),
+            service: surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session),
+            ahead,
+            fetch_messages: Vec::new(),
+            ahead_awaits_log: false,
             surroundings,
             sessions: BTreeMap::new(),
             inputs: BTreeMap::new(),
@@ -176,7 +185,7 @@ impl World {
             self.cells[index].spec.name,
             self.awake(index).map(|process| process.replica.actor())
         ));
-        for task in [Task::Mesh, Task::Route, Task::PrepareLog, Task::WriteLog, Task::WriteBack] {
+        for task in [Task::Mesh, Task::Route, Task::Ahead, Task::PrepareLog, Task::WriteLog, Task::WriteBack] {
             self.run_soon(index, task);
         }
         self.wake_voter(index);

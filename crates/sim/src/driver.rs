@@ -29,6 +29,7 @@ pub enum Task {
     Receive(usize),
     Dial(usize),
     Route,
+    Ahead,
     Home(usize),
     Session(usize),
 }
@@ -87,6 +88,7 @@ impl World {
             Task::Send(peer) => self.poll_link(cell, peer, Half::Send),
             Task::Receive(peer) => self.poll_link(cell, peer, Half::Receive),
             Task::Dial(peer) => self.dial(cell, peer),
+            Task::Ahead => self.poll_ahead(cell),
             Task::Route => self.poll_router(cell),
             Task::Home(peer) => self.poll_home(cell, peer),
             Task::Session(session) => self.poll_session(cell, session),
@@ -136,6 +138,7 @@ impl World {
         let synced = process.replica.synced();
         let mut tasks = Vec::from_iter(process.mesh.watches_replica().then_some(Task::Mesh));
         let sessions = process.sessions.iter().filter(|(_, session)| session.awaits_sync());
+        tasks.extend(process.ahead_awaits_log.then_some(Task::Ahead));
         tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
         for (&peer, end) in &process.ends {
             tasks.extend(end.home.awaited_lsn().map(|_| Task::Home(peer)));
@@ -218,10 +221,11 @@ impl World {
             Err(cellmesh_sync::Error::Replica(_)) => return self.close_end(cell, peer),
             Err(error) => panic!("the link from cell {cell} to cell {peer} failed: {error}"),
         };
-        let messages = std::mem::take(&mut step.messages);
+        let (messages, pending_changed) = (std::mem::take(&mut step.messages), step.pending_changed);
         let is_synced = step.on_synced.is_some_and(|lsn| lsn <= process.replica.synced());
         let again = step.again.or(is_synced.then_some(now.uptime));
         end.waits[usize::from(half == Half::Receive)] = step;
+        pending_changed.then(|| self.run_soon(cell, Task::Ahead));
         self.run_again(cell, Task::of(half, peer), again);
         for (lane, bytes) in messages {
             self.send(

@@ -25,10 +25,11 @@ pub enum Lane {
     Control,
     Forward,
     SyncControl,
+    Fetch,
     SyncBulk,
 }
 
-const LANES: usize = 4;
+const LANES: usize = 5;
 
 /// One cell's end of a connection.
 pub struct End {
@@ -140,6 +141,7 @@ impl World {
             process.surroundings.links.lock().remove(&peer);
             self.trace(format_args!("{} loses its link to {name}", self.cells[cell].spec.name));
             self.run_soon(cell, Task::Mesh);
+            self.run_soon(cell, Task::Ahead);
             self.redial(cell, peer);
             self.doubt(peer, cell);
         }
@@ -220,6 +222,10 @@ impl World {
             Lane::Forward => {
                 self.receive_forwarded(cell, peer, &bytes);
                 Task::Home(peer)
+            }
+            Lane::Fetch => {
+                process.fetch_messages.push((end.connection, bytes));
+                Task::Ahead
             }
             Lane::SyncControl | Lane::SyncBulk => match end.link.handle_message(&bytes) {
                 Ok(half) => Task::of(half, peer),

@@ -9,7 +9,7 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::Link;
+use cellmesh_sync::{Link, Neighbor, Path, ReadAhead};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
@@ -27,9 +27,16 @@ impl Surroundings {
         Arc::new(Self { links: Mutex::default(), woken })
     }
 
-    pub fn service(self: &Arc<Self>, spec: &CellSpec, replica: Arc<Replica>, config: Config) -> Arc<Service> {
+    pub fn service(
+        self: &Arc<Self>,
+        spec: &CellSpec,
+        replica: Arc<Replica>,
+        ahead: Arc<ReadAhead>,
+        config: Config,
+    ) -> Arc<Service> {
         let users = Users::new(Vec::new()).expect("there are no rules to be wrong");
-        let setup = Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, users, host: self.clone() };
+        let setup =
+            Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, ahead, users, host: self.clone() };
         Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
     }
 
@@ -86,15 +93,36 @@ impl World {
         let process = self.process(cell);
         let transmits = process.service.poll(&process.surroundings.waker(Task::Route), now);
         for (connection, message) in transmits.messages {
-            if let Some((&peer, _)) = self.process(cell).ends.iter().find(|(_, end)| end.connection == connection) {
-                self.send(cell, peer, Lane::Forward, message.into());
-            }
+            self.send_over(cell, connection, Lane::Forward, message.into());
         }
         if let Some(wanted) = transmits.wanted {
             self.dial_newcomers(cell, &wanted);
             self.process(cell).forwards_to = wanted;
         }
         self.run_again(cell, Task::Route, transmits.wake_at);
+    }
+
+    /// Sends and answers fetches.
+    pub fn poll_ahead(&mut self, cell: usize) {
+        let (now, path) =
+            (self.cells[cell].now(self.now), Path { round_trip: self.limits.delay_max, ..Path::default() });
+        let process = self.process(cell);
+        let neighbors =
+            Vec::from_iter(process.ends.values().map(|end| Neighbor { id: end.connection, link: &end.link, path }));
+        let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
+        let step = process.ahead.poll(messages, &neighbors, &waker, now);
+        assert!(step.failures.is_empty(), "cell {cell} refused fetches: {:?}", step.failures);
+        process.ahead_awaits_log = step.on_synced.is_some();
+        step.messages
+            .into_iter()
+            .for_each(|(connection, message)| self.send_over(cell, connection, Lane::Fetch, message));
+        self.run_again(cell, Task::Ahead, step.again);
+    }
+
+    fn send_over(&mut self, cell: usize, connection: u64, lane: Lane, message: bytes::Bytes) {
+        if let Some((&peer, _)) = self.process(cell).ends.iter().find(|(_, end)| end.connection == connection) {
+            self.send(cell, peer, lane, message);
+        }
     }
 
     /// Runs a peer's forwarded requests.

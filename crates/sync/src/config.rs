@@ -29,6 +29,8 @@ pub struct Config {
     pub batches_per_turn: u32,
     /// How soon to look again when the replica is busy, or does not yet accept a span.
     pub retry: Duration,
+    /// How often the peer is told of a backlog.
+    pub report_every: Duration,
     /// A backlog that is expected to take longer is announced, so that reads can go ahead of it.
     pub long_backlog: Duration,
     /// How long an idle link keeps its compressor.
@@ -49,6 +51,7 @@ impl Default for Config {
             records_per_read: 256,
             batches_per_turn: 64,
             retry: Duration::from_millis(50),
+            report_every: Duration::from_secs(1),
             long_backlog: Duration::from_secs(3),
             compressor_idle: Duration::from_secs(10),
         }

@@ -39,7 +39,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
         ("reads", [mode]) => {
-            session.read_mode = match &*keyword(mode) {
+            session.ahead.mode = match &*keyword(mode) {
                 "merged" => ReadMode::Merged,
                 "local" => ReadMode::Local,
                 "strict" => ReadMode::Strict,

@@ -17,6 +17,8 @@ pub(crate) struct Transaction {
     steps: Vec<Step>,
     positions: Vec<Position>,
     is_write: bool,
+    /// The keys, as long as it only reads.
+    read_keys: Vec<Blob>,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -30,6 +32,7 @@ impl Transaction {
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
         self.is_write |= command.is_write;
+        self.read_keys.extend(keys.iter().filter(|_| !self.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
 
@@ -69,6 +72,12 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
     if !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
         session.transaction = Some(transaction);
         return Ok(Next::Later);
+    }
+    if !transaction.is_write
+        && let Some(next) = session.read_ahead(&Vec::from_iter(transaction.read_keys.iter().map(Blob::as_ref)), now)
+    {
+        session.transaction = matches!(next, Next::Later).then_some(transaction);
+        return Ok(next);
     }
     let job = transaction.into_job(true, token.clone());
     Ok(match token.filter(|_| job.is_write) {

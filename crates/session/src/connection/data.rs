@@ -34,9 +34,14 @@ impl Session {
             Err(reply) => return reply.into(),
         };
         let positions: SmallVec<[Position; 2]> = keys.iter().map(|key| Position::of(key)).collect();
+        if !command.is_write
+            && let Some(next) = self.read_ahead(&keys, now)
+        {
+            return next;
+        }
         if self.is_local(&positions) {
             let executor = &self.service.executor;
-            match executor.run_command(command, args, &keys, now) {
+            match executor.run_command(command, args, &keys, command.is_write || self.ahead.is_seen, now) {
                 Ok(executed) => {
                     if let Some((dot, hull)) = executed.dot.zip(Written::hull(&positions)) {
                         self.writes.note(&executor.cell, dot, hull, &self.table);

@@ -1,5 +1,6 @@
 //! One client connection: bytes in, bytes out.
 
+mod ahead;
 mod data;
 mod replies;
 mod session;
@@ -12,11 +13,12 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
+pub(crate) use ahead::ReadMode;
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};
 use replies::Replies;
-pub(crate) use session::{Next, ReadMode, Session};
+pub(crate) use session::{Next, Session};
 pub(crate) use task::{Ending, Port};
 pub(crate) use writes::Unconfirmed;
 
@@ -113,6 +115,10 @@ impl Connection {
                 Err(error) => self.session.close_with(&Reply::error(format!("ERR {error}"))),
             }
             count += 1;
+        }
+        self.session.ahead.fetched_bytes = self.session.ahead.fetched_bytes.saturating_sub(used);
+        if std::mem::take(&mut self.session.ahead.is_waiting) {
+            self.session.fetch_for_pipeline(&input[used..], now);
         }
         if count > 0 {
             self.session.service.counts.commands.fetch_add(count as u64, Ordering::Relaxed);

@@ -12,6 +12,7 @@ use cellmesh_crdt::{Blob, Now};
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
+use super::ahead::Ahead;
 use super::replies::Replies;
 use super::split::Join;
 use super::task::{Ending, Port, Progress, Task};
@@ -20,15 +21,6 @@ use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
 use crate::forward::{Failure, Goal, Job, Outcome, SessionId, Table, Ticket};
-
-/// What a session's reads do when a backlog may hold a newer value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum ReadMode {
-    #[default]
-    Merged,
-    Local,
-    Strict,
-}
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -53,7 +45,7 @@ pub(crate) struct Session {
     pub user: Option<Arc<User>>,
     pub protocol: Protocol,
     pub name: Option<Blob>,
-    pub read_mode: ReadMode,
+    pub ahead: Ahead,
     pub transaction: Option<Transaction>,
     pub subscriptions: Subscriptions,
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
@@ -86,7 +78,7 @@ impl Session {
             user: service.executor.users.anonymous(),
             protocol: Protocol::default(),
             name: None,
-            read_mode: ReadMode::default(),
+            ahead: Ahead::default(),
             transaction: None,
             subscriptions: Subscriptions::default(),
             once_batch: Batch::default(),
@@ -152,6 +144,7 @@ impl Session {
 
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
         self.wake_at = None;
+        self.ahead.waker = self.service.executor.ahead.is_active().then(|| waker.clone());
         if !self.is_settled() {
             let mut outcomes = std::mem::take(&mut self.outcomes);
             self.service.router.lock().collect(self.id, &mut outcomes);
@@ -281,6 +274,7 @@ impl Session {
     fn start(&mut self, ticket: Ticket, job: Job, now: Now) {
         let executor = &self.service.executor;
         let is_local = self.is_local(&job.positions);
+        self.ahead.is_seen = true;
         match &job.goal {
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
             Goal::Run if is_local => match executor.run_own(&job, self.protocol, now) {

@@ -289,14 +289,14 @@ impl Router {
     }
 
     fn own_knowledge(&self, index: usize) -> Knowledge {
-        self.executor.replica.latest(&self.routes[index].stretch.span()).0
+        self.executor.knowledge_shown(&self.routes[index].stretch.span())
     }
 
     /// The part of `wanted` that `writer` knew when it answered.
     pub fn answered_by(&mut self, writer: &CellId, span: &Span, wanted: &Knowledge) -> Knowledge {
         let mut known = Knowledge::default();
         if *writer == self.executor.cell {
-            known = self.executor.replica.latest(span).0;
+            known = self.executor.knowledge_shown(span);
             known.join(&self.answered_here.within(span));
         } else {
             let peer = self.peer_index(writer);

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Tier, hash_tag};
+use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, hash_tag};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Access, Executed, Lsn, Refusal, Replica};
+use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
 use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
+use cellmesh_sync::ReadAhead;
 use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
 use itertools::Itertools;
 use serde::Serialize;
@@ -27,6 +28,7 @@ pub(crate) struct Executor {
     pub tier: Tier,
     pub config: Config,
     pub replica: Arc<Replica>,
+    pub ahead: Arc<ReadAhead>,
     pub users: Users,
     pub host: Arc<dyn Host>,
     pub tokens: Tokens,
@@ -100,14 +102,42 @@ struct Call<'a> {
 }
 
 impl Executor {
-    pub fn new(Setup { cell, tier, config, replica, users, host }: Setup) -> Result<Self, Refusal> {
+    pub fn new(Setup { cell, tier, config, replica, ahead, users, host }: Setup) -> Result<Self, Refusal> {
         let (view, table) = (ArcSwap::from_pointee(View::empty(cell.clone())), ArcSwap::from_pointee(Table::empty()));
         let tokens = Tokens::open(replica.clone(), config.token_life)?;
-        Ok(Self { cell, tier, config, replica, users, host, tokens, view, table })
+        Ok(Self { cell, tier, config, replica, ahead, users, host, tokens, view, table })
+    }
+
+    pub fn is_own(&self, caller: Caller) -> bool {
+        *caller.cell == self.cell
     }
 
     pub fn is_field(&self) -> bool {
         self.tier == Tier::Field
+    }
+
+    /// Locks keys for a command. Only this cell's own sessions see what it has read ahead: no other replica could be
+    /// asked to cover that for a session elsewhere.
+    #[inline]
+    pub fn execute<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        sees_ahead: bool,
+        now: Now,
+        command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        match sees_ahead && self.ahead.is_active() {
+            true => self.ahead.execute(keys, access, now, command),
+            false => self.replica.execute(keys, access, now, command),
+        }
+    }
+
+    /// All that this cell's own sessions may have seen of a span.
+    pub fn knowledge_shown(&self, span: &Span) -> Knowledge {
+        let mut known = self.ahead.knowledge(span);
+        known.join(&self.replica.latest(span).0);
+        known
     }
 
     /// Runs one data command on its distinct keys.
@@ -117,9 +147,10 @@ impl Executor {
         command: &Command,
         args: &[&[u8]],
         keys: &[&[u8]],
+        sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        self.replica.execute(keys, access(command.is_write), now, |locked, _| command.run(args, locked))
+        self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))
     }
 
     /// Runs the job of one of this cell's own sessions. It fails only with [`Stop::NotServed`] or [`Stop::Busy`].
@@ -135,7 +166,7 @@ impl Executor {
         match work {
             Work::Command(request) => {
                 let Call { command, args, keys } = self.call(request, caller)?;
-                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, now)?;
+                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, self.is_own(caller), now)?;
                 Ok(Ran::of_keys(Executed { value: encode_reply(&value, protocol), lsn, dot }, &keys))
             }
             Work::Script(script) => self.run_script(script, caller, protocol, now),
@@ -216,7 +247,7 @@ impl Executor {
         let is_write = steps.iter().flatten().any(|call| call.command.is_write);
         let token = script.token.as_ref().filter(|_| is_write);
 
-        let executed = self.replica.execute(&keys, access(is_write), now, |locked, notes| {
+        let executed = self.execute(&keys, access(is_write), self.is_own(caller), now, |locked, notes| {
             if let Some(saved) = token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, protocol)) {
                 return saved;
             }
@@ -245,7 +276,7 @@ impl Executor {
     ) -> Result<Ran, Stop> {
         let positions: SmallVec<[Position; 1]> = smallvec![Position::of(key)];
         self.permit(caller, Some(&mut positions.iter().copied()), |user| user.check_key(key, true, false))?;
-        let executed = self.replica.execute(&[key], Access::Read, now, |locked, _| look(locked[0]))?;
+        let executed = self.execute(&[key], Access::Read, self.is_own(caller), now, |locked, _| look(locked[0]))?;
         Ok(Ran::value(&executed.value, executed.lsn, &positions))
     }
 

@@ -54,6 +54,10 @@ pub struct AheadConfig {
     pub overlay_bytes_max: usize,
     /// After writes have merged this many keys ahead of the backlog, no new key is fetched while writes go on.
     pub merged_keys_max: usize,
+    /// A fetched key that no backlog has held for this long is merged.
+    pub orphan_after: Duration,
+    /// Such keys wait in the overlay while this many keys have knowledge of their own.
+    pub orphans_max: usize,
 }
 
 impl Default for AheadConfig {
@@ -69,6 +73,8 @@ impl Default for AheadConfig {
             key_bytes_max: 2 << 20,
             overlay_bytes_max: 64 << 20,
             merged_keys_max: 64,
+            orphan_after: Duration::from_secs(20),
+            orphans_max: 256,
         }
     }
 }
@@ -163,6 +169,7 @@ impl ReadAhead {
             return self.replica.execute(keys, access, now, command);
         }
         if access == Access::Write {
+            self.table.lock().note_write(now.uptime);
             keys.iter().try_for_each(|key| self.merge(key, now))?;
             return self.replica.execute(keys, access, now, command);
         }
@@ -184,8 +191,8 @@ impl ReadAhead {
 
     /// Moves a key from the overlay into the replica.
     fn merge(&self, key: &[u8], now: Now) -> Result<(), Refusal> {
-        let Some(fetched) = self.table.lock().note_write(key, now.uptime) else { return Ok(()) };
-        probe!("sync: a write merged a key that was read ahead");
+        let Some(fetched) = self.table.lock().fetched(key) else { return Ok(()) };
+        probe!("sync: a key that was read ahead was merged");
         fetched.merge_into(&self.replica, SOURCE, now)?;
         self.table.lock().note_merged(key, &fetched);
         Ok(())

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{
-    Actor, Blob, Border, Closings, Frame, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Now, Position, Reach, Unit,
-    Vector, Version,
+    Actor, Blob, Border, Closing, Closings, Frame, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Now, Position, Reach,
+    Span, Unit, Vector, Version,
 };
 use cellmesh_replica::{Refusal, Replica, Source};
 
@@ -15,6 +15,8 @@ use crate::weight;
 #[derive(Debug)]
 pub(super) struct Fetched {
     pub frame: Frame,
+    /// The closings that came with it.
+    pub closings: Vec<(Span, Closing)>,
 }
 
 impl Fetched {
@@ -23,7 +25,7 @@ impl Fetched {
         let position = Position::of(&key);
         let span = Border::around_key(position, &key);
         let keys = vec![KeyDelta { position, key, whole: true, units: units.into() }];
-        Self { frame: Frame { span, base, upto, swept: false, keys } }
+        Self { frame: Frame { span, base, upto, swept: false, keys }, closings: Vec::new() }
     }
 
     /// All of a key, unless it weighs more than this or the knowledge changes inside it.

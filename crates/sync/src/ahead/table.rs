@@ -58,6 +58,8 @@ struct Source {
 struct Entry {
     /// Only if it differed from the replica's. It stays until the replica covers it, since a session may have read it.
     fetched: Option<Arc<Fetched>>,
+    /// When a peer last had the key pending.
+    pending_at: Duration,
     checks: BTreeMap<u64, Check>,
     wakers: Vec<Waker>,
 }
@@ -76,7 +78,7 @@ pub(super) struct Table {
     entries: BTreeMap<Blob, Entry>,
     bytes: usize,
     asks: Vec<Ask>,
-    /// The keys that writes have merged, in spans that are still pending.
+    /// The keys that were merged by themselves, and so have knowledge of their own.
     merged: BTreeSet<Position>,
     written_at: Duration,
     worker: Option<Waker>,
@@ -117,6 +119,7 @@ impl Table {
             self.bytes += ENTRY_BYTES + key.len();
         }
         let entry = self.entries.entry(key.clone()).or_default();
+        entry.pending_at = now;
         let asked_before = self.asks.len();
         let poll = worst(self.sources.iter_mut().filter(|(link, source)| has_pending(**link, source)).map(
             |(link, source)| {
@@ -193,10 +196,8 @@ impl Table {
         fits
     }
 
-    /// Returns the state that the write must merge first.
-    pub fn note_write(&mut self, key: &[u8], now: Duration) -> Option<Arc<Fetched>> {
+    pub fn note_write(&mut self, now: Duration) {
         self.written_at = now;
-        self.fetched(key)
     }
 
     pub fn note_merged(&mut self, key: &[u8], merged: &Arc<Fetched>) {
@@ -219,8 +220,11 @@ impl Table {
         self.sources.retain(|link, _| is_up(*link));
         let pending = self.sources.values().flat_map(|source| source.pending.iter());
         let mut watched: Spans = pending.map(|(span, _)| span.clone()).collect();
-        self.merged.retain(|position| watched.overlaps(&around(*position)));
+        let inside = |border: &Border| matches!(border, Border::At { key, .. } if !key.is_empty());
+        let borders = known.iter().flat_map(|(span, _)| [&span.start, &span.end]);
+        self.merged = borders.filter(|border| inside(border)).filter_map(Border::position).collect();
         self.bytes = 0;
+        let mut strays = Vec::new();
         self.entries.retain(|key, entry| {
             entry.wakers.drain(..).for_each(Waker::wake);
             entry.fetched.take_if(|fetched| known.covers(&fetched.frame.span, &fetched.frame.upto));
@@ -233,13 +237,20 @@ impl Table {
             if stays {
                 self.bytes += ENTRY_BYTES + key.len() + entry.fetched.as_ref().map_or(0, |fetched| fetched.weight());
                 let span = around(Position::of(key));
-                if !watched.overlaps(&span) {
-                    watched.insert(span);
-                }
+                if watched.overlaps(&span) { entry.pending_at = now } else { strays.push(span) }
             }
             stays
         });
+        watched.extend(strays);
         watched
+    }
+
+    /// Keys whose backlog has ended or gone dark without bringing them. This cell may have their only copy, so they
+    /// must be merged if all replicas are to agree. But only so many, since their knowledge may never join up again.
+    pub fn orphans(&self, now: Duration) -> Vec<Blob> {
+        let is_orphan = |entry: &Entry| entry.fetched.is_some() && now >= entry.pending_at + self.config.orphan_after;
+        let orphans = self.entries.iter().filter(|(_, entry)| is_orphan(entry)).map(|(key, _)| key.clone());
+        orphans.take(self.config.orphans_max.saturating_sub(self.merged.len())).collect()
     }
 }
 

@@ -1,7 +1,8 @@
 //! The messages of a fetch lane. Each holds some notes, and a batch with one frame for each note that has a key.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Frame, RING, Span};
+use cellmesh_crdt::{Frame, RING, Span, overlap};
+use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 use super::Freshness;
@@ -30,11 +31,16 @@ struct Message {
 }
 
 /// What one message says.
-#[derive(Default)]
-pub(super) struct Contents {
+pub(super) struct Contents<K = Frame> {
     /// A new announcement.
     pub pending: Option<Vec<(Span, u8)>>,
-    pub keys: Vec<(Note, Frame)>,
+    pub keys: Vec<(Note, K)>,
+}
+
+impl Default for Contents {
+    fn default() -> Self {
+        Self { pending: None, keys: Vec::new() }
+    }
 }
 
 /// Both directions of one lane.
@@ -47,30 +53,33 @@ pub(super) struct Codec {
 }
 
 impl Codec {
-    pub fn encode(&mut self, Contents { pending, keys }: Contents) -> Bytes {
+    pub fn encode(&mut self, Contents { pending, keys }: Contents, replica: &Replica) -> Bytes {
         if pending.as_ref().is_some_and(Vec::is_empty) {
             self.compressor.close();
         }
         // The key says where a frame lies. One span for all keeps the codec's memory of spans small.
-        let widen = |(note, frame): (Note, Frame)| (note, Parcel::from(Frame { span: RING.clone(), ..frame }));
+        let widen = |(note, frame): (Note, Frame)| {
+            let closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
+            (note, Parcel { closings, ..Frame { span: RING.clone(), ..frame }.into() })
+        };
         let (notes, parcels): (Vec<_>, Vec<_>) = keys.into_iter().map(widen).unzip();
         let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), zstd::DEFAULT_COMPRESSION_LEVEL);
         wire::encode(&Message { pending, notes, batch: Batch { packing, bytes: bytes.into() } })
     }
 
-    /// The announcement, if any, and the notes with their keys.
-    #[expect(clippy::type_complexity, reason = "it is used once")]
-    pub fn decode(&mut self, bytes: &[u8]) -> Result<(Option<Vec<(Span, u8)>>, Vec<(Note, Fetched)>), Error> {
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<Contents<Fetched>, Error> {
         let Message { pending, notes, batch } = wire::decode(bytes)?;
         if pending.as_ref().is_some_and(Vec::is_empty) {
             // This end has only asked, so the stream that it keeps is of no more use.
             self.compressor.close();
         }
         let parcels = self.decoder.decode(&self.decompressor.unpack(batch.packing, &batch.bytes)?)?;
-        let one_key = |(note, Parcel { frame, .. }): (Note, Parcel)| {
+        let one_key = |(note, Parcel { frame, closings, .. }): (Note, Parcel)| {
             let [delta] = <[_; 1]>::try_from(frame.keys).map_err(|_| Malformed("a fetch has not just one key"))?;
-            Ok::<_, Error>((note, Fetched::new(delta.key, frame.base, frame.upto, delta.units.into_vec())))
+            let fetched = Fetched::new(delta.key, frame.base, frame.upto, delta.units.into_vec());
+            let inside = closings.iter().all(|(span, _)| overlap(span, &fetched.frame.span).as_ref() == Some(span));
+            inside.then_some((note, Fetched { closings, ..fetched })).ok_or(Malformed("a closing lies outside its key"))
         };
-        Ok((pending, notes.into_iter().zip(parcels).map(one_key).collect::<Result<_, _>>()?))
+        Ok(Contents { pending, keys: notes.into_iter().zip(parcels).map(one_key).collect::<Result<_, _>>()? })
     }
 }

@@ -88,7 +88,11 @@ impl Worker {
         }
         for (id, channel) in &mut self.channels {
             if channel.outgoing.pending.is_some() || !channel.outgoing.keys.is_empty() {
-                self.unsynced.push_back((turn.lsn, *id, channel.codec.encode(std::mem::take(&mut channel.outgoing))));
+                self.unsynced.push_back((
+                    turn.lsn,
+                    *id,
+                    channel.codec.encode(std::mem::take(&mut channel.outgoing), &ahead.replica),
+                ));
             }
         }
         let synced = ahead.replica.synced();
@@ -102,8 +106,10 @@ impl Worker {
     fn tick(&mut self, ahead: &ReadAhead, links: &BTreeMap<u64, &Neighbor>, now: Now) {
         let mut table = ahead.table.lock();
         ahead.watch(table.tidy(|id| links.contains_key(&id), &ahead.replica.published().knowledge, now.uptime));
-        let heard = table.pending();
+        let (heard, orphans) = (table.pending(), table.orphans(now.uptime));
         drop(table);
+        // One that the replica cannot take now is tried again at the next tick.
+        orphans.iter().for_each(|key| _ = ahead.merge(key, now));
         for (id, channel) in &mut self.channels {
             let others = heard.iter().filter(|(other, _)| *other != id).map(|(_, pending)| pending);
             let pending = announcement(&links[id].link.pending(), others, &links[id].link.spans());
@@ -117,7 +123,7 @@ impl Worker {
 
 impl Channel {
     fn receive(&mut self, neighbor: &Neighbor, bytes: &[u8], turn: &mut Turn) -> Result<(), Error> {
-        let ((pending, keys), shared) = (self.codec.decode(bytes)?, neighbor.link.spans());
+        let (Contents { pending, keys }, shared) = (self.codec.decode(bytes)?, neighbor.link.spans());
         if let Some(pending) = pending {
             let pending: Pending = pending.into_iter().filter(|(span, _)| !span.is_empty()).collect();
             let pending: Pending = shared.iter().flat_map(|span| entries_within(&pending, span)).collect();
@@ -213,6 +219,9 @@ impl Turn<'_> {
     /// Joins a peer's answer into the overlay. Returns whether reads now show it.
     fn absorb(&mut self, theirs: &Fetched) -> bool {
         let (ReadAhead { replica, config, table, .. }, name) = (self.ahead, &theirs.delta().key);
+        if replica.add_closings(&theirs.closings).is_err() {
+            return false;
+        }
         let joined = self.with_key(name, |key, has_state| {
             let mine = Fetched::of(name, key, replica, config.key_bytes_max)?;
             let known = Knowledge::from(vec![(mine.frame.span.clone(), mine.frame.upto.clone())]);

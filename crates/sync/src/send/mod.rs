@@ -36,9 +36,6 @@ use crate::{Backlog, Config, Error, Lane, Path, Step, weight};
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
 
-/// How often the peer is told of a backlog.
-const REPORT_EVERY: Duration = Duration::from_secs(1);
-
 /// What the sending half is told between polls.
 pub(crate) enum Event {
     Spans(Spans),
@@ -120,7 +117,7 @@ impl Sender {
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
         self.report(replica, path, now, &mut step);
-        step.backlog.then(|| step.again_at(self.reported_at + REPORT_EVERY));
+        step.backlog.then(|| step.again_at(self.reported_at + self.config.report_every));
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
         {
@@ -318,7 +315,8 @@ impl Sender {
     /// Tells the peer when a backlog begins and ends, and now and then how large it is.
     fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
         let reported = self.peer.lock().outgoing;
-        if self.has_backlog() == (reported.bytes > 0) && (!self.has_backlog() || now < self.reported_at + REPORT_EVERY)
+        if self.has_backlog() == (reported.bytes > 0)
+            && (!self.has_backlog() || now < self.reported_at + self.config.report_every)
         {
             return;
         }

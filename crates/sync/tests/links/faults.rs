@@ -1,10 +1,11 @@
 //! Seeded runs of writes and faults, with every limit shrunk so that short runs reach every path.
 
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sync::{Config, Pace};
+use cellmesh_sync::{AheadConfig, Config, Pace};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -66,14 +67,30 @@ fn write(net: &mut Net, random: &mut StdRng, cell: usize) {
     net.write(cell, &key, change);
 }
 
-pub fn run(seed: u64) {
+/// Starts to fetch a few keys, and checks them as they are now.
+fn read(net: &Net, random: &mut StdRng, cell: usize) {
+    for key in [0..2, 2..60, 2..60].map(|keys| format!("key-{}", random.random_range(keys))) {
+        let _ = net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+        net.oracle.read(&net.cells[cell], net.clock(), &key);
+    }
+}
+
+/// With `reads_ahead`, every backlog is announced at once, and clients read all along.
+fn run(seed: u64, reads_ahead: bool) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = shrunken_net(random);
+    if reads_ahead {
+        (net.config.report_every, net.config.long_backlog) = (TICK, Duration::ZERO);
+        net.ahead_config =
+            AheadConfig { tick: TICK, recheck_after: 10 * TICK, orphan_after: 400 * TICK, ..AheadConfig::default() };
+        (0..CELLS).for_each(|cell| net.restart(cell, MemoryDisk::default()));
+    }
     let mut backups = vec![MemoryDisk::default(); CELLS];
     for _ in 0..400 {
         let cell = random.random_range(0..CELLS);
         let other = (cell + random.random_range(1..CELLS)) % CELLS;
         let linked = net.ends.contains_key(&(cell, other));
+        (0..CELLS).filter(|_| reads_ahead).for_each(|cell| read(&net, random, cell));
         match random.random_range(0..100) {
             0..35 => (0..random.random_range(1..10)).for_each(|_| write(&mut net, random, cell)),
             35..41 => net.connect(cell, other),
@@ -83,7 +100,8 @@ pub fn run(seed: u64) {
                 net.link(cell, other).set_priorities(&some_spans(random).into_iter().zip(-1..).collect_vec())
             }
             52..54 if linked => net.link(cell, other).hurry(),
-            54 => net.cells[cell].replica.set_accepted(some_spans(random)),
+            // A replica that accepts no frames serves no clients either.
+            54 if !reads_ahead => net.cells[cell].replica.set_accepted(some_spans(random)),
             55..57 => net.cells[cell].replica.set_accepted(everything()),
             57 => {
                 net.cells[cell].disk.crash(random.random());
@@ -111,12 +129,22 @@ pub fn run(seed: u64) {
     net.take_bytes();
     net.run(Duration::from_secs(15));
     assert_eq!(net.take_bytes(), 0, "idle links are silent");
+    assert!(net.cells.iter().all(|cell| !cell.ahead.is_active()));
+}
+
+fn run_seeds(reads_ahead: bool) {
+    let seeds = std::env::var("SYNC_SEEDS").map_or(60, |seeds| seeds.parse().expect("a number"));
+    for seed in 0..seeds {
+        assert!(std::panic::catch_unwind(|| run(seed, reads_ahead)).is_ok(), "seed {seed} failed");
+    }
 }
 
 #[test]
 fn replicas_hold_what_they_know_and_converge() {
-    let seeds = std::env::var("SYNC_SEEDS").map_or(60, |seeds| seeds.parse().expect("a number"));
-    for seed in 0..seeds {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
-    }
+    run_seeds(false);
+}
+
+#[test]
+fn reads_ahead_show_just_what_was_fetched() {
+    run_seeds(true);
 }

@@ -1,5 +1,6 @@
 //! Real replicas on memory disks, joined by links on a simulated clock.
 
+mod ahead;
 mod costs;
 mod faults;
 mod net;

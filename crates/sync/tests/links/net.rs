@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Actor, Border, CellId, Now, Position, RING, Span, Spans};
 use cellmesh_replica::Replica;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sync::{Budget, Config, Counters, Half, Lane, Link, Path, Step};
+use cellmesh_sync::{AheadConfig, Budget, Config, Counters, Half, Lane, Link, Neighbor, Path, ReadAhead, Step};
 
 use crate::oracle::{Change, Oracle};
 
@@ -16,18 +17,22 @@ pub const TICK: Duration = Duration::from_millis(5);
 
 pub struct Cell {
     pub disk: MemoryDisk,
-    pub replica: Replica,
+    pub replica: Arc<Replica>,
+    pub ahead: ReadAhead,
+    fetch_messages: Vec<(u64, Bytes)>,
     budget: Arc<Budget>,
 }
 
 /// One end of a link, and what it has sent that has not arrived.
 pub struct End {
+    id: u64,
     pub link: Link,
     /// What the sending and the receiving half wait for.
     waits: [Step; 2],
     history_seen: u64,
     /// Each lane's messages, with their times of arrival.
     lanes: [VecDeque<(Duration, Bytes)>; 2],
+    fetch_lane: VecDeque<(Duration, Bytes)>,
     /// When the wire will have carried all the batches so far.
     free_at: Duration,
 }
@@ -44,12 +49,15 @@ pub struct Net {
     pub oracle: Oracle,
     pub now: Duration,
     pub config: Config,
+    pub ahead_config: AheadConfig,
     pub delay: Duration,
     pub bytes_per_second: u64,
     /// The bytes that have arrived, by sender and receiver.
     pub carried: BTreeMap<(usize, usize), usize>,
+    pub fetch_bytes: usize,
     replica_config: cellmesh_replica::Config,
-    actors: u64,
+    /// Counts actors and links, to name them.
+    names: u64,
 }
 
 pub fn everything() -> Spans {
@@ -72,22 +80,26 @@ impl Net {
             oracle: Oracle::default(),
             now: Duration::ZERO,
             config: Config::default(),
+            ahead_config: AheadConfig::default(),
             delay: 2 * TICK,
             bytes_per_second: 1_000_000,
             carried: BTreeMap::new(),
+            fetch_bytes: 0,
             replica_config,
-            actors: 0,
+            names: 0,
         };
         net.cells = (0..cells).map(|_| net.open(MemoryDisk::default())).collect();
         net
     }
 
     fn open(&mut self, disk: MemoryDisk) -> Cell {
-        self.actors += 1;
-        let replica = disk.open(self.replica_config.clone(), Actor(self.actors)).expect("the disk opens");
+        self.names += 1;
+        let replica = disk.open(self.replica_config.clone(), Actor(self.names)).expect("the disk opens");
         replica.set_served(vec![Position(0)..=Position(u64::MAX / 2), Position(u64::MAX / 2 + 1)..=Position(u64::MAX)]);
         replica.set_accepted(everything());
-        Cell { disk, replica, budget: Budget::new(64 << 20) }
+        let replica = Arc::new(replica);
+        let ahead = ReadAhead::new(self.ahead_config.clone(), replica.clone());
+        Cell { disk, replica, ahead, fetch_messages: Vec::new(), budget: Budget::new(64 << 20) }
     }
 
     /// Starts a cell again on this disk. Its links end.
@@ -97,11 +109,15 @@ impl Net {
     }
 
     pub fn connect(&mut self, left: usize, right: usize) {
+        self.names += 1;
         for (from, to) in [(left, right), (right, left)] {
             let peer = CellId::from(format!("cell-{to}").as_str());
             let link = Link::new(&peer, self.config.clone(), &self.cells[from].budget);
-            let (waits, lanes) = Default::default();
-            self.ends.insert((from, to), End { link, waits, history_seen: 0, lanes, free_at: self.now });
+            let (waits, lanes, fetch_lane) = Default::default();
+            self.ends.insert(
+                (from, to),
+                End { id: self.names, link, waits, history_seen: 0, lanes, fetch_lane, free_at: self.now },
+            );
             self.link(from, to).set_spans(everything());
         }
     }
@@ -127,7 +143,7 @@ impl Net {
 
     /// Makes a saved write.
     pub fn write(&mut self, cell: usize, key: &str, change: Change) {
-        self.oracle.write(&self.cells[cell].replica, self.clock(), key, change);
+        self.oracle.write(&self.cells[cell], self.clock(), key, change);
     }
 
     pub fn set(&mut self, cell: usize, key: &str, value: &[u8]) {
@@ -140,6 +156,27 @@ impl Net {
         for (from, to) in Vec::from_iter(self.ends.keys().copied()) {
             self.deliver(from, to);
             [Half::Send, Half::Receive].into_iter().for_each(|half| self.poll(from, to, half));
+        }
+        (0..self.cells.len()).for_each(|cell| self.poll_ahead(cell));
+    }
+
+    /// Fetches overtake batches, and take the time of their own bytes.
+    fn poll_ahead(&mut self, cell: usize) {
+        let path = Path { round_trip: 2 * self.delay, bytes_per_second: self.bytes_per_second, queued_bytes: 0 };
+        let (messages, clock) = (std::mem::take(&mut self.cells[cell].fetch_messages), self.clock());
+        let own = (cell, 0)..(cell + 1, 0);
+        let neighbors = self.ends.range(own.clone()).map(|(_, end)| Neighbor { id: end.id, link: &end.link, path });
+        let step = self.cells[cell].ahead.poll(messages, &Vec::from_iter(neighbors), Waker::noop(), clock);
+        assert!(step.failures.is_empty(), "{:?}", step.failures);
+        for ((_, to), end) in self.ends.range_mut(own) {
+            for (_, message) in step.messages.iter().filter(|(id, _)| *id == end.id) {
+                let sending = Duration::from_secs_f64(message.len() as f64 / self.bytes_per_second as f64);
+                end.fetch_lane.push_back((self.now + sending + self.delay, message.clone()));
+            }
+            while let Some((_, message)) = end.fetch_lane.pop_front_if(|(at, _)| *at <= self.now) {
+                self.fetch_bytes += message.len();
+                self.cells[*to].fetch_messages.push((end.id, message));
+            }
         }
     }
 

@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Dot, Key, Now, Position, RING, Unit};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Key, Knowledge, Now, Position, RING, Unit};
 use cellmesh_replica::{Access, Replica};
+
+use crate::net::Cell;
 
 /// A write to one key. Units and parts are named by number.
 pub enum Change {
@@ -31,7 +33,7 @@ fn names(key: &Blob, unit: &Unit) -> Vec<(Name, Blob)> {
 }
 
 impl Oracle {
-    pub fn write(&mut self, replica: &Replica, now: Now, key: &str, change: Change) {
+    pub fn write(&mut self, Cell { replica, ahead, .. }: &Cell, now: Now, key: &str, change: Change) {
         let key = Blob::from(key);
         let command = |open: &mut dyn Key| {
             let mut seen = Vec::new();
@@ -53,8 +55,7 @@ impl Oracle {
             }
             seen
         };
-        let done =
-            replica.execute(&[&key], Access::Write, now, |keys, _| command(keys[0])).expect("the write is taken");
+        let done = ahead.execute(&[&key], Access::Write, now, |keys, _| command(keys[0])).expect("the write is taken");
         replica.settle().expect("the write is saved");
         let Some(dot) = done.dot else { return };
         for (name, _) in done.value {
@@ -73,11 +74,42 @@ impl Oracle {
             ControlFlow::Continue(())
         });
         scanned.expect("the store reads");
-        for (name @ (key, unit, _, dot), (payload, removers)) in &self.versions {
-            let known = snapshot.knowledge().at(&Border::at(Position::of(key), key, unit));
-            let live = known.has(*dot) && !removers.iter().any(|remover| known.has(*remover));
-            assert_eq!(held.remove(name).as_ref(), live.then_some(payload), "{name:?} with knowledge {known:?}");
-        }
-        assert!(held.is_empty(), "versions that nobody wrote: {held:?}");
+        compare(held, self.versions.iter(), snapshot.knowledge());
     }
+
+    /// Reads a key as a client would, checks it against all that the cell has shown, and returns its payloads.
+    pub fn read(&self, Cell { replica, ahead, .. }: &Cell, now: Now, key: &str) -> Vec<Blob> {
+        let (key, mut held) = (Blob::from(key), BTreeMap::new());
+        let read = ahead.execute(&[&key], Access::Read, now, |keys, _| {
+            keys[0].scan(&[], &mut |unit| {
+                held.extend(names(&key, unit));
+                ControlFlow::Continue(())
+            });
+            for (name, payload) in &held {
+                assert!(
+                    names(&key, keys[0].unit(&name.1).expect("it was scanned"))
+                        .contains(&(name.clone(), payload.clone()))
+                );
+            }
+        });
+        read.expect("the key is served");
+        let (payloads, mut shown) = (held.values().cloned().collect(), ahead.knowledge(&RING));
+        shown.join(&replica.latest(&RING).0);
+        let first = (key.clone(), Blob::default(), Blob::default(), Dot { actor: Actor(0), sequence: 0 });
+        compare(held, self.versions.range(first..).take_while(|(name, _)| name.0 == key), &shown);
+        payloads
+    }
+}
+
+fn compare<'a>(
+    mut held: BTreeMap<Name, Blob>,
+    written: impl Iterator<Item = (&'a Name, &'a (Blob, Vec<Dot>))>,
+    knowledge: &Knowledge,
+) {
+    for (name @ (key, unit, _, dot), (payload, removers)) in written {
+        let known = knowledge.at(&Border::at(Position::of(key), key, unit));
+        let live = known.has(*dot) && !removers.iter().any(|remover| known.has(*remover));
+        assert_eq!(held.remove(name).as_ref(), live.then_some(payload), "{name:?} with knowledge {known:?}");
+    }
+    assert!(held.is_empty(), "versions that nobody wrote: {held:?}");
 }

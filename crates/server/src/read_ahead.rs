@@ -1,0 +1,98 @@
+//! Drives reading ahead: one task for the cell, which carries its messages on the fetch lanes.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use bytes::Bytes;
+use cellmesh_net::{Handler, Lane, Link, Network};
+use cellmesh_sync::{AheadConfig, AheadStep, Neighbor, ReadAhead};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep_until;
+
+use crate::forward::notifying_waker;
+use crate::{Clock, Options, Storage, Syncer};
+
+/// The part of a cell's memory that fetched keys may take.
+const MEMORY_DIVISOR: u64 = 16;
+
+/// The messages that may wait. Each answers a fetch or asks one, so only a broken peer sends this much.
+const QUEUED_BYTES_MAX: usize = 256 << 20;
+
+struct Driver {
+    ahead: Arc<ReadAhead>,
+    syncer: Syncer,
+    clock: Clock,
+    /// Messages with their links' ids, and their bytes in all.
+    inbox: Mutex<(Vec<(u64, Bytes)>, usize)>,
+    waker: Waker,
+}
+
+/// Starts reading ahead of the backlogs of the syncer's links. The network must not have started yet.
+pub(crate) fn start(
+    network: &Network,
+    storage: &Storage,
+    syncer: &Syncer,
+    clock: Clock,
+    options: &Options,
+) -> Arc<ReadAhead> {
+    let overlay_bytes_max = (options.memory_bytes / MEMORY_DIVISOR) as usize;
+    let config = AheadConfig { overlay_bytes_max, ..AheadConfig::default() };
+    let (ahead, (woken, waker)) = (Arc::new(ReadAhead::new(config, storage.replica().clone())), notifying_waker());
+    let driver =
+        Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });
+    network.add_handler(&[Lane::Fetch], driver.clone());
+    tokio::spawn(driver.run(woken, storage.clone()));
+    ahead
+}
+
+impl Handler for Driver {
+    fn message(&self, link: &Link, _: Lane, message: Bytes) {
+        let (messages, bytes) = &mut *self.inbox.lock();
+        if *bytes > QUEUED_BYTES_MAX {
+            return link.close("too many fetches are waiting");
+        }
+        *bytes += message.len();
+        messages.push((link.id().0, message));
+        self.waker.wake_by_ref();
+    }
+}
+
+impl Driver {
+    async fn run(self: Arc<Self>, woken: Arc<Notify>, storage: Storage) {
+        let pending_changed = self.syncer.pending_changed();
+        loop {
+            let driver = self.clone();
+            let Ok(AheadStep { again, on_synced, .. }) = tokio::task::spawn_blocking(move || driver.poll()).await
+            else {
+                return;
+            };
+            tokio::select! {
+                () = woken.notified() => (),
+                () = pending_changed.notified() => (),
+                () = sleep_until(self.clock.instant_at(again.unwrap_or_default()).into()), if again.is_some() => (),
+                Ok(()) = storage.synced(on_synced.unwrap_or_default()), if on_synced.is_some() => (),
+            }
+        }
+    }
+
+    fn poll(&self) -> AheadStep {
+        let (messages, _) = std::mem::take(&mut *self.inbox.lock());
+        let connections = self.syncer.connections();
+        let neighbors = connections.iter().map(|connection| Neighbor {
+            id: connection.socket.id().0,
+            link: &connection.link,
+            path: connection.path(Lane::Fetch),
+        });
+        let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
+        let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);
+        for (id, message) in step.messages.drain(..) {
+            with_id(id).map(|connection| connection.socket.send(Lane::Fetch, message));
+        }
+        for (id, error) in &step.failures {
+            with_id(*id).inspect(|connection| connection.fail(error));
+        }
+        step
+    }
+}
