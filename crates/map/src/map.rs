@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, CellId, Position, Span, Spans};
+use cellmesh_crdt::{Border, CellId, Position, Span, Spans, overlap};
 use itertools::Itertools;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -119,6 +119,26 @@ impl Map {
     /// The order in which backlogs cross links, highest first. All that is not listed has priority 0.
     pub fn priorities(&self) -> impl Iterator<Item = (&Span, i64)> {
         self.policy.priorities.iter().map(|(span, priority)| (span, *priority))
+    }
+
+    /// The rank of each stretch when a backlog crosses a link, highest first, and 0 where none is listed.
+    /// Later entries win.
+    ///
+    /// The operator's priority decides. At equal priority, what more field cells hold goes first: they can only start
+    /// to download it once it is uploaded, and their links would idle meanwhile.
+    pub fn send_order(&self) -> Vec<(Span, i64)> {
+        const RANKS_PER_PRIORITY: i64 = 32;
+        let mut order = Vec::new();
+        for range in self.ranges() {
+            let holders = range.members().iter().filter(|member| !member.home).count();
+            let (span, reach) = (range.span(), i64::from(holders.max(1).ilog2()));
+            order.extend((reach > 0).then(|| (span.clone(), reach)));
+            let set = self.policy.priorities.overlapping(&span);
+            order.extend(set.filter_map(|(piece, priority)| {
+                Some((overlap(piece, &span)?, priority.saturating_mul(RANKS_PER_PRIORITY).saturating_add(reach)))
+            }));
+        }
+        order
     }
 
     /// Every cell in order of name, retired ones too.

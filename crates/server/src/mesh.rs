@@ -294,7 +294,7 @@ impl Driver {
         tracing::debug!(version = map.version(), "heard a map");
         self.known.send_replace(Some(map.clone()));
         self.storage.replica().keep_history(map.cells().len() > 1);
-        self.syncer.set_priorities(map.priorities().map(|(span, priority)| (span.clone(), priority)).collect());
+        self.syncer.set_priorities(map.send_order());
         let own_limit = map.cell(&self.network.identity().name).and_then(|cell| cell.spec.sync_limit);
         for cell in map.cells() {
             self.syncer.set_rate_limit(cell.name(), own_limit.into_iter().chain(cell.spec.sync_limit).min());

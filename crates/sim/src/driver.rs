@@ -192,8 +192,7 @@ impl World {
                 self.cells[cell].disk.map.clone_from(&view.map);
                 let now = self.cells[cell].now(self.now);
                 self.process(cell).service.handle_view(view.clone(), now);
-                let priorities = view.map.iter().flat_map(|map| map.priorities());
-                let priorities = priorities.map(|(span, priority)| (span.clone(), priority)).collect_vec();
+                let priorities = view.map.as_ref().map(|map| map.send_order()).unwrap_or_default();
                 for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {
                     self.process(cell).ends[&peer].link.set_priorities(&priorities);
                     self.wake_link(cell, peer);

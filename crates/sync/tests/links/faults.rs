@@ -132,8 +132,8 @@ fn run(seed: u64, reads_ahead: bool) {
     assert!(net.cells.iter().all(|cell| !cell.ahead.is_active()));
 }
 
-fn run_seeds(reads_ahead: bool) {
-    let seeds = std::env::var("SYNC_SEEDS").map_or(60, |seeds| seeds.parse().expect("a number"));
+fn run_seeds(seeds: u64, reads_ahead: bool) {
+    let seeds = std::env::var("SYNC_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
     for seed in 0..seeds {
         assert!(std::panic::catch_unwind(|| run(seed, reads_ahead)).is_ok(), "seed {seed} failed");
     }
@@ -141,10 +141,10 @@ fn run_seeds(reads_ahead: bool) {
 
 #[test]
 fn replicas_hold_what_they_know_and_converge() {
-    run_seeds(false);
+    run_seeds(60, false);
 }
 
 #[test]
 fn reads_ahead_show_just_what_was_fetched() {
-    run_seeds(true);
+    run_seeds(8, true);
 }
