@@ -3,6 +3,7 @@
 //! The text was checked when it was written. Any other bytes give a meaningless answer, but never a panic.
 
 use memchr::memchr2;
+use wide::u8x16;
 
 /// The type of a JSON value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,19 +94,64 @@ fn string_length(text: &[u8]) -> usize {
     text.len()
 }
 
+/// The length of the array or object that the text starts with.
+///
+/// Most commands skip kilobytes here, so it looks at a block of bytes at a time, with one bit for each byte.
 fn container_length(text: &[u8]) -> usize {
-    let (mut at, mut depth) = (1, 1_usize);
-    while let Some(byte) = text.get(at) {
-        match byte {
-            b'"' => at += string_length(&text[at..]) - 1,
-            b'{' | b'[' => depth += 1,
-            b'}' | b']' if depth == 1 => return at + 1,
-            b'}' | b']' => depth -= 1,
-            _ => {}
+    let (open, close) = if text.starts_with(b"{") { (b'{', b'}') } else { (b'[', b']') };
+    let (mut depth, mut starts_in_string, mut starts_escaped) = (0_u32, false, false);
+    for (index, chunk) in text.chunks(BLOCK_BYTES).enumerate() {
+        let block = Block::new(chunk);
+        let quotes = block.find(b'"') & !escaped_by(block.find(b'\\'), &mut starts_escaped);
+        // A byte is in a string if the number of quotes up to it is odd.
+        let in_string =
+            [1, 2, 4, 8, 16, 32].iter().fold(quotes ^ u64::from(starts_in_string), |odd, by| odd ^ odd << by);
+        starts_in_string = in_string.leading_ones() > 0;
+        let (opens, closes) = (block.find(open) & !in_string, block.find(close) & !in_string);
+        let mut brackets = opens | closes;
+        while brackets != 0 {
+            let at = brackets.trailing_zeros();
+            depth = if opens >> at & 1 == 1 { depth + 1 } else { depth - 1 };
+            if depth == 0 {
+                return index * BLOCK_BYTES + at as usize + 1;
+            }
+            brackets &= brackets - 1;
         }
-        at += 1;
     }
     text.len()
+}
+
+const BLOCK_BYTES: usize = u64::BITS as usize;
+const LANE_BYTES: usize = size_of::<u8x16>();
+
+struct Block([u8x16; BLOCK_BYTES / LANE_BYTES]);
+
+impl Block {
+    /// A short chunk is padded with zeros.
+    fn new(chunk: &[u8]) -> Self {
+        let bytes: [u8; BLOCK_BYTES] =
+            chunk.try_into().unwrap_or_else(|_| std::array::from_fn(|at| chunk.get(at).copied().unwrap_or(0)));
+        Self(std::array::from_fn(|lane| u8x16::from_array(bytes.as_chunks().0[lane])))
+    }
+
+    /// Where this byte is.
+    fn find(&self, byte: u8) -> u64 {
+        let lanes = self.0.iter().map(|lane| u64::from(lane.simd_eq(u8x16::splat(byte)).to_bitmask()));
+        lanes.rev().fold(0, |bits, lane| bits << LANE_BYTES | lane)
+    }
+}
+
+/// The bytes that these backslashes escape. `carried` says that of the block's first byte, and then of the next block's.
+fn escaped_by(backslashes: u64, carried: &mut bool) -> u64 {
+    let mut escaped = u64::from(std::mem::take(carried));
+    let mut left = backslashes & !escaped;
+    while left != 0 {
+        let first = 1_u64 << left.trailing_zeros();
+        *carried = first << 1 == 0;
+        escaped |= first << 1;
+        left &= !(first | escaped);
+    }
+    escaped
 }
 
 /// Appends items between brackets, with commas.

@@ -95,8 +95,7 @@ pub fn merge(entry: &mut Entry, args: Args) -> Outcome {
     with_root(entry, |root, edits| {
         let matches = root.as_ref().map(|root| find_distinct(root, &path.segments)).transpose()?.unwrap_or_default();
         if matches.is_empty() {
-            let is_removal = root.is_some() && Shape::of(&patch.text) == Shape::Null;
-            return if is_removal { Ok(Reply::OK) } else { add(root.as_ref(), &path, &patch, edits) };
+            return add(root.as_ref(), &path, &patch, edits);
         }
         matches.iter().try_for_each(|node| merge_into(node, &patch.text, edits)).map(|()| Reply::OK)
     })

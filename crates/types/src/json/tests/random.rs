@@ -182,6 +182,14 @@ proptest! {
     }
 
     #[test]
+    fn skipping_finds_the_end_of_each_value(strings in prop::collection::vec(r#"[\[\]{}"\\,x]{0,90}"#, 1..6)) {
+        let values = [json!(strings), json!({"a": [strings], "b": {&strings[0]: 1}}), json!(strings[0]), json!([[]])];
+        let text = json!(values).to_string();
+        let found: Vec<_> = crate::json::text::elements(text.as_bytes()).map(<[u8]>::to_vec).collect();
+        prop_assert_eq!(found, values.map(|value| value.to_string().into_bytes()));
+    }
+
+    #[test]
     fn one_pass_spells_as_a_tree_would(json in r#"([\[\]{}:, 1e.-]|"a"|"\\u0061"|\{"a":1,|"a":|null){0,9}"#) {
         let by_tree = serde_json::from_str::<Value>(&json).ok().map(|tree| tree.to_string().into_bytes());
         prop_assert_eq!(Canonical::parse(json.as_bytes()).ok().map(|value| value.text), by_tree);
