@@ -41,8 +41,8 @@ impl Config {
     pub fn for_memory(bytes: usize) -> Self {
         Self {
             shards: 1024,
-            cache_bytes: bytes / 8 * 5,
-            unwritten_bytes_max: (bytes / 4).min(256 * MIB),
+            cache_bytes: bytes / 16 * 9,
+            unwritten_bytes_max: (bytes / 6).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             history_bytes: (bytes / 8).min(256 * MIB),
             log_trim_bytes: 192 * MIB,

@@ -29,10 +29,10 @@ use crate::{Config, Positions};
 /// The number of a stretch of the log that goes to the store as one batch.
 pub(crate) type Epoch = u64;
 
-/// How far the eviction hand moves after each use of a shard, while the cache is over its budget.
-const BUCKETS_PER_USE: usize = 8;
 /// How many keys are encoded or looked at for eviction in one hold of a shard's lock.
 const KEYS_PER_HOLD: usize = 32;
+/// From how many shards each use of one evicts at most.
+const HOLDS_PER_USE: usize = 16;
 /// How often to try a busy shard, while holding others, before letting go of them.
 const LOCK_TRIES: usize = 200;
 /// How often to let go before waiting for a busy shard with the others held.
@@ -55,6 +55,8 @@ pub(crate) struct Cache {
     budget_bytes: usize,
     report_bytes: usize,
     bytes: CachePadded<AtomicUsize>,
+    /// The next shard to evict from.
+    hand: CachePadded<AtomicUsize>,
     stored_epoch: AtomicU64,
     second: AtomicU32,
 }
@@ -68,6 +70,7 @@ impl Cache {
             budget_bytes: config.cache_bytes,
             report_bytes: config.cache_bytes / count / 32,
             bytes: CachePadded::default(),
+            hand: CachePadded::default(),
             stored_epoch: AtomicU64::new(0),
             second: AtomicU32::new(0),
         }
@@ -111,7 +114,7 @@ impl Cache {
 
     /// Locks one position's shard.
     pub fn lock(&self, position: Position) -> LockedShard<'_> {
-        LockedShard { cache: self, shard: self.shards[self.index(position)].lock() }
+        LockedShard { cache: EvictOnDrop(self), shard: self.shards[self.index(position)].lock() }
     }
 
     /// Takes each shard's count of uses, with the position of its last one.
@@ -128,7 +131,7 @@ impl Cache {
     /// Locks the shards of these positions.
     pub fn lock_many(&self, positions: impl Iterator<Item = Position>) -> LockedShards<'_> {
         let indexes = positions.map(|position| self.index(position)).sorted_unstable().dedup();
-        let lock = |index: usize| (index, LockedShard { cache: self, shard: self.shards[index].lock() });
+        let lock = |index: usize| (index, LockedShard { cache: EvictOnDrop(self), shard: self.shards[index].lock() });
         LockedShards { cache: self, shards: indexes.map(lock).collect() }
     }
 
@@ -170,9 +173,17 @@ impl Cache {
         for shard in &self.shards {
             shard.lock().cut_is_stored();
         }
-        // Use of a shard evicts from it. This reaches the shards that are not in use.
-        for shard in self.shards.iter().cycle().take(self.shards.len() * 2).take_while(|_| self.is_over_budget()) {
-            shard.lock().evict(self, KEYS_PER_HOLD);
+        // Commands evict as they go. This is for when there are none.
+        self.evict(self.shards.len() * HOLDS_PER_USE);
+    }
+
+    /// Evicts from the shards in turn, so that keys age alike however busy their own shard is.
+    fn evict(&self, holds_max: usize) {
+        for _ in (0..holds_max).take_while(|_| self.is_over_budget()) {
+            let index = self.hand.fetch_add(1, Ordering::Relaxed) % self.shards.len();
+            if let Some(mut shard) = self.shards[index].try_lock() {
+                shard.evict(self, KEYS_PER_HOLD);
+            }
         }
     }
 
@@ -188,8 +199,17 @@ impl Cache {
 
 /// A locked shard. Unlocking it evicts a little, if the cache is over its budget.
 pub(crate) struct LockedShard<'a> {
-    cache: &'a Cache,
     shard: MutexGuard<'a, Shard>,
+    /// It comes second so that it drops after the guard.
+    cache: EvictOnDrop<'a>,
+}
+
+struct EvictOnDrop<'a>(&'a Cache);
+
+impl Drop for EvictOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.evict(HOLDS_PER_USE);
+    }
 }
 
 impl Deref for LockedShard<'_> {
@@ -208,10 +228,7 @@ impl DerefMut for LockedShard<'_> {
 
 impl Drop for LockedShard<'_> {
     fn drop(&mut self) {
-        self.shard.report(self.cache);
-        if self.cache.is_over_budget() {
-            self.shard.evict(self.cache, BUCKETS_PER_USE);
-        }
+        self.shard.report(self.cache.0);
     }
 }
 

@@ -22,7 +22,7 @@ impl Owner<'_> {
     fn decode(&self, row: &[u8], name: &[u8], value: &[u8]) -> Result<Slot, StorageError> {
         let (mut units, payloads) = self.backing.codec.decode_unit(name, value)?.complete(&*self.backing.store, row)?;
         let unit = units.pop().ok_or_else(|| damaged("a unit's row is empty"))?;
-        Ok(Slot { unit, changed_in: 0, payloads })
+        Ok(Slot::new(unit, 0, payloads))
     }
 
     fn read(&self, name: &[u8]) -> Result<Slot, StorageError> {
@@ -59,6 +59,8 @@ pub(super) struct Overlay {
     written_in: Epoch,
     /// The last stored epoch and the number of slots after the last shedding.
     shed_at: (Epoch, usize),
+    /// Whether it was read whole since then.
+    was_scanned: bool,
 }
 
 impl Overlay {
@@ -72,6 +74,7 @@ impl Overlay {
             written,
             written_in,
             shed_at,
+            was_scanned: false,
         }
     }
 
@@ -80,9 +83,7 @@ impl Overlay {
         let mut overlay = Self { rest: Rest::Nothing, ..Self::over_store(backing, units.len() as u64) };
         for unit in units {
             let name = unit.name.clone();
-            overlay
-                .slots
-                .get_or_make(&name, || Ok(Slot { unit, changed_in: epoch, payloads: Fingerprints::default() }))?;
+            overlay.slots.get_or_make(&name, || Ok(Slot::new(unit, epoch, Fingerprints::default())))?;
             overlay.unwritten.push(name);
         }
         Ok(overlay)
@@ -99,9 +100,9 @@ impl Overlay {
 
     pub fn unit(&mut self, owner: &Owner, name: &[u8]) -> Result<Option<&Unit>, StorageError> {
         if self.rest.may_have(self.slots.hash(name)) {
-            return Ok(self.slots.get_or_make(name, || owner.read(name))?.0.live());
+            return Ok(self.slots.get_or_make(name, || owner.read(name))?.0.look_up());
         }
-        Ok(self.slots.get(name).and_then(Slot::live))
+        Ok(self.slots.get_mut(name).and_then(Slot::look_up))
     }
 
     pub fn cached_unit(&mut self, name: &[u8]) -> Option<&mut Unit> {
@@ -144,10 +145,31 @@ impl Overlay {
         from: &[u8],
         visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        if !self.rest.is_nothing() && self.units <= owner.backing.units_cached_by_scan_max {
-            owner.scan(&[], |name, decode| self.slots.get_or_make(name, decode).map(|_| ControlFlow::Continue(())))?;
-            self.rest = Rest::Nothing;
+        let mut visited = 0;
+        self.scan_both(owner, from, &mut |unit| {
+            visited += 1;
+            visit(unit)
+        })?;
+        // A key that is read whole is likely to be read whole again. One that is only peeked at is not.
+        if visited > self.units / 2 && self.units <= owner.backing.units_cached_by_scan_max {
+            self.was_scanned = true;
+            if !self.rest.is_nothing() {
+                owner.scan(&[], |name, decode| {
+                    self.slots.get_or_make(name, decode).map(|_| ControlFlow::Continue(()))
+                })?;
+                self.rest = Rest::Nothing;
+            }
         }
+        Ok(())
+    }
+
+    /// Visits the slots and the store's rows together.
+    fn scan_both(
+        &mut self,
+        owner: &Owner,
+        from: &[u8],
+        visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
         let mut cached = self.slots.in_order(from).peekable();
         let mut visit_slot = |slot: &Slot| slot.live().map_or(ControlFlow::Continue(()), &mut *visit);
         let mut flow = ControlFlow::Continue(());
@@ -192,12 +214,12 @@ impl Overlay {
         if self.units == 0 { Content::Nothing } else { Content::Split { units: self.units } }
     }
 
-    /// Forgets the units that the store has.
+    /// Forgets the units that the store has and that were not used lately.
     pub fn shed(&mut self, stored: Epoch) {
         // With every unit here no slot is kept for a removed one, so the store must not be read until its row is gone.
         let awaits_removals = self.rest.is_nothing() && self.written_in > stored;
-        let little_to_gain = self.shed_at.0 == stored && self.slots.len() <= self.shed_at.1 * 2;
-        if awaits_removals || little_to_gain {
+        let little_to_gain = self.shed_at.0 == stored && self.slots.len() <= self.shed_at.1 + self.shed_at.1 / 4;
+        if awaits_removals || little_to_gain || take(&mut self.was_scanned) {
             return;
         }
         probe!("a large key sheds units");

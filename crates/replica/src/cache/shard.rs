@@ -175,7 +175,7 @@ impl Shard {
             if !reused && !costly && entry.changed_in <= stored {
                 probe!("a key is evicted");
                 self.ledger.bytes -= bucket.remove().0.usage.charged_bytes;
-            } else if !reused || entry.usage.charged_bytes > cache.budget_bytes / 8 {
+            } else if entry.is_split() {
                 entry.shed(stored);
                 self.ledger.account(entry);
             }

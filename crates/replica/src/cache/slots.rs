@@ -13,18 +13,32 @@ use crate::StorageError;
 use crate::store::row::Fingerprints;
 
 /// What a slot costs beyond its unit: its other fields, and its share of the table and of the order.
-const SLOT_BYTES: usize = 56;
+const SLOT_BYTES: usize = 72;
 
 /// A cached unit. With no parts, it says that there is no such unit, whatever the store has.
 pub(super) struct Slot {
     pub unit: Unit,
     pub changed_in: Epoch,
     pub payloads: Fingerprints,
+    /// Whether it was looked up again since the last shedding.
+    reused: bool,
 }
 
 impl Slot {
+    pub fn new(unit: Unit, changed_in: Epoch, payloads: Fingerprints) -> Self {
+        Self { unit, changed_in, payloads, reused: false }
+    }
+
     pub fn absent(name: &[u8]) -> Self {
-        Self { unit: Unit::named(name.into()), changed_in: 0, payloads: Fingerprints::default() }
+        Self::new(Unit::named(name.into()), 0, Fingerprints::default())
+    }
+
+    /// Like [`Slot::live`], for a command, which makes it worth keeping.
+    pub fn look_up(&mut self) -> Option<&Unit> {
+        if !self.reused && !self.unit.parts.is_empty() {
+            self.reused = true;
+        }
+        self.live()
     }
 
     pub fn live(&self) -> Option<&Unit> {
@@ -107,16 +121,21 @@ impl Slots {
         self.table.len()
     }
 
-    /// Forgets the slots that have not changed since this epoch, and adds their units to the rest.
+    /// Forgets the slots that have not changed since this epoch nor been used lately, and adds their units to the rest.
     pub fn shed(&mut self, stored: Epoch, rest: &mut Rest) {
-        for (hash, slot) in self.table.extract_if(|(_, slot)| slot.changed_in <= stored) {
+        let count_before = self.table.len();
+        for (hash, slot) in
+            self.table.extract_if(|(_, slot)| slot.changed_in <= stored && !std::mem::take(&mut slot.reused))
+        {
             self.bytes -= slot.memory_bytes();
             if slot.live().is_some() {
                 rest.add(hash);
             }
         }
-        self.table.shrink_to_fit(|(hash, _)| *hash);
-        (self.order, self.unordered) = (None, Vec::new());
+        if self.table.len() < count_before {
+            self.table.shrink_to(self.table.len() * 2, |(hash, _)| *hash);
+            (self.order, self.unordered) = (None, Vec::new());
+        }
     }
 
     /// The slots at or after this name, in order.

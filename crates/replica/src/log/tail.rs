@@ -14,7 +14,7 @@ use super::lanes::{Held, Place, Taken};
 use crate::{Event, Origin, Positions, Replica};
 
 /// A buffer above this size is freed after use instead of being filled again.
-const REUSED_BUFFER_BYTES_MAX: usize = 4 << 20;
+const REUSED_BUFFER_BYTES_MAX: usize = 2 << 20;
 const REUSED_BUFFERS_MAX: usize = 8;
 
 /// What history needs of a merge entry, kept beside the block so that it is not decoded again.
