@@ -1,6 +1,6 @@
 //! The table of data commands: how each is called, which keys it names, and how it is run.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -16,7 +16,7 @@ use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 
 /// The distinct keys of one command, in order of first mention.
-pub type KeyNames<'a> = SmallVec<[&'a [u8]; 2]>;
+pub type KeyNames<'a> = SmallVec<[&'a [u8]; 4]>;
 
 /// A command that works on keys.
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +130,12 @@ impl Command {
     pub fn keys<'a>(&self, args: &[&'a [u8]]) -> KeyNames<'a> {
         match self.handler {
             Handler::One(_) => args.get(1).into_iter().copied().collect(),
-            Handler::Many(..) => self.key_positions(args).map(|position| args[position]).unique().collect(),
+            Handler::Many(..) => {
+                let names: KeyNames = self.key_positions(args).map(|position| args[position]).collect();
+                let is_plainly_distinct =
+                    names.len() <= names.inline_size() && names.iter().tuple_combinations().all(|(a, b)| a != b);
+                if is_plainly_distinct { names } else { distinct(names) }
+            }
         }
     }
 
@@ -144,19 +149,32 @@ impl Command {
             Handler::One(handler) => Entry::with(keys[0], |entry| handler(entry, &args[2..])),
             Handler::Many(_, handler) => {
                 let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
-                handler(&mut Keys(self.keys(args).into_iter().zip_eq(locked).collect()), &args[1..])
+                handler(&mut Keys::new(self.keys(args).into_iter().zip_eq(locked)), &args[1..])
             }
         };
         outcome.unwrap_or_else(Reply::from)
     }
 }
 
-/// The locked keys of a command that names several.
-pub(crate) struct Keys<'a>(HashMap<&'a [u8], &'a mut dyn Key>);
+fn distinct(mut names: KeyNames) -> KeyNames {
+    let mut seen = HashSet::with_capacity(names.len());
+    names.retain(|name| seen.insert(*name));
+    names
+}
 
-impl Keys<'_> {
+/// The locked keys of a command that names several, in order of name.
+pub(crate) struct Keys<'a>(SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>);
+
+impl<'a> Keys<'a> {
+    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>) -> Self {
+        let mut keys = Self(keys.collect());
+        keys.0.sort_unstable_by_key(|(name, _)| *name);
+        keys
+    }
+
     /// Works on the key with this name.
-    pub(crate) fn with<'a, T>(&'a mut self, name: &[u8], work: impl FnOnce(&mut Entry<'a>) -> T) -> T {
-        Entry::with(*self.0.get_mut(name).expect("a command uses only the keys that its layout names"), work)
+    pub(crate) fn with<'b, T>(&'b mut self, name: &[u8], work: impl FnOnce(&mut Entry<'b>) -> T) -> T {
+        let index = self.0.binary_search_by_key(&name, |(name, _)| name);
+        Entry::with(self.0[index.expect("a command uses only the keys that its layout names")].1, work)
     }
 }

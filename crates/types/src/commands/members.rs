@@ -1,12 +1,14 @@
 //! What all collections do alike.
 
-use cellmesh_crdt::{Blob, Closing, Unit};
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
 use cellmesh_resp::Reply;
 
 use crate::arguments::Args;
 use crate::entry::Entry;
 use crate::failure::Outcome;
-use crate::kind::Kind;
+use crate::kind::{Kind, scan_prefix};
 use crate::{index, value};
 
 pub(super) fn count(entry: &mut Entry, kind: Kind) -> Outcome {
@@ -23,6 +25,39 @@ pub(super) fn remove(entry: &mut Entry, kind: Kind, members: Args) -> Outcome {
 pub(super) fn all(entry: &mut Entry, kind: Kind) -> Vec<Blob> {
     let shows = |unit: &Unit, closings: &[Closing]| value::is_visible(unit, closings).then_some(());
     entry.members(kind, shows).into_iter().map(|(member, ())| member).collect()
+}
+
+/// Keeps the items that `keep` accepts, given each one's unit in this collection. They must be in byte order.
+pub(super) fn join<T>(
+    entry: &mut Entry,
+    kind: Kind,
+    items: &mut Vec<T>,
+    member_of: impl Fn(&T) -> &Blob,
+    mut keep: impl FnMut(&mut T, Option<&Unit>, &[Closing]) -> bool,
+) {
+    /// One lookup costs about as much as stepping over this many members.
+    const STEPS_PER_LOOKUP: usize = 8;
+    let closings = entry.closings();
+    let (mut rest, mut kept) = (std::mem::take(items).into_iter().peekable(), Vec::new());
+    let mut steps_left = rest.len() * STEPS_PER_LOOKUP;
+    let mut decide = |mut item, unit: Option<&Unit>| kept.extend(keep(&mut item, unit, &closings).then_some(item));
+    let has_stopped = scan_prefix(entry, &[kind.tag()], |unit| {
+        while let Some(order) = rest.peek().map(|item| (**member_of(item)).cmp(&unit.name[1..]))
+            && let Some(item) = rest.next_if(|_| order.is_le())
+        {
+            decide(item, order.is_eq().then_some(unit));
+            if order.is_eq() {
+                break;
+            }
+        }
+        steps_left = steps_left.saturating_sub(1);
+        if steps_left == 0 || rest.peek().is_none() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    for item in rest {
+        let unit = has_stopped.then(|| entry.unit(&kind.unit_name(member_of(&item)))).flatten();
+        decide(item, unit);
+    }
+    *items = kept;
 }
 
 /// A field's text or a member's score.

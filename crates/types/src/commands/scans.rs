@@ -3,17 +3,15 @@
 //! The cursor is the hash of the next member. So it needs no state, works at any replica, and a member that is there
 //! throughout is returned whatever is added or removed meanwhile.
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, Closing, Key, Unit};
 use cellmesh_resp::{Reply, format_double};
-use smallvec::smallvec;
 
-use super::members;
 use crate::arguments::{Args, integer, keyword, value_of};
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::kind::Kind;
-use crate::{glob_matches, index};
+use crate::kind::{Kind, for_each_unit, member_of};
+use crate::{glob_matches, index, value};
 
 /// As in Redis, a collection this small comes in one page whatever the count.
 const ONE_PAGE_MEMBERS_MAX: usize = 128;
@@ -26,42 +24,31 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     entry.expect(kind)?;
     let size = index::count(entry.shown(), kind);
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
-    let (page, next_cursor) = match kind {
-        _ if size > ONE_PAGE_MEMBERS_MAX => page(entry, kind, cursor, options.count),
-        Kind::Ranked => (index::by_score(entry.shown()).range(0..size).map(|item| item.member.clone()).collect(), 0),
-        _ => (members::all(entry, kind), 0),
-    };
-    let mut found = Vec::new();
-    for member in page {
-        let mut item = describe(entry, kind, member, options.has_values).peekable();
-        let name = item.peek().and_then(Reply::as_bytes).unwrap_or_default();
-        if options.pattern.is_none_or(|pattern| glob_matches(pattern, name)) {
-            found.extend(item);
+    let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
+    let mut describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
+    if size > ONE_PAGE_MEMBERS_MAX {
+        let members;
+        (members, next_cursor) = page(entry, kind, cursor, options.count);
+        members.iter().for_each(|member| entry.unit(&kind.unit_name(member)).into_iter().for_each(&mut describe));
+    } else if kind == Kind::Ranked {
+        for item in index::by_score(entry.shown()).range(0..size).filter(|item| options.matches(&item.member)) {
+            found.push(item.member.clone().into());
+            found.extend(options.has_values.then(|| number(item.score)));
         }
+    } else {
+        for_each_unit(entry, &[kind.tag()], describe);
     }
-    Ok(Reply::Array(vec![Reply::bulk(next_cursor.to_string()), Reply::Array(found)]))
+    Ok(Reply::Array(vec![Reply::bulk(itoa::Buffer::new().format(next_cursor)), Reply::Array(found)]))
 }
 
-/// A member and its value, or an edge's start, end, weight and JSON. Scans give numbers as text.
-fn describe(entry: &mut Entry, kind: Kind, member: Blob, has_value: bool) -> smallvec::IntoIter<[Reply; 4]> {
-    let number = |float| Reply::bulk(format_double(float));
-    let item = match kind {
-        Kind::Graph => entry.read(&kind.unit_name(&member), |unit, _| {
-            let (ends, edge) = (edge::ends(unit)?, Edge::read(unit)?);
-            Some(smallvec![ends.from.into(), ends.to.into(), number(edge.weight), edge.json.map(Reply::bulk).into()])
-        }),
-        _ if !has_value => Some(smallvec![member.into()]),
-        _ => Some(match members::value_of(entry, kind, &member) {
-            Reply::Double(score) => smallvec![member.into(), number(score)],
-            text => smallvec![member.into(), text],
-        }),
-    };
-    item.unwrap_or_default().into_iter()
+/// Scans give numbers as text, in either protocol.
+fn number(float: f64) -> Reply {
+    Reply::bulk(&*format_double(float))
 }
 
 fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize) -> (Vec<Blob>, u64) {
     let order = index::by_hash(entry.shown(), kind);
-    let (mut page, mut last_hash) = (Vec::new(), cursor);
+    let (mut page, mut last_hash) = (Vec::with_capacity(DEFAULT_COUNT), cursor);
     for item in order.range(order.partition_point(|item| item.hash < cursor)..order.len()) {
         // Members with one hash stay on one page, because no cursor lies between them.
         if page.len() >= count && item.hash != last_hash {
@@ -97,5 +84,29 @@ impl<'a> Options<'a> {
             }
         }
         Ok(options)
+    }
+
+    fn matches(&self, name: &[u8]) -> bool {
+        self.pattern.is_none_or(|pattern| glob_matches(pattern, name))
+    }
+
+    /// Adds a member and its value, or an edge's start, end, weight and JSON, if it shows and matches.
+    fn describe(&self, kind: Kind, unit: &Unit, closings: &[Closing], found: &mut Vec<Reply>) {
+        if kind == Kind::Graph {
+            if let Some((ends, edge)) = edge::ends(unit).filter(|ends| self.matches(&ends.from)).zip(Edge::read(unit)) {
+                found.extend([
+                    ends.from.into(),
+                    ends.to.into(),
+                    number(edge.weight),
+                    edge.json.map(Reply::bulk).into(),
+                ]);
+            }
+        } else if self.matches(&unit.name[1..]) && value::is_visible(unit, closings) {
+            found.push(member_of(unit).into());
+            found.extend(self.has_values.then(|| match kind {
+                Kind::Ranked => value::score(unit, closings).map_or(Reply::Null, number),
+                _ => value::text(unit, closings).into(),
+            }));
+        }
     }
 }

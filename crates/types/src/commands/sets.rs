@@ -1,9 +1,8 @@
 //! Sets.
 
-use std::collections::BTreeSet;
-
 use cellmesh_crdt::{Blob, Key};
 use cellmesh_resp::Reply;
+use itertools::{EitherOrBoth, Itertools};
 
 use super::{keys, members, sampling, scans};
 use crate::arguments::{self, Args, keyword, value_of};
@@ -82,8 +81,11 @@ fn expect_sets(keys: &mut Keys, names: Args) -> Outcome<()> {
 
 fn union(keys: &mut Keys, names: Args) -> Outcome<Vec<Blob>> {
     expect_sets(keys, names)?;
-    let all = names.iter().flat_map(|name| keys.with(name, |entry| members::all(entry, Kind::Set)));
-    Ok(BTreeSet::from_iter(all).into_iter().collect())
+    let sets = names.iter().map(|name| keys.with(name, |entry| members::all(entry, Kind::Set)));
+    let union = |left: Vec<Blob>, right| {
+        left.into_iter().merge_join_by(right, |a, b: &Blob| (**a).cmp(b)).map(EitherOrBoth::into_left).collect()
+    };
+    Ok(sets.tree_reduce(union).unwrap_or_default())
 }
 
 fn intersection(keys: &mut Keys, names: Args) -> Outcome<Vec<Blob>> {
@@ -102,7 +104,9 @@ fn difference(keys: &mut Keys, names: Args) -> Outcome<Vec<Blob>> {
 fn filter_first(keys: &mut Keys, names: Args, is_in_others: bool) -> Vec<Blob> {
     let mut kept = keys.with(names[0], |entry| members::all(entry, Kind::Set));
     for name in &names[1..] {
-        keys.with(name, |entry| kept.retain(|member| entry.has_unit(&Kind::Set.unit_name(member)) == is_in_others));
+        keys.with(name, |entry| {
+            members::join(entry, Kind::Set, &mut kept, |member| member, |_, unit, _| unit.is_some() == is_in_others);
+        });
     }
     kept
 }

@@ -77,7 +77,7 @@ pub(crate) fn count(key: &mut dyn Key, kind: Kind) -> usize {
     if !tags(key).has(kind) {
         return 0;
     }
-    of(key).counts[kind.ordinal()].unwrap_or_else(|| {
+    of(key).count(kind).unwrap_or_else(|| {
         let (closings, mut count) = (key.closings(), 0);
         for_each_unit(key, &[kind.tag()], |unit| count += usize::from(value::is_visible(unit, &closings)));
         *of(key).counts[kind.ordinal()].insert(count)
@@ -86,7 +86,7 @@ pub(crate) fn count(key: &mut dyn Key, kind: Kind) -> usize {
 
 /// Whether any member of this type shows. Unlike [`count`], it need not read a large collection.
 pub(crate) fn has_members(key: &mut dyn Key, kind: Kind) -> bool {
-    if let Some(count) = existing(key).and_then(|indexes| indexes.counts[kind.ordinal()]) {
+    if let Some(count) = existing(key).and_then(|indexes| indexes.count(kind)) {
         return count > 0;
     }
     let (closings, mut skipped) = (key.closings(), 0);
@@ -133,6 +133,11 @@ fn order<T: Placing>(
 }
 
 impl Indexes {
+    /// How many members of this type show, if they have been counted.
+    pub(crate) fn count(&self, kind: Kind) -> Option<usize> {
+        self.counts[kind.ordinal()]
+    }
+
     /// The count that this unit adds to, if it shows and that count is kept.
     fn count_with(&mut self, unit: &Unit) -> Option<&mut usize> {
         self.counts[Kind::of(unit)?.ordinal()].as_mut().filter(|_| value::is_visible(unit, &self.closings))

@@ -88,3 +88,13 @@ fn commands_are_grouped_by_type() {
         .map(|name| Command::find(name.as_bytes()).unwrap().group());
     assert_eq!(groups, ["string", "string", "hash", "set", "sortedset", "keyspace", "keyspace", "json", "graph"]);
 }
+
+#[test]
+fn a_small_collection_combines_with_a_large_one() {
+    let large = (0..500).map(|number| format!("{number:03}")).join(" ");
+    play(&format!(
+        "a: SADD large {large}; a: SADD small 000 00x 250 499 500; a: SINTER large small = [000, 250, 499]; \
+         a: SDIFF small large = [00x, 500]; a: ZADD ranked 2 000 5 499 1 x; \
+         a: ZINTER 2 large ranked WITHSCORES = [000, 3, 499, 6]"
+    ));
+}

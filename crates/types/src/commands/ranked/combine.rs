@@ -1,13 +1,12 @@
 //! Unions, intersections and differences of ranked lists. A set counts as a list whose scores are all 1.
 
-use std::collections::HashMap;
-
-use cellmesh_crdt::{Blob, Closing, Unit};
+use cellmesh_crdt::{Closing, Unit};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use crate::arguments::{self, Args, integer, keyword};
 use crate::command::{Command, KeyLayout, Keys};
-use crate::commands::sets;
+use crate::commands::{members, sets};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::index::{self, Scored};
@@ -59,8 +58,7 @@ fn list(keys: &mut Keys, args: Args, operation: Operation) -> Outcome {
 fn store(keys: &mut Keys, args: Args, operation: Operation) -> Outcome {
     let (mut combination, options) = Combination::open(keys, &args[1..], operation, "store")?;
     combination.read_options(options, true)?;
-    let mut items = combination.run(keys);
-    items.sort_unstable_by(|left, right| (*left.member).cmp(&right.member));
+    let items = combination.run(keys);
     Ok(super::store(keys, args[0], items))
 }
 
@@ -117,29 +115,29 @@ impl<'a> Combination<'a> {
         Ok(())
     }
 
-    /// The result, in no order.
+    /// The result, in byte order of the members.
     fn run(mut self, keys: &mut Keys) -> Vec<Scored> {
         if self.operation != Operation::Difference {
             // An intersection then looks up few members, and floats are added in the order that Redis adds them.
             self.sources.sort_by_key(|source| source.size);
         }
         if self.operation == Operation::Union {
-            let mut scores: HashMap<Blob, f64> = HashMap::new();
-            for Scored { score, member } in self.sources.iter().flat_map(|source| source.all(keys)) {
-                scores.entry(member).and_modify(|kept| *kept = (self.aggregate)(*kept, score)).or_insert(score);
-            }
-            return scores.into_iter().map(|(member, score)| Scored { score, member }).collect();
+            let union = |left: Vec<Scored>, right: Vec<Scored>| {
+                let pairs = left.into_iter().merge_join_by(right, |left, right| (*left.member).cmp(&right.member));
+                let combine =
+                    |kept: Scored, other: Scored| Scored { score: (self.aggregate)(kept.score, other.score), ..kept };
+                pairs.map(|pair| pair.reduce(combine)).collect()
+            };
+            return self.sources.iter().map(|source| source.all(keys)).reduce(union).unwrap_or_default();
         }
         let mut items = self.sources[0].all(keys);
         for source in &self.sources[1..] {
-            keys.with(source.name, |entry| {
-                items.retain_mut(|item| {
-                    let other =
-                        entry.read(&source.kind.unit_name(&item.member), |unit, closings| source.score(unit, closings));
-                    item.score = other.map_or(item.score, |other| (self.aggregate)(item.score, other));
-                    other.is_some() == (self.operation == Operation::Intersection)
-                });
-            });
+            let keep = |item: &mut Scored, unit: Option<&Unit>, closings: &[Closing]| {
+                let other = unit.and_then(|unit| source.score(unit, closings));
+                item.score = other.map_or(item.score, |other| (self.aggregate)(item.score, other));
+                other.is_some() == (self.operation == Operation::Intersection)
+            };
+            keys.with(source.name, |entry| members::join(entry, source.kind, &mut items, |item| &item.member, keep));
         }
         items
     }
