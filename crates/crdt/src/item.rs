@@ -1,9 +1,17 @@
 //! The shapes that carry both state and deltas: keys hold units, units hold parts, and parts hold versions.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{Blob, Border, Dot, Position, Span, overlap};
+
+/// The byte order of two names. The commonest name is empty, and glibc's `memcmp` for AVX-512 is very slow on that.
+#[inline]
+fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
+    if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
+}
 
 /// One live value of an item.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,13 +54,15 @@ impl Unit {
     }
 
     /// The live versions of one part, perhaps none.
+    #[inline]
     pub fn versions(&self, part: &[u8]) -> &[Version] {
         self.find(part).map_or(&[], |index| &self.parts[index].versions)
     }
 
     /// The index of a part, or else the index where it belongs.
+    #[inline]
     pub fn find(&self, part: &[u8]) -> Result<usize, usize> {
-        self.parts.binary_search_by(|candidate| (*candidate.name).cmp(part))
+        self.parts.binary_search_by(|candidate| compare_names(&candidate.name, part))
     }
 
     /// Replaces one part of a state, which keeps no part without versions.

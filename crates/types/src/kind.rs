@@ -81,8 +81,9 @@ pub(crate) fn member_of(unit: &Unit) -> Blob {
 /// Visits the units whose names start with `prefix`, in order, and says whether the visitor broke off.
 pub(crate) fn scan_prefix(key: &mut dyn Key, prefix: &[u8], mut visit: impl FnMut(&Unit) -> ControlFlow<()>) -> bool {
     let mut flow = ControlFlow::Continue(());
-    key.scan(prefix, &mut |unit| {
-        if !(*unit.name).starts_with(prefix) {
+    // Comparing with an empty slice is slow in `memcmp`, and no unit comes before the expiry's.
+    key.scan(if prefix.is_empty() { EXPIRY_UNIT } else { prefix }, &mut |unit| {
+        if !prefix.is_empty() && !(*unit.name).starts_with(prefix) {
             return ControlFlow::Break(());
         }
         flow = visit(unit);

@@ -91,7 +91,7 @@ fn expire(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outcom
     }
     let new_ms = u64::try_from(deadline_ms(entry, option, args[0], command)?).unwrap_or(0);
     let is_allowed = entry.exists()
-        && match entry.deadline_ms() {
+        && match (args.len() > 1).then(|| entry.deadline_ms()).flatten() {
             None => !if_any && !if_later,
             Some(old_ms) => !if_none && (!if_later || new_ms > old_ms) && (!if_sooner || new_ms < old_ms),
         };

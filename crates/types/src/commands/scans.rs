@@ -43,7 +43,7 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
 
 /// Scans give numbers as text, in either protocol.
 fn number(float: f64) -> Reply {
-    Reply::bulk(&*format_double(float))
+    Reply::bulk(format_double(float))
 }
 
 fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize) -> (Vec<Blob>, u64) {

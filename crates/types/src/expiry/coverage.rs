@@ -63,7 +63,7 @@ impl Coverage {
                 coverage.stretches.extend(seen.into_iter().chain([version.dot]).map(Stretch::up_to));
             }
         }
-        let claims = expiry.parts.iter().filter(|part| *part.name != *DEADLINES).flat_map(|part| &part.versions);
+        let claims = expiry.parts.iter().filter(|part| !part.name.is_empty()).flat_map(|part| &part.versions);
         coverage.stretches.extend(claims.filter_map(|claim| Stretch::claimed(claim, &coverage.deadlines)));
         (!coverage.deadlines.is_empty()).then_some(coverage)
     }
