@@ -6,6 +6,8 @@ ARCHIVE := cellmesh-$(VERSION)-$(shell uname -m)-linux
 VENV := target/python
 install = { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(1); }
 need = @command -v $(1) >/dev/null || $(call install,$(2))
+# For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
+FAULTS_DURATION ?= 15m
 
 .PHONY: clients example build drill test lint dist packages
 
@@ -16,7 +18,8 @@ drill: build
 	target/release/cellmesh drill
 
 faults: build
-	target/release/cellmesh faults --duration 30m
+	target/release/cellmesh faults --duration $(FAULTS_DURATION)
+	target/release/cellmesh faults --duration $(FAULTS_DURATION) --seed 2 --core 4 --copies 2 --horizon 2s
 
 test: packages
 	$(call need,chromium,chromium)

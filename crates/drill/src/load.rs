@@ -30,6 +30,9 @@ pub struct Tally {
     pub writes: Latencies,
     pub reads: Latencies,
     pub reads_checked: u64,
+    /// Reads that lacked a write from before the links came back, which is legal, and when the last of them was sent.
+    pub reads_behind: u64,
+    pub last_behind_ns: u64,
     /// Requests answered with `TRYAGAIN`, `UNCERTAIN` and the like, where that is allowed.
     pub refusals: Findings,
     pub wrong: Findings,
@@ -40,6 +43,8 @@ impl Tally {
         self.writes.absorb(&other.writes);
         self.reads.absorb(&other.reads);
         self.reads_checked += other.reads_checked;
+        self.reads_behind += other.reads_behind;
+        self.last_behind_ns = self.last_behind_ns.max(other.last_behind_ns);
         self.refusals.absorb(other.refusals);
         self.wrong.absorb(other.wrong);
     }
@@ -53,6 +58,8 @@ pub struct Load {
     pub name: String,
     /// The cell holds every key that it is sent, so it has no reason to refuse a request.
     pub holds_its_keys: bool,
+    /// This many of the connections take all the reads, so that a read that waits for a link holds up nothing else.
+    pub read_pool_size: usize,
 }
 
 struct Pending {
@@ -60,6 +67,16 @@ struct Pending {
     moment: Moment,
     due: Instant,
     _in_flight: OwnedSemaphorePermit,
+    _in_session: Arc<()>,
+}
+
+/// The sending side of one connection.
+struct Session {
+    requests: Requests,
+    /// The semaphore of requests in flight bounds this channel.
+    pending: mpsc::UnboundedSender<Pending>,
+    /// Each unanswered request has a clone of it.
+    in_session: Arc<()>,
 }
 
 impl Load {
@@ -72,9 +89,8 @@ impl Load {
     ) -> Result<Tally> {
         let (senders, receivers): (Vec<_>, Vec<_>) = (clients.into_iter().map(Client::split))
             .map(|(requests, replies)| {
-                // The semaphore of requests in flight bounds this channel.
-                let (announce, pending) = mpsc::unbounded_channel();
-                ((requests, announce), self.receive(replies, pending))
+                let (pending, announced) = mpsc::unbounded_channel();
+                (Session { requests, pending, in_session: Arc::default() }, self.receive(replies, announced))
             })
             .unzip();
         // The senders outlive the receivers, since a server may take a half-closed connection as gone.
@@ -87,7 +103,7 @@ impl Load {
 
     async fn send(
         &self,
-        mut sessions: Vec<(Requests, mpsc::UnboundedSender<Pending>)>,
+        mut sessions: Vec<Session>,
         requests: impl Iterator<Item = (Operation, Command)>,
         per_second: Option<f64>,
     ) -> Result<Vec<Requests>> {
@@ -109,14 +125,19 @@ impl Load {
             if let Some(effect) = operation.effect {
                 self.oracle.note_sent(operation.key, Write { moment, item: operation.item, effect });
             }
-            // A key keeps to one session, so that the order of this cell's requests to it is known.
-            let session = hasher.hash_one(operation.key) as usize % sessions.len();
-            let (requests, announce) = &mut sessions[session];
-            requests.push(&command);
-            announce.send(Pending { operation, moment, due, _in_flight: permit })?;
+            let (pool, others) = sessions.split_at_mut(self.read_pool_size);
+            let pool = if operation.effect.is_none() { pool } else { &mut [] };
+            let session = match pool.iter_mut().min_by_key(|session| Arc::strong_count(&session.in_session)) {
+                Some(least_busy) => least_busy,
+                // A key keeps to one session, so that the order of this cell's writes to it is known.
+                None => &mut others[hasher.hash_one(operation.key) as usize % others.len()],
+            };
+            session.requests.push(&command);
+            let _in_session = Arc::clone(&session.in_session);
+            session.pending.send(Pending { operation, moment, due, _in_flight: permit, _in_session })?;
         }
         flush(&mut sessions).await?;
-        Ok(sessions.into_iter().map(|(requests, _)| requests).collect())
+        Ok(sessions.into_iter().map(|session| session.requests).collect())
     }
 
     async fn receive(&self, mut replies: Replies, mut pending: mpsc::UnboundedReceiver<Pending>) -> Result<Tally> {
@@ -139,7 +160,9 @@ impl Load {
         if operation.effect.is_some() && reply.error_code() != Some("UNCERTAIN") {
             self.oracle.note_answer(operation.key, moment, !reply.is_error() && !found_nothing);
         }
-        let read = Reader::Session(Moment { answered_ns: self.oracle.now_ns(), ..moment });
+        let moment = Moment { answered_ns: self.oracle.now_ns(), ..moment };
+        let is_pooled = self.read_pool_size > 0 && operation.effect.is_none();
+        let read = if is_pooled { Reader::Pool(moment) } else { Reader::Session(moment) };
         let is_cheap_to_check = || self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
         match reply.error_code() {
             _ if found_nothing && is_cheap_to_check() => {
@@ -156,6 +179,10 @@ impl Load {
                 if is_cheap_to_check() {
                     tally.reads_checked += 1;
                     self.oracle.expect(operation.key, operation.item, read).check(&contents)?;
+                    if self.oracle.is_behind_the_return(operation.key, operation.item, &contents) {
+                        tally.reads_behind += 1;
+                        tally.last_behind_ns = moment.sent_ns;
+                    }
                 }
             }
         }
@@ -163,6 +190,9 @@ impl Load {
     }
 }
 
-async fn flush<T>(sessions: &mut [(Requests, T)]) -> Result<()> {
-    try_join_all(sessions.iter_mut().map(|(requests, _)| requests.flush())).await.map(drop)
+async fn flush(sessions: &mut [Session]) -> Result<()> {
+    for session in sessions {
+        session.requests.flush().await?;
+    }
+    Ok(())
 }

@@ -16,6 +16,15 @@ pub struct Status {
     pub caught_up: bool,
     /// Reads answered without waiting for a backlog.
     pub stale_reads: u64,
+    /// Reads that fetched their key ahead of a backlog.
+    #[serde(default)]
+    pub fetched_reads: u64,
+    /// What it sent for fetches and for the filters of pending keys.
+    #[serde(default)]
+    pub fetch_bytes_sent: u64,
+    /// What it received for them.
+    #[serde(default)]
+    pub fetch_bytes_received: u64,
     /// What it has sent on all its links.
     pub link_bytes_sent: u64,
     /// What it has received on them.

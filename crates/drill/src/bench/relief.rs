@@ -23,7 +23,7 @@ pub async fn run(options: &Options) -> Result<Measured> {
     let writer_count = options.address.len() * WRITERS_PER_SERVER;
     let load = |writer: usize| {
         let name = options.address[writer % options.address.len()].clone();
-        Load { oracle: Arc::clone(&oracle), cell: writer as u16, name, holds_its_keys: false }
+        Load { oracle: Arc::clone(&oracle), cell: writer as u16, name, holds_its_keys: false, read_pool_size: 0 }
     };
     let connect =
         |writer| options.connect_all(iter::repeat_n(writer, (options.connections as usize).div_ceil(writer_count)));

@@ -23,6 +23,7 @@ const FLAP_OUTAGE: Duration = Duration::from_millis(200);
 pub struct Merge {
     /// When it was seen to end, and when every key had been read; `None` if it never ended.
     pub seconds: Option<(f64, f64)>,
+    pub return_ns: u64,
     pub progress: Vec<ProgressPoint>,
     /// From the cut to the end of the foreground load.
     pub written_ns: Range<u64>,
@@ -61,6 +62,7 @@ impl Drill {
         };
         Ok(Merge {
             seconds,
+            return_ns,
             progress: sampled.progress.into_iter().map(point).collect(),
             written_ns: dark_ns..sampled_ns,
             carried: traffic_before.into_iter().zip(traffic_after).map(difference).collect(),

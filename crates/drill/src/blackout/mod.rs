@@ -19,13 +19,15 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use cellmesh_harness::{Cluster, Tier, Traffic};
+use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use self::merge::Merge;
 pub use self::options::Options;
 pub use self::report::Report;
-use self::report::Tiers;
+use self::report::{ReadingAhead, Tiers};
 use crate::load::Tally;
 use crate::mix::Mix;
 use crate::oracle::Oracle;
@@ -94,6 +96,8 @@ impl Drill {
         let checked = self.check_everything(patience).await?;
         let links = self.links(&merge).await?;
 
+        let reading_ahead = self.reading_ahead(&merge).await?;
+
         let both_ways = |traffic: Traffic| traffic.sent_bytes + traffic.received_bytes;
         let floor_bytes: u64 = links.iter().map(|link| both_ways(link.floor)).sum();
         let link_bytes: u64 = links.iter().map(|link| both_ways(link.carried)).sum();
@@ -120,11 +124,11 @@ impl Drill {
                 .map(|(cap, bytes)| bytes as f64 / cap),
             floor_bytes,
             link_bytes,
-            link_bytes_over_floor: link_bytes as f64 / floor_bytes as f64,
+            link_bytes_over_floor: link_bytes.saturating_sub(reading_ahead.fetch_bytes) as f64 / floor_bytes as f64,
             links,
             calm: calm_latency,
             merging: merging_latency,
-            stale_reads: self.stale_reads().await?,
+            reading_ahead,
             reads_checked: total.reads_checked,
             replica_reads_checked: checked.replica_reads,
             items_checked: checked.items,
@@ -161,12 +165,19 @@ impl Drill {
         }
     }
 
-    async fn stale_reads(&self) -> Result<u64> {
-        let mut total = 0;
-        for cell in &self.names {
-            total += self.cluster.connect(cell).await?.status().await?.stale_reads;
-        }
-        Ok(total)
+    async fn reading_ahead(&self, merge: &Merge) -> Result<ReadingAhead> {
+        let status = async |cell: &String| self.cluster.connect(cell).await?.status().await;
+        let statuses = try_join_all(self.dark_names().iter().map(status)).await?;
+        let field = &merge.foreground[1];
+        Ok(ReadingAhead {
+            fetched_reads: statuses.iter().map(|status| status.fetched_reads).sum(),
+            stale_reads: statuses.iter().map(|status| status.stale_reads).sum(),
+            fetch_bytes: statuses.iter().map(|status| status.fetch_bytes_sent + status.fetch_bytes_received).sum(),
+            reads_checked: field.reads_checked,
+            reads_behind: field.reads_behind,
+            last_behind_seconds: Duration::from_nanos(field.last_behind_ns.saturating_sub(merge.return_ns))
+                .as_secs_f64(),
+        })
     }
 
     fn announce(&self, phase: &str) {

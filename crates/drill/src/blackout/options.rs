@@ -57,6 +57,9 @@ pub struct Options {
     /// How long replicas may stay wrong with no progress before the drill fails
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     pub patience: Duration,
+    /// The MESH READS mode of the load
+    #[arg(long, default_value = "merged")]
+    pub reads: Reads,
     /// Leave the balancer on
     #[arg(long)]
     pub balance: bool,
@@ -91,6 +94,15 @@ pub struct Options {
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
+}
+
+/// How reads treat a backlog.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Reads {
+    /// Fetch a key ahead of it
+    Merged,
+    /// Never wait on a link
+    Local,
 }
 
 impl Options {

@@ -30,11 +30,12 @@ pub struct Report {
     pub(super) floor_seconds: Option<f64>,
     pub(super) floor_bytes: u64,
     pub(super) link_bytes: u64,
+    /// Without the bytes of reading ahead.
     pub(super) link_bytes_over_floor: f64,
     pub(super) links: Vec<Link>,
     pub(super) calm: Tiers,
     pub(super) merging: Tiers,
-    pub(super) stale_reads: u64,
+    pub(super) reading_ahead: ReadingAhead,
     pub(super) reads_checked: u64,
     pub(super) replica_reads_checked: usize,
     pub(super) items_checked: usize,
@@ -49,6 +50,29 @@ pub struct Link {
     pub cell: String,
     pub floor: Traffic,
     pub carried: Traffic,
+}
+
+/// Reads at field cells during the merge.
+#[derive(Debug, Serialize)]
+pub struct ReadingAhead {
+    /// This and the next two are the returning cells' own counts.
+    pub fetched_reads: u64,
+    pub stale_reads: u64,
+    pub fetch_bytes: u64,
+    pub reads_checked: u64,
+    /// Those of them that the oracle found to lack a write from the blackout.
+    pub reads_behind: u64,
+    /// From links up until the last of those was sent.
+    pub last_behind_seconds: f64,
+}
+
+impl fmt::Display for ReadingAhead {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { fetched_reads, reads_checked, reads_behind, last_behind_seconds, .. } = self;
+        let cost = ByteSize(self.fetch_bytes).display().si();
+        write!(formatter, "{fetched_reads} fetches for {cost}; {reads_behind} of {reads_checked} reads were behind, ")?;
+        write!(formatter, "none after {last_behind_seconds:.1} s")
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -98,7 +122,11 @@ impl fmt::Display for Report {
             ("meanwhile", format!("{} splits, {} moves", self.splits, self.moves)),
             ("merge time", seconds(self.merge_seconds, "it never ended")),
             ("floor", seconds(self.floor_seconds, "none, as the links have no cap")),
-            ("link bytes", format!("{}, {:.2} × the floor's", size(self.link_bytes), self.link_bytes_over_floor)),
+            (
+                "link bytes",
+                format!("{}, {:.2} × the floor's without fetches", size(self.link_bytes), self.link_bytes_over_floor),
+            ),
+            ("reading ahead", self.reading_ahead.to_string()),
             ("p99, calm", self.calm.to_string()),
             ("p99, merging", self.merging.to_string()),
             (

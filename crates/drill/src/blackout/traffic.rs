@@ -11,10 +11,14 @@ use itertools::Itertools;
 use tokio::task::JoinSet;
 
 use super::Drill;
+use super::options::Reads;
 use crate::load::{Load, Tally};
 use crate::mix::{Operation, READS_PER_WRITE, Tag};
 
 const SESSIONS_PER_CELL: usize = 4;
+/// More connections for foreground reads. Those at a field cell may each wait for a slow link.
+const READ_POOL_FIELD: usize = 32;
+const READ_POOL_CORE: usize = 4;
 /// Days of darkness are packed into seconds, and only the writes leave a backlog.
 const BACKLOG_READS_PER_WRITE: u32 = 1;
 
@@ -94,8 +98,15 @@ impl Drill {
         per_second: Option<f64>,
     ) -> Result<(bool, Tally)> {
         let (name, is_field) = (&self.names[usize::from(cell)], self.options.field_index(cell).is_some());
-        let clients = try_join_all((0..SESSIONS_PER_CELL).map(|_| self.cluster.connect(name))).await?;
-        let load = Load { oracle: Arc::clone(&self.oracle), cell, name: name.clone(), holds_its_keys: is_field };
+        let pool_size = if is_field { READ_POOL_FIELD } else { READ_POOL_CORE };
+        let read_pool_size = if per_second.is_some() { pool_size } else { 0 };
+        let connect = async |_| match self.options.reads {
+            Reads::Merged => self.cluster.connect(name).await,
+            Reads::Local => self.cluster.connect_local(name).await,
+        };
+        let clients = try_join_all((0..read_pool_size + SESSIONS_PER_CELL).map(connect)).await?;
+        let oracle = Arc::clone(&self.oracle);
+        let load = Load { oracle, cell, name: name.clone(), holds_its_keys: is_field, read_pool_size };
         Ok((is_field, load.run(clients, requests, per_second).await?))
     }
 }

@@ -31,6 +31,8 @@ pub struct Write {
 pub enum Reader {
     /// A request in one of the sessions that write.
     Session(Moment),
+    /// A read on another connection, which is owed only those of its cell's writes that were answered.
+    Pool(Moment),
     /// A replica that must have every write saved before this time.
     Merged { before_ns: u64 },
 }
@@ -117,7 +119,8 @@ impl Oracle {
     pub fn expect(&self, key: Key, only: Option<Item>, reader: Reader) -> Expected {
         let timeline = self.timeline.read().clone();
         let seen = |write: &Write| match reader {
-            Reader::Session(read) => timeline.saw(read, write.moment),
+            Reader::Pool(read) if read.cell == write.moment.cell && read.overlaps(write.moment) => Seen::Maybe,
+            Reader::Session(read) | Reader::Pool(read) => timeline.saw(read, write.moment),
             Reader::Merged { before_ns } if write.moment.answered_ns < before_ns => Seen::Yes,
             Reader::Merged { .. } => Seen::Maybe,
         };
@@ -131,6 +134,13 @@ impl Oracle {
             by_item.range_mut(items).for_each(|(_, writes)| writes.push(entry));
         }
         Expected { key, items: by_item.iter().map(|(item, writes)| (*item, Outcomes::of(writes, &timeline))).collect() }
+    }
+
+    /// Whether the links have come back, and `contents` lack a write that was saved before then.
+    pub fn is_behind_the_return(&self, key: Key, only: Option<Item>, contents: &Contents) -> bool {
+        let before_ns = self.timeline.read().darkness_ns.end;
+        (1..Moment::NEVER).contains(&before_ns)
+            && self.expect(key, only, Reader::Merged { before_ns }).check(contents).is_err()
     }
 
     fn with_writes<T>(&self, key: Key, action: impl FnOnce(&mut Vec<Write>) -> T) -> T {

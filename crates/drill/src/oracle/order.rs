@@ -26,6 +26,10 @@ impl Moment {
     pub fn is_saved(&self) -> bool {
         self.answered_ns != Self::NEVER
     }
+
+    pub fn overlaps(&self, other: Self) -> bool {
+        self.sent_ns <= other.answered_ns && other.sent_ns <= self.answered_ns
+    }
 }
 
 /// What the drill did that orders requests at different cells.
