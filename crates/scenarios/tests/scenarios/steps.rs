@@ -83,7 +83,7 @@ impl World {
             ("hear", _) => cells.iter().for_each(|&cell| self.hear(cell)),
             ("talk", &[one, other]) => self.talk(one, other),
             ("dark", &[cell]) => self.hang_up(cell),
-            ("commit", &[cell]) => self.commit(cell, |step| matches!(step, RoundStep::Call(_) | RoundStep::Late(_))),
+            ("commit", &[cell]) => self.commit(cell, |step| matches!(step, RoundStep::Call(_))),
             ("hold", &[cell]) => self.change(&Change::Hold(self.name(cell), self.range().stretch)).then_some(())?,
             ("release", &[cell]) => {
                 self.change(&Change::Release(self.name(cell), self.range().stretch)).then_some(())?
@@ -116,7 +116,7 @@ impl World {
             ("call", &[keeper, ref others @ ..]) => self.call_roll(keeper, others),
             ("poll", _) => self.all_of(&[("call", cells); 3])?,
             ("close", &[keeper]) => {
-                self.commit(keeper, |step| !matches!(step, RoundStep::Open(_)));
+                self.commit(keeper, |step| matches!(step, RoundStep::Call(_) | RoundStep::Close(_)));
                 self.hear(keeper);
             }
             ("work", &[keeper]) => (0..PASS_STEPS).for_each(|_| self.wait(PASS_PAUSE, &[keeper])),
@@ -197,7 +197,7 @@ impl World {
         self.cells[keeper].run(&format!("SET {} 0", self.decoy), now)?;
         for _ in 0..3 {
             self.attempt("work", &[keeper]);
-            self.commit(keeper, |step| !matches!(step, RoundStep::Close(_)));
+            self.commit(keeper, |step| matches!(step, RoundStep::Call(_) | RoundStep::Open(_)));
             self.hear(keeper);
             if self.range().rounds.latest > round {
                 return Some(());
