@@ -116,7 +116,11 @@ impl World {
         let (name, tier) = (self.cells[peer].spec.name.clone(), self.cells[peer].spec.tier);
         self.trace(format_args!("{} links to {name}", self.cells[cell].spec.name));
         let pace = if self.cells[cell].is_core() && self.cells[peer].is_core() { Pace::CORE } else { Pace::FIELD };
-        let config = cellmesh_sync::Config { pace, ..self.limits.sync.clone() };
+        let config = cellmesh_sync::Config {
+            pace,
+            shares_line: !self.cells[cell].is_core() && self.cells[peer].is_core(),
+            ..self.limits.sync.clone()
+        };
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);
         let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: self.limits.delay_max };
         let process = self.process(cell);

@@ -1,10 +1,12 @@
-//! Shares one cell's memory for syncing among its links.
+//! Shares one cell's memory for syncing among its links, and a field cell's one line among its links to the core.
 //!
 //! A storm is admitted by shrinking every share, not by queueing links: each link is slow, so one that waits its
 //! turn wastes time that it can never make up.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
 
 use crate::Config;
 
@@ -13,12 +15,14 @@ use crate::Config;
 pub struct Budget {
     bytes: usize,
     busy_halves: AtomicUsize,
+    /// The priority of each backlog that is filling the cell's line.
+    pressing: Mutex<Vec<i64>>,
 }
 
 impl Budget {
     /// A budget of this many bytes.
     pub fn new(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { bytes, busy_halves: AtomicUsize::new(0) })
+        Arc::new(Self { bytes, busy_halves: AtomicUsize::new(0), pressing: Mutex::default() })
     }
 }
 
@@ -26,11 +30,12 @@ impl Budget {
 pub(crate) struct Share {
     budget: Arc<Budget>,
     busy: bool,
+    pressing: Option<i64>,
 }
 
 impl Share {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false }
+        Self { budget, busy: false, pressing: None }
     }
 
     /// Only halves with a backlog divide the budget.
@@ -46,6 +51,21 @@ impl Share {
         self.busy
     }
 
+    /// Says whether this half is filling the cell's line, and with what priority.
+    pub fn set_pressing(&mut self, priority: Option<i64>) {
+        if self.pressing != priority {
+            let mut all = self.budget.pressing.lock();
+            all.iter().position(|other| Some(*other) == self.pressing).map(|index| all.swap_remove(index));
+            all.extend(priority);
+            self.pressing = priority;
+        }
+    }
+
+    /// Whether another link is filling the cell's line with something more urgent.
+    pub fn is_outranked(&self, priority: Option<i64>) -> bool {
+        self.budget.pressing.lock().iter().any(|other| Some(*other) > priority && Some(*other) != self.pressing)
+    }
+
     /// The share that this half has, or would have if it were busy.
     pub fn bytes(&self, config: &Config) -> usize {
         let halves = self.budget.busy_halves.load(Ordering::Relaxed) + usize::from(!self.busy);
@@ -56,5 +76,6 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.set_busy(false);
+        self.set_pressing(None);
     }
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct Config {
     /// How long a window stays open.
     pub pace: Pace,
+    /// Whether this link leaves by the same line as the cell's other such links, so that priorities hold across them.
+    pub shares_line: bool,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
     pub batch_time: Duration,
     /// The least weight that a batch is filled to, if there is that much to send.
@@ -31,6 +33,8 @@ pub struct Config {
     pub retry: Duration,
     /// How often the peer is told of a backlog.
     pub report_every: Duration,
+    /// How often a peer with a longer backlog than this is told again what this end knows.
+    pub retell_every: Duration,
     /// A backlog that is expected to take longer is announced, so that reads can go ahead of it.
     pub long_backlog: Duration,
     /// How long an idle link keeps its compressor.
@@ -41,6 +45,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             pace: Pace::CORE,
+            shares_line: false,
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,
             batch_bytes_max: 4 << 20,
@@ -52,6 +57,7 @@ impl Default for Config {
             batches_per_turn: 64,
             retry: Duration::from_millis(50),
             report_every: Duration::from_secs(1),
+            retell_every: Duration::from_secs(8),
             long_backlog: Duration::from_secs(3),
             compressor_idle: Duration::from_secs(10),
         }

@@ -1,6 +1,6 @@
 //! About how much memory decoded items take. Batches, credit and the budget are all counted in it.
 
-use cellmesh_crdt::{Frame, KeyDelta, Part, Unit};
+use cellmesh_crdt::{Frame, KeyDelta, Part, Unit, Vector};
 
 /// What a key or a part takes besides its bytes.
 pub(crate) const OVERHEAD_BYTES: usize = 96;
@@ -15,6 +15,12 @@ pub(crate) fn of_unit(unit: &Unit) -> usize {
 
 pub(crate) fn of_key(delta: &KeyDelta) -> usize {
     OVERHEAD_BYTES + delta.key.len() + delta.units.iter().map(of_unit).sum::<usize>()
+}
+
+/// The weight of the parts that a cell with this knowledge has, or has seen removed.
+pub(crate) fn known(delta: &KeyDelta, theirs: &Vector) -> usize {
+    let parts = delta.units.iter().flat_map(|unit| &unit.parts).filter(|part| !part.versions.is_empty());
+    parts.filter(|part| part.versions.iter().all(|version| theirs.has(version.dot))).map(of_part).sum()
 }
 
 pub(crate) fn of_frame(frame: &Frame) -> usize {

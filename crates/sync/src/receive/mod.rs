@@ -7,6 +7,7 @@ mod removals;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::{Closing, Frame, Knowledge, Now, Span, Spans, probe};
 use cellmesh_replica::{Lsn, Refusal, Replica, Snapshot, Source, Verdict};
@@ -57,6 +58,8 @@ pub(crate) struct Receiver {
     wanted: Spans,
     /// The spans that the link has ever had, so that this end may have sent frames for them.
     ever_synced: Spans,
+    /// When the peer last heard what is known here, or had no need to.
+    told_at: Duration,
     packed: VecDeque<Batch>,
     decompressor: Decompressor,
     codec: FrameCodec,
@@ -80,6 +83,7 @@ impl Receiver {
             spans: Spans::new(),
             wanted: Spans::new(),
             ever_synced: Spans::new(),
+            told_at: Duration::ZERO,
             packed: VecDeque::new(),
             decompressor: Decompressor::default(),
             codec: FrameCodec::default(),
@@ -99,7 +103,7 @@ impl Receiver {
     /// Takes the events, and does about one batch's work.
     pub fn poll(&mut self, events: Vec<Event>, replica: &Replica, now: Now) -> Result<Step, Error> {
         let mut step = Step::default();
-        events.into_iter().for_each(|event| self.handle(event, replica));
+        events.into_iter().for_each(|event| self.handle(event, replica, now.uptime));
         self.update_wanted(replica);
         if self.wanted != self.spans {
             step.again_at(now.uptime + 4 * self.config.retry);
@@ -126,7 +130,7 @@ impl Receiver {
         Ok(step)
     }
 
-    fn handle(&mut self, event: Event, replica: &Replica) {
+    fn handle(&mut self, event: Event, replica: &Replica, now: Duration) {
         match event {
             Event::Spans(spans) => {
                 // A span that goes and comes back between two polls may have been dropped meanwhile.
@@ -142,7 +146,16 @@ impl Receiver {
                     held.search.handle_evidence(evidence);
                 }
             }
-            Event::Message(ToReceiver::Backlog(backlog)) => self.share.set_busy(backlog.bytes > 0),
+            Event::Message(ToReceiver::Backlog(backlog)) => {
+                self.share.set_busy(backlog.bytes > 0);
+                // A courier, a neighbour or another home may bring the same data meanwhile.
+                if Duration::from_millis(backlog.milliseconds) <= self.config.retell_every {
+                    self.told_at = now;
+                } else if now >= self.told_at + self.config.retell_every {
+                    self.told_at = now;
+                    self.want(self.wanted.clone(), replica);
+                }
+            }
         }
     }
 

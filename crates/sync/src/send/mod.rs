@@ -109,10 +109,9 @@ impl Sender {
         }
         self.timer.note_published(published.lsn, self.tail.window.is_empty());
         if self.has_backlog() && self.peer.lock().weight_in_flight() < credit_bytes {
-            match self.outlet.blocked_until(&self.config, path, now) {
-                Some(later) => step.again_at(later),
-                None => self.send_batch(replica, path, credit_bytes, now, &mut step)?,
-            }
+            self.try_to_send(replica, path, credit_bytes, now, &mut step)?;
+        } else {
+            self.share.set_pressing(None);
         }
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
@@ -217,6 +216,34 @@ impl Sender {
         }
     }
 
+    fn try_to_send(
+        &mut self,
+        replica: &Replica,
+        path: Path,
+        credit_bytes: usize,
+        now: Duration,
+        step: &mut Step,
+    ) -> Result<(), Error> {
+        let priority = self.next_priority(replica);
+        if self.config.shares_line && self.share.is_outranked(priority) {
+            probe!("sync: a link yielded its line to another");
+            step.again_at(now + self.config.retry);
+        } else if let Some(later) = self.outlet.blocked_until(&self.config, path, now) {
+            step.again_at(later);
+        } else {
+            self.send_batch(replica, path, credit_bytes, now, step)?;
+        }
+        let fills_line = self.config.shares_line && self.outlet.bytes_per_second_max.is_none();
+        let priority = self.next_priority(replica);
+        self.share.set_pressing(priority.filter(|_| fills_line));
+        Ok(())
+    }
+
+    fn next_priority(&mut self, replica: &Replica) -> Option<i64> {
+        self.plan_sweep(replica);
+        self.tail.queue.priority().max(self.sweep.next().map(|(_, priority)| priority))
+    }
+
     fn send_batch(
         &mut self,
         replica: &Replica,
@@ -226,7 +253,6 @@ impl Sender {
         step: &mut Step,
     ) -> Result<(), Error> {
         let weight_max = self.outlet.batch_weight(&self.config, path, credit_bytes);
-        self.plan_sweep(replica);
         let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
         let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
         self.sweep_is_next = !sweeps;
@@ -254,9 +280,17 @@ impl Sender {
             && self.tail.queue.priority() >= priority_min
             && let Some((frame, weight)) = self.tail.queue.pop(weight_max)
         {
-            let mut peer = self.peer.lock();
-            if !frame.base.covers(&frame.upto) && !peer.confirmed.covers(&frame.span, &frame.upto) {
-                peer.counters.tail_frames_sent += 1;
+            let theirs = self.peer.lock().confirmed.least(&frame.span).join(&frame.base);
+            if theirs.covers(&frame.upto) {
+                continue;
+            }
+            let known_weight = || frame.keys.iter().map(|delta| weight::known(delta, &theirs)).sum::<usize>();
+            if weight > self.config.waste_bytes_free && theirs != frame.base && known_weight() > weight / 3 * 2 {
+                probe!("sync: the peer got a frame's items another way");
+                self.tail.abandon(&frame.span);
+                self.sweep.add(frame.span);
+            } else {
+                self.peer.lock().counters.tail_frames_sent += 1;
                 load.add(frame, weight);
             }
         }

@@ -83,8 +83,6 @@ impl Search {
 
     fn weigh(&mut self, delta: &KeyDelta, theirs: &Vector) {
         self.all_bytes += weight::of_key(delta);
-        let parts = delta.units.iter().flat_map(|unit| &unit.parts).filter(|part| !part.versions.is_empty());
-        let known = parts.filter(|part| part.versions.iter().all(|version| theirs.has(version.dot)));
-        self.known_bytes += known.map(weight::of_part).sum::<usize>();
+        self.known_bytes += weight::known(delta, theirs);
     }
 }

@@ -148,6 +148,22 @@ fn a_backlog_crosses_in_order_of_priority() {
 }
 
 #[test]
+fn priorities_hold_across_links_that_share_a_line() {
+    let mut net = Net::new(3, NO_HISTORY);
+    net.config.shares_line = true;
+    for (home, name) in [(1, "low"), (2, "high")] {
+        fill(&mut net, 0, &format!("{{{name}}}"), 1500, 2000);
+        net.connect(0, home);
+        [(0, home), (home, 0)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans([tag(name)].into()));
+        net.link(0, home).set_priorities(&[(tag("high"), 1)]);
+    }
+    net.run(Duration::from_millis(2500));
+    // The low link gets out its first batches before the other has heard what its peer wants.
+    assert!(net.carried[&(0, 1)] < 300_000 && net.carried[&(0, 2)] > 2_000_000, "{:?}", net.carried);
+    net.catch_up();
+}
+
+#[test]
 fn a_rate_limit_holds_and_the_time_left_is_told() {
     let mut net = Net::new(2, NO_HISTORY);
     fill(&mut net, 0, "key", 1000, 2000);

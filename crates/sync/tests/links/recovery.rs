@@ -31,6 +31,27 @@ fn a_catch_up_that_is_cut_again_and_again_never_starts_over() {
 }
 
 #[test]
+fn a_slow_link_notices_that_its_backlog_came_another_way() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = Net::new(3, history_bytes);
+        net.set(0, "first", b"value");
+        net.connect(0, 1);
+        net.catch_up();
+        [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| net.link(from, to).set_rate_limit(Some(20_000)));
+        fill(&mut net, 0, "key", 1000, 4000);
+        net.set(1, "meanwhile", b"value");
+        net.run(Duration::from_secs(3));
+        net.connect(0, 2);
+        net.connect(1, 2);
+        net.run(Duration::from_secs(6));
+        net.cut(0, 2);
+        net.set(0, "last", b"value");
+        let took = net.catch_up();
+        assert!(took < Duration::from_secs(15), "a backlog of 200 s still took {took:?}");
+    }
+}
+
+#[test]
 fn a_value_larger_than_a_batch_and_the_credit_syncs() {
     let mut net = Net::new(2, LONG_HISTORY);
     (net.config.share_bytes_min, net.config.share_bytes_max, net.bytes_per_second) = (100_000, 100_000, 50_000);
