@@ -113,12 +113,16 @@ impl Service {
     /// The reply to `MESH STATUS`.
     pub fn status(&self) -> Map<String, Value> {
         let (view, counts) = (self.executor.view.load(), &self.counts);
+        let ahead = self.executor.ahead.totals();
         let own = [
             ("name", json!(self.executor.cell)),
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("attached", json!(view.attached)),
             ("stale_reads", json!(counts.stale_reads.load(Ordering::Relaxed))),
+            ("fetched_reads", json!(ahead.fetches)),
+            ("fetch_bytes_sent", json!(ahead.bytes_sent)),
+            ("fetch_bytes_received", json!(ahead.bytes_received)),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),
             ("commands", json!(counts.commands.load(Ordering::Relaxed))),
             ("forwarded", json!(counts.forwarded.load(Ordering::Relaxed))),

@@ -19,7 +19,7 @@ mod status;
 mod weight;
 mod wire;
 
-pub use ahead::{AheadConfig, AheadStep, Freshness, Neighbor, ReadAhead};
+pub use ahead::{AheadConfig, AheadStep, AheadTotals, Freshness, Neighbor, ReadAhead};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use link::{Half, Lane, Link, Path, Step, source_of};

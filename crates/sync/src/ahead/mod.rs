@@ -111,6 +111,17 @@ pub struct AheadStep {
     pub on_synced: Option<Lsn>,
 }
 
+/// What reading ahead has cost since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AheadTotals {
+    /// The fetches that this cell's own reads started.
+    pub fetches: u64,
+    /// The bytes sent on fetch lanes.
+    pub bytes_sent: u64,
+    /// The bytes received on them.
+    pub bytes_received: u64,
+}
+
 /// One cell's reading ahead. All methods may be called from any thread.
 pub struct ReadAhead {
     config: AheadConfig,
@@ -211,6 +222,17 @@ impl ReadAhead {
     /// link's [`Step::pending_changed`](crate::Step::pending_changed) is set, or the waker is woken.
     pub fn poll(&self, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> AheadStep {
         self.table.lock().set_worker(waker);
-        self.worker.lock().poll(self, messages, neighbors, now)
+        let bytes = |messages: &[(u64, Bytes)]| messages.iter().map(|(_, message)| message.len() as u64).sum::<u64>();
+        let received = bytes(&messages);
+        let step = self.worker.lock().poll(self, messages, neighbors, now);
+        let totals = &mut self.table.lock().totals;
+        totals.bytes_received += received;
+        totals.bytes_sent += bytes(&step.messages);
+        step
+    }
+
+    /// What it has cost so far.
+    pub fn totals(&self) -> AheadTotals {
+        self.table.lock().totals
     }
 }

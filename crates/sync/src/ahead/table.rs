@@ -9,7 +9,7 @@ use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, probe};
 
 use super::announce::Pending;
 use super::overlay::Fetched;
-use super::{AheadConfig, Freshness};
+use super::{AheadConfig, AheadTotals, Freshness};
 
 /// What an entry takes besides its key and its state.
 const ENTRY_BYTES: usize = 512;
@@ -82,6 +82,7 @@ pub(super) struct Table {
     merged: BTreeSet<Position>,
     written_at: Duration,
     worker: Option<Waker>,
+    pub totals: AheadTotals,
 }
 
 /// Pending if any is, and else the least fresh. Every item is taken, so that all fetches start together.
@@ -94,8 +95,8 @@ pub(super) fn worst(polls: impl Iterator<Item = Poll<Freshness>>) -> Poll<Freshn
 
 impl Table {
     pub fn new(config: AheadConfig) -> Self {
-        let (sources, entries, asks, merged) = Default::default();
-        Self { config, sources, entries, bytes: 0, asks, merged, written_at: Duration::ZERO, worker: None }
+        let (sources, entries, asks, merged, totals) = Default::default();
+        Self { config, sources, entries, bytes: 0, asks, merged, written_at: Duration::ZERO, worker: None, totals }
     }
 
     pub fn set_worker(&mut self, waker: &Waker) {
@@ -148,6 +149,7 @@ impl Table {
             if poll.is_pending() && !entry.wakers.iter().any(|known| known.will_wake(waker)) {
                 entry.wakers.push(waker.clone());
             }
+            self.totals.fetches += (self.asks.len() - asked_before) as u64;
             self.worker.take_if(|_| self.asks.len() > asked_before).into_iter().for_each(Waker::wake);
         }
         poll
