@@ -1,0 +1,151 @@
+"""Times a cell beside Valkey and Kvrocks on the same cores, with a sync before every reply, and prints a table.
+
+Needs valkey-server, valkey-benchmark and kvrocks on the path, and about three times as many cores as a server gets.
+Run it as `python3 scripts/bench_serving.py peers`, `... json`, `... forwarded` or `... cores`.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+CELLMESH = os.environ.get("CELLMESH", "target/release/cellmesh")
+CPUS = sorted(os.sched_getaffinity(0))
+CONNECTIONS = 256
+# A row's name, and its test and value size for `cellmesh bench`.
+ROWS = {
+    "SET 256 B": ("set", 256),
+    "SET 4 KB": ("set", 4096),
+    "INCR": ("incr", 256),
+    "HSET": ("hset", 256),
+    "SADD": ("sadd", 256),
+    "ZADD": ("zadd", 256),
+    "GET": ("get", 256),
+}
+JSON_ROWS = {"JSON.SET": ("json-set", 256), "JSON.GET": ("json-get", 256)}
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def pinned(cpus: list[int], *command: object) -> list[str]:
+    return ["taskset", "-c", ",".join(map(str, cpus)), *map(str, command)]
+
+
+@contextlib.contextmanager
+def running(command: list[str], port: int) -> Iterator[int]:
+    server = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        while not answers(port):
+            if server.poll() is not None:
+                raise SystemExit(f"this did not start: {' '.join(command)}")
+            time.sleep(0.1)
+        yield port
+    finally:
+        server.kill()
+        server.wait()
+
+
+def answers(port: int) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)) as link:
+        link.sendall(b"GET k\r\n")
+        return link.recv(16).startswith(b"$-1")
+    return False
+
+
+@contextlib.contextmanager
+def server(kind: str, cores: int) -> Iterator[int]:
+    """A fresh server on the first cores. A forwarding cell gets as many again."""
+    port, own = free_port(), CPUS[:cores]
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        if kind.startswith("valkey"):
+            durable = ["--appendonly", "yes", "--appendfsync", "always", "--save", "", "--io-threads", kind[-1]]
+            command = pinned(own, "valkey-server", "--port", port, "--dir", folder, *durable)
+        elif kind == "kvrocks":
+            durable = ["--rocksdb.write_options.sync", "yes", "--workers", cores]
+            command = pinned(own, "kvrocks", "--port", port, "--dir", folder, *durable)
+        else:
+            home_port = free_port() if kind == "forwarded" else port
+            cells = f'[[cell]]\nname = "home"\ntier = "core"\npeer = "127.0.0.1:{free_port()}"\n'
+            cells += f'client = "127.0.0.1:{home_port}"\n'
+            if kind == "forwarded":
+                cells += f'[[cell]]\nname = "front"\ntier = "field"\nclient = "127.0.0.1:{port}"\n'
+            Path(folder, "cluster.toml").write_text(cells)
+            subprocess.check_output([CELLMESH, "provision", f"{folder}/cluster.toml", "--out", folder])
+            serve = [CELLMESH, "serve", "--memory", "4GiB", "--threads", cores, "--dir"]
+            command = pinned(own, *serve, f"{folder}/home")
+            if kind == "forwarded":
+                stack.enter_context(running(command, home_port))
+                command = pinned(CPUS[cores : 2 * cores], *serve, f"{folder}/front")
+        yield stack.enter_context(running(command, port))
+
+
+def load(options: argparse.Namespace, port: int, cpus: list[int], row: tuple[str, int], depth: int) -> float:
+    """Thousands of requests a second."""
+    test, value_bytes = row
+    if options.client == "valkey-benchmark":
+        sizes = ["-c", CONNECTIONS, "-P", depth, "-d", value_bytes, "-r", 100_000, "--threads", min(len(cpus), 12)]
+        command = pinned(cpus, "valkey-benchmark", "-p", port, "--csv", *sizes)
+        if test == "get":
+            subprocess.check_output([*command, "-t", "set", "-n", "100000", "--sequential"], stderr=subprocess.DEVNULL)
+        timed = [*command, "-t", test, "--duration", str(options.seconds)]
+        output = subprocess.check_output(timed, text=True, stderr=subprocess.DEVNULL)
+        return float(output.splitlines()[-1].split('","')[1]) / 1000
+    sizes = ["--connections", CONNECTIONS, "--pipeline", depth, "--value-size", f"{value_bytes}B"]
+    sizes += ["--keys", 5000 if test.startswith("json") else 100_000, "--duration", f"{options.seconds}s"]
+    command = pinned(cpus, CELLMESH, "bench", "--address", f"127.0.0.1:{port}", "--json", "--tests", test, *sizes)
+    return json.loads(subprocess.check_output(command))["tests"][0]["requests_per_second"] / 1000
+
+
+def compare(options: argparse.Namespace, rows: dict, servers: list[tuple[str, int]]) -> None:
+    """Prints each server's median rate, and the first one's over the best of the others."""
+    first_free = max(cores * (2 if kind == "forwarded" else 1) for kind, cores in servers)
+    print("| command | depth |", " | ".join(f"{kind} on {cores}" for kind, cores in servers), "| ratio |")
+    write_ratios = []
+    for name, row in rows.items():
+        for depth in options.depths if options.only is None or row[0] in options.only else []:
+            rates = [[] for _ in servers]
+            for _ in range(options.repeats):
+                for (kind, cores), its_rates in zip(servers, rates):
+                    with server(kind, cores) as port:
+                        its_rates.append(load(options, port, CPUS[first_free:], row, depth))
+            medians = [statistics.median(its_rates) for its_rates in rates]
+            ratio = medians[0] / max(medians[1:] or medians)
+            write_ratios += [] if row[0].endswith("get") else [ratio]
+            print(f"| {name} | {depth} |", " | ".join(f"{rate:.0f}" for rate in medians), f"| {ratio:.2f} |", flush=True)
+    if write_ratios:
+        print(f"writes: geometric mean {statistics.geometric_mean(write_ratios):.2f}, least {min(write_ratios):.2f}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("comparison", choices=["peers", "json", "forwarded", "cores", "alone"])
+    parser.add_argument("--client", choices=["cellmesh", "valkey-benchmark"], default="cellmesh")
+    parser.add_argument("--cores", type=int, default=4)
+    parser.add_argument("--depths", type=int, nargs="+", default=[1, 16])
+    parser.add_argument("--only", nargs="+", metavar="TEST")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=3)
+    options = parser.parse_args()
+    cores = options.cores
+    servers = {
+        "peers": [("cellmesh", cores), ("valkey-io1", cores), (f"valkey-io{min(cores, 9)}", cores)],
+        "json": [("cellmesh", cores), ("kvrocks", cores)],
+        "forwarded": [("forwarded", cores), ("cellmesh", cores)],
+        "cores": [("cellmesh", 4 * cores), ("cellmesh", cores)],
+        "alone": [("cellmesh", cores)],
+    }
+    compare(options, JSON_ROWS if options.comparison == "json" else ROWS, servers[options.comparison])
+
+
+if __name__ == "__main__":
+    main()
