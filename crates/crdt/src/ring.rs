@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 
+use crc::{CRC_16_XMODEM, Crc, Table};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -11,6 +12,9 @@ use crate::Blob;
 
 /// The number of Redis hash slots. A position's top 14 bits are its key's hash slot.
 pub const HASH_SLOTS: u16 = 1 << 14;
+
+/// Redis' checksum, 16 bytes at a step.
+static CRC16: Crc<u16, Table<16>> = Crc::<u16, Table<16>>::new(&CRC_16_XMODEM);
 
 const KEY_BITS: u32 = 24;
 const TAG_BITS: u32 = 26;
@@ -59,7 +63,7 @@ impl Position {
 }
 
 fn tag_start(tag: &[u8], tag_hash: u64) -> u64 {
-    let slot = crc16::State::<crc16::XMODEM>::calculate(tag) % HASH_SLOTS;
+    let slot = CRC16.checksum(tag) % HASH_SLOTS;
     u64::from(slot) << SLOT_SHIFT | tag_hash >> (u64::BITS - TAG_BITS) << KEY_BITS
 }
 

@@ -61,10 +61,15 @@ impl RequestParser {
         Self { limits, ..Self::default() }
     }
 
-    /// The arguments of `input`, if it is exactly one array, as [`write_request`] makes it.
-    pub fn parse_whole(limits: RequestLimits, input: &[u8]) -> Option<Args<'_>> {
-        let request = Self::new(limits).parse_array(input).ok()??;
-        (input.starts_with(b"*") && request.length == input.len()).then_some(request.args)
+    /// The request at the start of `input`, if it is a whole and valid array, as [`write_request`] makes it.
+    #[inline]
+    pub fn parse_first(limits: RequestLimits, input: &[u8]) -> Option<Request<'_>> {
+        input.starts_with(b"*").then(|| Self::new(limits).parse_array(input).ok()?)?
+    }
+
+    /// Forgets how far it has read, because the caller has taken that request by other means.
+    pub fn restart(&mut self) {
+        self.unfinished = None;
     }
 
     /// Reads the request at the start of `input`. After `None`, call again with the same bytes and more.

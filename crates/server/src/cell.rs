@@ -74,7 +74,7 @@ impl Cell {
                 clock,
             }),
         })?;
-        forward::start(&service, &network, &storage, &mesh, clock);
+        forward::start(&service, &network, &storage, &mesh, clock, options.threads);
 
         network.start(peer_listener);
         if let Some(listener) = http_listener {

@@ -1,16 +1,17 @@
-//! Drives forwarding: one task sends this cell's requests, and one task per link serves the peer's.
+//! Drives forwarding: one task sends this cell's requests, and one task per stream of a link serves the peer's.
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::CellId;
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
-use cellmesh_session::{Direction, Home, LinkFacts, Service, WireError};
+use cellmesh_session::{Direction, Home, LinkFacts, STREAMS, Service, WireError};
 use parking_lot::RwLock;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, sleep_until};
 
@@ -24,21 +25,35 @@ struct Forwarding {
     service: Arc<Service>,
     storage: Storage,
     clock: Clock,
+    threads: usize,
+    /// Requests may wait on the disk, so they run apart from the threads that keep links alive.
+    request_runtime: OnceLock<Handle>,
     links: RwLock<BTreeMap<u64, Served>>,
 }
 
-/// A link, with the way to the task that serves it.
+/// A link, with the tasks that serve its streams. Each starts with its stream's first request.
 struct Served {
     link: Link,
-    asks: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
     room: Arc<Semaphore>,
-    lane_ready: Arc<Notify>,
+    streams: [OnceLock<Stream>; STREAMS],
+}
+
+struct Stream {
+    asks: mpsc::UnboundedSender<(Bytes, OwnedSemaphorePermit)>,
+    /// Rung when the lane has room again, and when the link ends.
+    link_changed: Arc<Notify>,
+}
+
+impl Served {
+    fn wake_streams(&self) {
+        self.streams.iter().filter_map(OnceLock::get).for_each(|stream| stream.link_changed.notify_one());
+    }
 }
 
 /// Starts forwarding in both directions. The network must not have started yet.
-pub(crate) fn start(service: &Arc<Service>, network: &Network, storage: &Storage, mesh: &MeshHandle, clock: Clock) {
+pub(crate) fn start(service: &Arc<Service>, network: &Network, storage: &Storage, mesh: &MeshHandle, clock: Clock, threads: usize) {
     let forwarding =
-        Arc::new(Forwarding { service: service.clone(), storage: storage.clone(), clock, links: RwLock::default() });
+        Arc::new(Forwarding { service: service.clone(), storage: storage.clone(), clock, threads, request_runtime: OnceLock::new(), links: RwLock::default() });
     network.add_handler(&[Lane::Forward], forwarding.clone());
     tokio::spawn(forwarding.send_requests(network.clone()));
     tokio::spawn(maintain(service.clone(), clock));
@@ -105,26 +120,37 @@ impl Forwarding {
     }
 
     fn take(&self, link: &Link, message: Bytes) -> Result<(), WireError> {
-        if Direction::of(&message)? == Direction::Answers {
+        let Direction::Asks(stream) = Direction::of(&message)? else {
             return self.service.handle_answers(link.peer(), &message, self.clock.now());
-        }
+        };
         if let Some(served) = self.links.read().get(&link.id().0) {
+            let stream = served.streams[stream].get_or_init(|| self.start_stream(link));
             match served.room.clone().try_acquire_many_owned(message.len().min(QUEUED_BYTES_MAX) as u32) {
-                Ok(permit) => drop(served.asks.send((message, permit))),
+                Ok(permit) => drop(stream.asks.send((message, permit))),
                 Err(_) => link.close("too many forwarded requests are waiting"),
             }
         }
         Ok(())
     }
+
+    fn start_stream(&self, link: &Link) -> Stream {
+        let runtime = self.request_runtime.get_or_init(|| {
+            let mut builder = Builder::new_multi_thread();
+            let runtime = builder.worker_threads(self.threads).thread_name("forwarded").enable_time().build();
+            // It serves until the process ends.
+            Box::leak(Box::new(runtime.expect("the system lets the cell start threads"))).handle().clone()
+        });
+        let ((asks, queue), link_changed) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
+        let home = Home::new(self.service.clone(), link.peer().clone(), link.peer_tier());
+        runtime.spawn(serve(home, link.clone(), queue, link_changed.clone(), self.storage.clone(), self.clock));
+        Stream { asks, link_changed }
+    }
 }
 
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
-        let ((asks, queue), lane_ready) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
-        let home = Home::new(self.service.clone(), link.peer().clone(), link.peer_tier());
-        tokio::spawn(serve(home, link.clone(), queue, lane_ready.clone(), self.storage.clone(), self.clock));
         let (id, room) = (link.id().0, Arc::new(Semaphore::new(QUEUED_BYTES_MAX)));
-        self.links.write().insert(id, Served { link: link.clone(), asks, room, lane_ready });
+        self.links.write().insert(id, Served { link: link.clone(), room, streams: Default::default() });
         let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
         self.service.handle_link_up(facts, self.clock.now());
     }
@@ -136,7 +162,7 @@ impl Handler for Forwarding {
     }
 
     fn lane_ready(&self, link: &Link, _: Lane) {
-        self.links.read().get(&link.id().0).inspect(|served| served.lane_ready.notify_one());
+        self.links.read().get(&link.id().0).inspect(|served| served.wake_streams());
     }
 
     fn stall_changed(&self, link: &Link) {
@@ -144,17 +170,17 @@ impl Handler for Forwarding {
     }
 
     fn link_down(&self, link: &Link) {
-        self.links.write().remove(&link.id().0).inspect(|served| served.lane_ready.notify_one());
+        self.links.write().remove(&link.id().0).inspect(|served| served.wake_streams());
         self.service.handle_link_down(link.peer(), self.clock.now());
     }
 }
 
-/// Runs one peer's requests until its link ends.
+/// Runs the requests of one stream until its link ends.
 async fn serve(
     mut home: Home,
     link: Link,
     mut queue: mpsc::UnboundedReceiver<(Bytes, OwnedSemaphorePermit)>,
-    lane_ready: Arc<Notify>,
+    link_changed: Arc<Notify>,
     storage: Storage,
     clock: Clock,
 ) {
@@ -177,7 +203,7 @@ async fn serve(
             synced = storage.synced(awaited.unwrap_or_default()), if awaited.is_some() => if let Err(refusal) = synced {
                 return link.close(refusal);
             },
-            () = lane_ready.notified() => {}
+            () = link_changed.notified() => {}
             () = woken.notified() => {}
             () = alarm(clock, wake_at) => {}
         }

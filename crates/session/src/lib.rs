@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | [`Service`] | one per cell | feeds it views, link events and answers; sends what [`Service::poll`] returns |
 //! | [`Connection`] | one per client | feeds it the client's bytes; sends its [`Connection::output`] |
-//! | [`Home`] | one per link | feeds it the peer's requests; sends its [`Home::poll_transmit`] |
+//! | [`Home`] | one per link, or per stream of it | feeds it the peer's requests; sends its [`Home::poll_transmit`] |
 //!
 //! Each `poll` takes a waker, which is woken when another call has made work for it. A driver that polls everything
 //! after every event may pass one that does nothing. Output is held back until the log is synced, so a driver also
@@ -23,6 +23,6 @@ mod work;
 pub use access::{Account, RulesError, Users};
 pub use config::Config;
 pub use connection::Connection;
-pub use forward::{Direction, Home, LinkFacts, Transmits, WireError};
+pub use forward::{Direction, Home, LinkFacts, STREAMS, Transmits, WireError};
 pub use host::{Host, Pending};
 pub use service::{Service, Setup};

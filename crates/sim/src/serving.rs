@@ -142,7 +142,7 @@ impl World {
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {
             Direction::Answers => process.service.handle_answers(&name, message, now),
-            Direction::Asks => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message),
+            Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message),
         });
         handled.unwrap_or_else(|error| panic!("cell {cell} refused a forwarded message from cell {peer}: {error}"));
     }

@@ -21,6 +21,16 @@ use crate::work::Work;
 /// Few keys have conflicts, so a page looks at many.
 const CONFLICT_PAGE_KEYS: usize = 10_000;
 
+const HELP: &str = "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
+STATUS | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
+CONFLICTS <key> | CONFLICTS [CURSOR <cursor>]
+SCAN <cursor> [<options of SCAN>]
+READS MERGED|LOCAL|STRICT
+ONCE <token> <command> [<arg> ...]
+SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
+HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n>
+DRAIN <cell> | RETIRE <cell> | ADMIT <cell> | RESTOREVOTERS";
+
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let subcommand = keyword(args[0]);
     if subcommand == "once" {
@@ -33,6 +43,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         return Ok(Next::Later);
     }
     let reply = match (&*subcommand, &args[1..]) {
+        ("help", []) => Reply::Array(HELP.lines().map(Reply::status).collect()),
         ("status", []) => as_json(session.service.status()),
         ("slots", []) => as_json(slots(&*current_map(session)?)),
         ("hotkeys", []) => as_json(hot_keys(session, now)),
@@ -166,7 +177,7 @@ impl MapCommand {
             ("balance", [switch]) if ["on", "off"].contains(&&*keyword(switch)) => {
                 Change::Balance(keyword(switch) == "on")
             }
-            _ => return Err(format!("ERR unknown subcommand or wrong arguments for 'MESH {}'", quoted(subcommand))),
+            _ => return Err(format!("ERR unknown subcommand or wrong arguments for 'MESH {}'; try MESH HELP", quoted(subcommand))),
         };
         Ok(Self::Change(change))
     }

@@ -117,7 +117,7 @@ impl Builtin {
     pub fn action<'a>(&self, subcommand: &'a [u8]) -> Action<'a> {
         let categories = match (self.name, &*keyword(subcommand)) {
             ("mesh", "status" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => ["read"; 2],
-            ("mesh", "reads" | "once") | ("acl", "whoami") => CONNECTION,
+            ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
             _ => self.categories,
         };
         Action { name: self.name, subcommand, categories }

@@ -45,6 +45,7 @@ impl Session {
                 Ok(executed) => {
                     if let Some((dot, hull)) = executed.dot.zip(Written::hull(&positions)) {
                         self.writes.note(&executor.cell, dot, hull, &self.table);
+                        self.streak.note_write(hull.start);
                     }
                     self.replies.depend_on(executed.lsn);
                     return executed.value.into();

@@ -5,6 +5,7 @@ mod data;
 mod replies;
 mod session;
 mod split;
+mod streak;
 mod task;
 mod writes;
 
@@ -99,9 +100,14 @@ impl Connection {
         let (mut used, mut count) = (0, 0);
         self.needs_input = false;
         while self.session.can_take_command() {
-            if count == self.session.service.config.commands_per_poll_max {
+            if count >= self.session.service.config.commands_per_poll_max {
                 waker.wake_by_ref();
                 break;
+            }
+            if let Some((commands, bytes)) = self.session.run_streak(&input[used..], now) {
+                (count, used) = (count + commands, used + bytes);
+                self.parser.restart();
+                continue;
             }
             self.parser.limits = self.session.request_limits();
             match self.parser.parse(&input[used..]) {

@@ -16,6 +16,8 @@ pub(super) type Part = Result<Blob, Failure>;
 pub(crate) struct Replies {
     bytes_max: usize,
     bytes: Vec<u8>,
+    /// How much `bytes` held when it was last freed. The next batch is likely as large.
+    freed_bytes: usize,
     /// `bytes[..sent]` has gone, and `bytes[..released]` may go.
     sent: usize,
     released: usize,
@@ -43,7 +45,7 @@ struct Awaited {
 impl Replies {
     pub fn new(bytes_max: usize) -> Self {
         let (bytes, gates, lsn, awaited) = Default::default();
-        Self { bytes_max, bytes, sent: 0, released: 0, gates, lsn, awaited, first_awaited: 0, held_bytes: 0 }
+        Self { bytes_max, bytes, freed_bytes: 0, sent: 0, released: 0, gates, lsn, awaited, first_awaited: 0, held_bytes: 0 }
     }
 
     /// Holds back all replies from the next one on, until the log is synced up to here.
@@ -58,11 +60,19 @@ impl Replies {
 
     #[inline]
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        let Some(last) = self.awaited.back_mut() else { return write(&mut self.bytes) };
+        let Some(last) = self.awaited.back_mut() else { return write(self.buffer()) };
         let before = last.following.len();
         write(&mut last.following);
         last.held_bytes += last.following.len() - before;
         self.held_bytes += last.following.len() - before;
+    }
+
+    #[inline]
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        if self.bytes.capacity() == 0 {
+            self.bytes.reserve(self.freed_bytes.min(self.bytes_max));
+        }
+        &mut self.bytes
     }
 
     /// Keeps a place for a reply that is made of `part_count` parts, whose requests take `request_bytes`.
@@ -90,7 +100,7 @@ impl Replies {
         while let Some(ready) = self.awaited.pop_front_if(|first| first.missing_count == 0) {
             self.first_awaited += 1;
             self.held_bytes -= ready.held_bytes;
-            ready.join.write(ready.parts.into_iter().flatten(), ready.protocol, &mut self.bytes);
+            ready.join.write(ready.parts.into_iter().flatten(), ready.protocol, self.buffer());
             self.bytes.extend_from_slice(&ready.following);
         }
     }
@@ -118,6 +128,7 @@ impl Replies {
         if self.sent < self.bytes.len() / 2 {
             return;
         }
+        self.freed_bytes = self.bytes.len();
         self.bytes.drain(..self.sent);
         self.gates.iter_mut().for_each(|(end, _)| *end -= self.sent);
         (self.released, self.sent) = (self.released - self.sent, 0);

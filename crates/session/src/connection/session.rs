@@ -15,6 +15,7 @@ use cellmesh_types::Command;
 use super::ahead::Ahead;
 use super::replies::Replies;
 use super::split::Join;
+use super::streak::Streak;
 use super::task::{Ending, Port, Progress, Task};
 use super::writes::Writes;
 use crate::Service;
@@ -58,6 +59,7 @@ pub(crate) struct Session {
     is_table_stale: bool,
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
     pub(super) is_diverted: bool,
+    pub(super) streak: Streak,
     pub(super) wake_at: Option<Duration>,
     task: Option<Task>,
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
@@ -87,6 +89,7 @@ impl Session {
             table: service.executor.table.load_full(),
             is_table_stale: false,
             is_diverted: false,
+            streak: Streak::default(),
             wake_at: None,
             task: None,
             task_step: 0,

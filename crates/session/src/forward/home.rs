@@ -27,10 +27,9 @@ pub struct Home {
     peer: CellId,
     peer_tier: Tier,
     asks: VecDeque<Ask<'static>>,
-    next_number: u64,
     logins: BTreeMap<u16, Option<Arc<User>>>,
     refused_epochs: BTreeSet<u64>,
-    /// The join of all reports on this link.
+    /// The join of all its reports.
     reported: Knowledge,
     changes: Vec<(u64, Pending<Reply>)>,
     /// Messages, each with the place in the log that it waits for.
@@ -56,7 +55,6 @@ impl Home {
             peer,
             peer_tier,
             asks,
-            next_number: 0,
             logins,
             refused_epochs,
             reported,
@@ -68,7 +66,7 @@ impl Home {
 
     /// Takes a message whose [`Direction`] is `Asks`. After an error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8]) -> Result<(), WireError> {
-        self.asks.extend(wire::read::<Ask>(message, Direction::Asks)?);
+        self.asks.extend(wire::read::<Ask>(message)?);
         Ok(())
     }
 
@@ -120,21 +118,21 @@ impl Home {
     /// Returns false if the disk is behind and the ask has to wait.
     fn run(&mut self, ask: &Ask, batch: &mut Batch, now: Now) -> bool {
         let executor = &self.service.executor;
-        let answer = match ask {
+        let (number, answer) = match ask {
             Ask::Login { login, credentials } => {
                 self.logins.insert(*login, executor.users.authenticate(&credentials.name, &credentials.password));
                 return true;
             }
-            Ask::Probe(stretch) => {
+            Ask::Probe { number, stretch } => {
                 let (span, view) = (stretch.span(), executor.view.load());
                 let (known, lsn) = executor.replica.latest(&span);
                 batch.lsn = batch.lsn.max(lsn);
-                Some(Answer::Probed(Sight { serves: view.served.gaps(&span).next().is_none(), known }))
+                (number, Some(Answer::Probed(Sight { serves: view.served.gaps(&span).next().is_none(), known })))
             }
-            Ask::Run { epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => Some(Answer::NotServed),
-            Ask::Run { epoch, login, resp3, work } => {
+            Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => (number, Some(Answer::NotServed)),
+            Ask::Run { number, epoch, login, resp3, work } => {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-                match self.run_work(work, *login, protocol, batch, now) {
+                let answer = match self.run_work((*number, work), *login, protocol, batch, now) {
                     Ok(answer) => answer,
                     Err(Stop::Busy) => return false,
                     Err(Stop::Failed(reason)) => Some(Answer::Failed(reason)),
@@ -145,18 +143,18 @@ impl Home {
                         }
                         Some(Answer::NotServed)
                     }
-                }
+                };
+                (number, answer)
             }
         };
-        batch.answers.extend(answer.map(|answer| (self.next_number, answer)));
-        self.next_number += 1;
+        batch.answers.extend(answer.map(|answer| (*number, answer)));
         true
     }
 
     /// The answer, unless it comes later.
     fn run_work(
         &mut self,
-        work: &Work,
+        (number, work): (u64, &Work),
         login: Option<u16>,
         protocol: Protocol,
         batch: &mut Batch,
@@ -176,7 +174,7 @@ impl Home {
             if self.changes.len() >= CHANGES_MAX {
                 return Err("TRYAGAIN too many changes to the map are waiting".to_owned().into());
             }
-            self.changes.push((self.next_number, Box::pin(propose(executor.host.clone(), change))));
+            self.changes.push((number, Box::pin(propose(executor.host.clone(), change))));
             return Ok(None);
         }
         let ran = executor.run(work, caller, protocol, now)?;

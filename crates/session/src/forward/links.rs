@@ -11,7 +11,7 @@ use super::ledger::Stamp;
 use super::peer::{Link, LinkFacts, PeerIndex, Sent, Want};
 use super::route::Server;
 use super::router::{Request, Router};
-use super::wire::{self, Answer, Direction, Item, WireError};
+use super::wire::{self, Answer, Item, WireError};
 use super::{Failure, Goal, Outcome};
 use crate::work::Work;
 
@@ -34,7 +34,7 @@ pub(crate) struct Answers(Vec<Item>);
 
 impl Answers {
     pub fn decode(message: &[u8]) -> Result<Self, WireError> {
-        wire::read(message, Direction::Answers).map(Self)
+        wire::read(message).map(Self)
     }
 }
 
@@ -249,8 +249,9 @@ impl Router {
         let mut wake_by = |due: Duration| transmits.wake_at = Some(transmits.wake_at.map_or(due, |at| at.min(due)));
         for peer in &mut self.peers {
             peer.stalled_since.inspect(|since| wake_by(*since + self.config.stall_wait));
-            if let Some(link) = peer.link.as_mut().filter(|link| !link.outgoing.is_empty()) {
-                transmits.messages.push((link.facts.id, std::mem::take(&mut link.outgoing)));
+            if let Some(link) = &mut peer.link {
+                let id = link.facts.id;
+                transmits.messages.extend(link.take_messages().map(|message| (id, message)));
             }
             let Some(lapses) = peer.want.map(|want| want.last_used + self.config.link_idle_max) else { continue };
             if now.uptime >= lapses {

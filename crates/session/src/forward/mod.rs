@@ -22,4 +22,4 @@ pub use links::Transmits;
 pub use peer::LinkFacts;
 pub(crate) use router::{Router, SessionId};
 pub(crate) use table::Table;
-pub use wire::{Direction, WireError};
+pub use wire::{Direction, STREAMS, WireError};

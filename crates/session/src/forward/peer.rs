@@ -1,17 +1,18 @@
 //! Another cell as the router sees it: its link, what is outstanding there, and what it has answered.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap};
 use std::mem::take;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
+use itertools::Itertools;
 
 use super::ledger::Ledgers;
 use super::router::Request;
-use super::wire::{self, Ask, Direction};
+use super::wire::{self, Ask, Direction, STREAMS};
 use crate::access::User;
 
 /// A peer's place in the router's list. Peers are never removed.
@@ -53,15 +54,18 @@ pub(super) struct Want {
 #[derive(Debug)]
 pub(super) struct Link {
     pub facts: LinkFacts,
-    /// The message being filled.
-    pub outgoing: Vec<u8>,
-    /// The asks from number `first` on.
-    sent: VecDeque<Sent>,
-    first: u64,
+    streams: [Stream; STREAMS],
+    /// The unanswered asks by number.
+    sent: HashMap<u64, Sent, foldhash::fast::FixedState>,
+    next_number: u64,
     /// The asks below this number were given up.
     abandoned: u64,
-    /// Earlier asks that are still unanswered, such as a change that waits for the map's voters.
-    overtaken: BTreeMap<u64, Sent>,
+}
+
+#[derive(Debug, Default)]
+struct Stream {
+    /// The message being filled.
+    outgoing: Vec<u8>,
     logins: BTreeSet<u16>,
 }
 
@@ -83,47 +87,50 @@ impl Peer {
 
 impl Link {
     pub fn new(facts: LinkFacts) -> Self {
-        let (sent, overtaken, logins) = Default::default();
-        Self { facts, outgoing: Vec::new(), sent, first: 0, abandoned: 0, overtaken, logins }
+        Self { facts, streams: Default::default(), sent: HashMap::default(), next_number: 0, abandoned: 0 }
     }
 
     /// Queues a request, on behalf of `user` if the peer has to check that for itself.
-    pub fn send(&mut self, request: Request, epoch: Option<u64>, user: Option<&User>) {
+    pub fn send(&mut self, request: Request, stream: usize, epoch: Option<u64>, user: Option<&User>) {
         // Field cells get stolen, so passwords go to the core alone.
         let user = user.filter(|_| self.facts.tier == Tier::Core);
         if let Some(user) = user
-            && self.logins.insert(user.index)
+            && self.streams[stream].logins.insert(user.index)
         {
-            self.push(&Ask::Login { login: user.index, credentials: user.credentials() });
+            self.push(stream, &Ask::Login { login: user.index, credentials: user.credentials() });
         }
-        let (login, resp3) = (user.map(|user| user.index), request.protocol == Protocol::Resp3);
-        self.push(&Ask::Run { epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
-        self.sent.push_back(Sent::Request(request));
+        let (number, login, resp3) = (self.next_number, user.map(|user| user.index), request.protocol == Protocol::Resp3);
+        self.push(stream, &Ask::Run { number, epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
+        self.expect(Sent::Request(request));
     }
 
     pub fn probe(&mut self, stretch: Stretch, epoch: u64) {
-        self.push(&Ask::Probe(stretch));
-        self.sent.push_back(Sent::Probe { start: stretch.start, epoch });
+        self.push(0, &Ask::Probe { number: self.next_number, stretch });
+        self.expect(Sent::Probe { start: stretch.start, epoch });
     }
 
-    fn push(&mut self, ask: &Ask) {
-        wire::push(&mut self.outgoing, Direction::Asks, ask);
+    fn push(&mut self, stream: usize, ask: &Ask) {
+        wire::push(&mut self.streams[stream].outgoing, Direction::Asks(stream), ask);
+    }
+
+    fn expect(&mut self, sent: Sent) {
+        self.sent.insert(self.next_number, sent);
+        self.next_number += 1;
+    }
+
+    /// Takes the messages that have been filled.
+    pub fn take_messages(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        self.streams.iter_mut().map(|stream| take(&mut stream.outgoing)).filter(|message| !message.is_empty())
     }
 
     /// Takes the ask that an answer names.
     pub fn take(&mut self, number: u64) -> Option<Sent> {
-        let Some(offset) = number.checked_sub(self.first) else { return self.overtaken.remove(&number) };
-        let offset = usize::try_from(offset).ok().filter(|offset| *offset < self.sent.len())?;
-        if offset > 0 {
-            self.overtaken.extend((self.first..).zip(self.sent.drain(..offset)));
-        }
-        self.first = number + 1;
-        self.sent.pop_front()
+        self.sent.remove(&number)
     }
 
-    /// The requests that wait for an answer.
+    /// The requests that wait for an answer, in no order.
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
-        self.overtaken.values().chain(&self.sent).filter_map(|sent| match sent {
+        self.sent.values().filter_map(|sent| match sent {
             Sent::Request(request) => Some(request),
             Sent::Probe { .. } => None,
         })
@@ -135,9 +142,8 @@ impl Link {
 
     /// Gives up on all that is unanswered, and returns its requests in the order in which they were sent.
     pub fn abandon(&mut self) -> impl DoubleEndedIterator<Item = Request> + use<> {
-        self.first += self.sent.len() as u64;
-        self.abandoned = self.first;
-        take(&mut self.overtaken).into_values().chain(take(&mut self.sent)).filter_map(|sent| match sent {
+        self.abandoned = self.next_number;
+        take(&mut self.sent).into_iter().sorted_unstable_by_key(|(number, _)| *number).filter_map(|(_, sent)| match sent {
             Sent::Request(request) => Some(request),
             Sent::Probe { .. } => None,
         })

@@ -14,10 +14,13 @@ use smallvec::SmallVec;
 use super::ledger::{Generation, Trail};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
-use super::{Failure, Goal, Job, Outcome, Table, Ticket};
+use super::{Failure, Goal, Job, Outcome, STREAMS, Table, Ticket};
 use crate::Config;
 use crate::access::User;
 use crate::work::{Executor, Stop, Work};
+
+/// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
+const REQUESTS_PER_STREAM_TURN: u64 = 256;
 
 /// Names a session. A connection gets a new one when it is reset.
 pub(crate) type SessionId = u64;
@@ -39,6 +42,9 @@ pub(super) struct Request {
 pub(super) struct Session {
     pub user: Arc<User>,
     pub trails: BTreeMap<(PeerIndex, Generation), Trail>,
+    /// It keeps to one stream while it has requests that have no outcome, so that they stay in order.
+    stream: usize,
+    unfinished_count: usize,
     outcomes: Vec<(Ticket, Outcome)>,
     waker: Waker,
 }
@@ -96,17 +102,23 @@ impl Router {
     pub fn submit(
         &mut self,
         (id, user, protocol): (SessionId, &Arc<User>, Protocol),
-        jobs: impl Iterator<Item = (Ticket, Job)>,
+        jobs: impl ExactSizeIterator<Item = (Ticket, Job)>,
         waker: &Waker,
         now: Now,
     ) {
         let session = self.sessions.entry(id).or_insert_with(|| Session {
             user: user.clone(),
             trails: BTreeMap::new(),
+            stream: 0,
+            unfinished_count: 0,
             outcomes: Vec::new(),
             waker: waker.clone(),
         });
         session.waker.clone_from(waker);
+        if session.unfinished_count == 0 {
+            session.stream = (self.counter / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
+        }
+        session.unfinished_count += jobs.len();
         if !Arc::ptr_eq(&session.user, user) {
             session.user = user.clone();
         }
@@ -265,15 +277,16 @@ impl Router {
     }
 
     pub(super) fn send(&mut self, request: Request, peer: PeerIndex, epoch: Option<u64>, now: Now) {
-        if !self.sessions.contains_key(&request.session) {
-            return;
-        }
+        self.want(peer, now);
+        let Some(session) = self.sessions.get(&request.session) else { return };
         for index in self.routes_of(&request.job) {
             self.routes[index].in_flight += 1;
         }
-        self.want(peer, now);
-        let user = self.executor.is_field().then(|| &*self.sessions[&request.session].user);
-        self.peers[peer].link.as_mut().expect("a route is open only while its link is up").send(request, epoch, user);
+        // A question about a token must not overtake that token's write, whichever sessions sent them.
+        let stream = if request.job.work.has_token() { 0 } else { session.stream };
+        let user = self.executor.is_field().then_some(&*session.user);
+        let link = self.peers[peer].link.as_mut().expect("a route is open only while its link is up");
+        link.send(request, stream, epoch, user);
     }
 
     fn run_here(&mut self, request: Request, now: Now) -> bool {
@@ -298,6 +311,7 @@ impl Router {
             if session.outcomes.is_empty() {
                 session.waker.wake_by_ref();
             }
+            session.unfinished_count -= 1;
             session.outcomes.push((request.ticket, outcome));
         }
     }

@@ -228,7 +228,7 @@ impl Executor {
 
     fn call<'a>(&self, request: &'a [u8], caller: Caller) -> Result<Call<'a>, String> {
         let malformed = || "ERR a forwarded command is malformed, or unknown to the cell that holds its key".to_owned();
-        let args = RequestParser::parse_whole(RequestLimits::default(), request).ok_or_else(malformed)?;
+        let args = RequestParser::parse_first(RequestLimits::default(), request).ok_or_else(malformed)?.args;
         let command = args.first().and_then(|name| Command::find(name)).ok_or_else(malformed)?;
         let keys = command.keys(&args);
         let mut positions = keys.iter().map(|key| Position::of(key));

@@ -63,6 +63,10 @@ pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
 }
 
 impl Work {
+    pub fn has_token(&self) -> bool {
+        matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.token.is_some())
+    }
+
     /// The bytes of the client's commands in it.
     pub fn request_bytes(&self) -> usize {
         match self {

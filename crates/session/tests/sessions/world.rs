@@ -221,7 +221,7 @@ impl World {
         for (from, to, message) in messages.into_iter().filter(|(from, ..)| !self.muted.contains(from)) {
             let cell = self.cells.get_mut(to).unwrap();
             match Direction::of(&message).unwrap() {
-                Direction::Asks => cell.homes.get_mut(from).unwrap().handle_asks(&message).unwrap(),
+                Direction::Asks(_) => cell.homes.get_mut(from).unwrap().handle_asks(&message).unwrap(),
                 Direction::Answers => cell.service.handle_answers(&from.into(), &message, now).unwrap(),
             }
         }

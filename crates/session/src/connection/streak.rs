@@ -1,0 +1,68 @@
+//! Pipelined writes to one key, run under one lock as one record.
+//!
+//! A hot key would otherwise move between cores for each command, and take a dot and a log entry each time.
+
+use cellmesh_crdt::{Key, Now, Position};
+use cellmesh_map::Stretch;
+use cellmesh_replica::{Access, Notes};
+use cellmesh_resp::{Args, Reply, RequestParser};
+use cellmesh_types::Command;
+use smallvec::SmallVec;
+
+use super::Session;
+
+/// Others wait for the key meanwhile.
+const COMMANDS_MAX: usize = 32;
+
+/// Watches for two writes to one key in a row, so that other pipelines are not searched for streaks.
+#[derive(Debug, Default)]
+pub(super) struct Streak {
+    last: Position,
+    is_likely: bool,
+}
+
+impl Streak {
+    #[inline]
+    pub fn note_write(&mut self, position: Position) {
+        *self = Self { last: position, is_likely: position == self.last };
+    }
+}
+
+impl Session {
+    /// Runs the streak at the start of `input`, if there is one. Returns how many commands and bytes it had.
+    #[inline]
+    pub(super) fn run_streak(&mut self, input: &[u8], now: Now) -> Option<(usize, usize)> {
+        let is_plain = || self.transaction.is_none() && self.once_batch.is_empty() && !self.is_listening_only();
+        if !self.streak.is_likely || input.is_empty() || !is_plain() {
+            return None;
+        }
+        self.streak.is_likely = false;
+        let (mut calls, mut used) = (SmallVec::<[(&Command, Args); 16]>::new(), 0);
+        while calls.len() < COMMANDS_MAX
+            && let Some(request) = RequestParser::parse_first(self.request_limits(), &input[used..])
+            && let Some(command) = request.args.first().and_then(|name| Command::find(name))
+            && command.is_write
+            && let Ok(&[key]) = self.admit(command, &request.args).as_deref()
+            && request.args[1] == key
+            && calls.first().is_none_or(|(_, first)| first[1] == key)
+        {
+            used += request.length;
+            calls.push((command, request.args));
+        }
+        let key = calls.get(1)?.1[1];
+        let (position, executor) = (Position::of(key), &self.service.executor);
+        self.is_local(&[position]).then_some(())?;
+        let run_all = |locked: &mut [&mut dyn Key], _: &mut Notes| {
+            calls.iter().map(|(command, args)| command.run(args, locked)).collect::<SmallVec<[Reply; 16]>>()
+        };
+        // After a refusal, the commands meet it again one by one.
+        let executed = executor.execute(&[key], Access::Write, true, now, run_all).ok()?;
+        if let Some(dot) = executed.dot {
+            self.writes.note(&executor.cell, dot, Stretch { start: position, end: position }, &self.table);
+        }
+        self.replies.depend_on(executed.lsn);
+        executed.value.iter().for_each(|reply| self.replies.push(reply, self.protocol));
+        self.streak.is_likely = true;
+        Some((calls.len(), used))
+    }
+}
