@@ -52,6 +52,7 @@ pub(crate) struct Counts {
     pub buffered_bytes: AtomicUsize,
     pub commands: AtomicU64,
     pub forwarded: AtomicU64,
+    pub served_for_peers: AtomicU64,
     pub stale_reads: AtomicU64,
 }
 
@@ -125,6 +126,7 @@ impl Service {
             ("fetch_bytes_received", json!(ahead.bytes_received)),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),
             ("commands", json!(counts.commands.load(Ordering::Relaxed))),
+            ("served_for_peers", json!(counts.served_for_peers.load(Ordering::Relaxed))),
             ("forwarded", json!(counts.forwarded.load(Ordering::Relaxed))),
         ];
         own.into_iter().map(|(name, value)| (name.into(), value)).chain(self.executor.host.status()).collect()

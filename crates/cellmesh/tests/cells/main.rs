@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod checkers;
+mod clients;
 mod clocks;
 mod collection;
 mod data;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -188,6 +189,7 @@ impl Home {
         if batch.answers.is_empty() {
             return;
         }
+        self.service.counts.served_for_peers.fetch_add(batch.answers.len() as u64, Ordering::Relaxed);
         let mut message = Vec::with_capacity(batch.reply_bytes + batch.answers.len() * 24 + 128);
         if let Some((report, lsn)) = self.report(&batch.positions) {
             batch.lsn = batch.lsn.max(lsn);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cellmesh_resp::write_request;
 use itertools::Itertools;
 
 use crate::world::{FIELD, World};
@@ -113,4 +114,18 @@ fn a_conflict_names_the_cell_that_lost() {
     let conflicts: serde_json::Value = serde_json::from_str(&world.run_at(FIELD, "MESH CONFLICTS k")).unwrap();
     assert_eq!([&conflicts[0]["value"], &conflicts[0]["cell"]], ["early", second]);
     assert_eq!(world.run_at(FIELD, "SET j 1; MESH CONFLICTS"), r#"OK; {"cursor":"0","keys":["k"]}"#);
+}
+
+#[test]
+fn pipelined_writes_to_one_key_share_a_record_and_reply_as_they_would_alone() {
+    let mut world = World::new();
+    let commands = ["INCR #", "INCR #", "INCRBY # 5", "SADD # m", "DEL #", "SADD # m", "SADD # m", "GET", "SCARD #", "INCR k"];
+    let mut requests = Vec::new();
+    for command in commands {
+        write_request(&command.replace('#', "{own}k").split(' ').collect_vec(), &mut requests);
+    }
+    let client = world.connect(FIELD);
+    world.send_bytes(client, &requests);
+    assert_eq!(world.receive(client, commands.len()), "1; 2; 7; -WRONGTYPE; 1; 1; 0; -ERR; 1; 1");
+    assert_eq!(world.cells[FIELD].replica.last_dot().sequence, 3);
 }

@@ -12,6 +12,7 @@ use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Replica, Source};
 use cellmesh_resp::{Reply, parse_reply};
 use cellmesh_session::{Account, Config, Connection, Direction, Home, Host, LinkFacts, Pending, Service, Setup, Users};
+use cellmesh_sync::ReadAhead;
 use itertools::Itertools;
 
 pub const CORES: [&str; 3] = ["a", "b", "c"];
@@ -115,6 +116,7 @@ impl World {
             tier: tier_of(name),
             config: self.config,
             replica: replica.clone(),
+            ahead: Arc::new(ReadAhead::new(Default::default(), replica.clone())),
             users: Users::new(accounts.collect()).unwrap(),
             host: Arc::new(NoHost),
         };
@@ -254,7 +256,11 @@ impl World {
 
     /// Sends commands, separated by semicolons, as one pipeline.
     pub fn send(&mut self, client: Client, commands: &str) {
-        self.clients[client.0].0.poll((commands.replace(';', "\n") + "\n").as_bytes(), Waker::noop(), self.now);
+        self.send_bytes(client, (commands.replace(';', "\n") + "\n").as_bytes());
+    }
+
+    pub fn send_bytes(&mut self, client: Client, bytes: &[u8]) {
+        self.clients[client.0].0.poll(bytes, Waker::noop(), self.now);
     }
 
     /// The replies that have come.
