@@ -51,9 +51,22 @@ impl Served {
 }
 
 /// Starts forwarding in both directions. The network must not have started yet.
-pub(crate) fn start(service: &Arc<Service>, network: &Network, storage: &Storage, mesh: &MeshHandle, clock: Clock, threads: usize) {
-    let forwarding =
-        Arc::new(Forwarding { service: service.clone(), storage: storage.clone(), clock, threads, request_runtime: OnceLock::new(), links: RwLock::default() });
+pub(crate) fn start(
+    service: &Arc<Service>,
+    network: &Network,
+    storage: &Storage,
+    mesh: &MeshHandle,
+    clock: Clock,
+    threads: usize,
+) {
+    let forwarding = Arc::new(Forwarding {
+        service: service.clone(),
+        storage: storage.clone(),
+        clock,
+        threads,
+        request_runtime: OnceLock::new(),
+        links: RwLock::default(),
+    });
     network.add_handler(&[Lane::Forward], forwarding.clone());
     tokio::spawn(forwarding.send_requests(network.clone()));
     tokio::spawn(maintain(service.clone(), clock));

@@ -21,7 +21,8 @@ use crate::{complaint_of, plan, start};
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<()> {
     let cluster = Cluster::provision(plan(1, 0)).await?;
-    let (folder, address) = (cluster.folder("core-1"), TcpListener::bind((cluster.address("core-1")?.ip(), 0))?.local_addr()?);
+    let (folder, address) =
+        (cluster.folder("core-1"), TcpListener::bind((cluster.address("core-1")?.ip(), 0))?.local_addr()?);
     let mut settings = CellFolder::new(&folder).settings()?;
     settings.cluster.cells[0].client_tls = Some(address.to_string().parse().map_err(anyhow::Error::msg)?);
     fs::write(folder.join("cell.toml"), toml::to_string(&settings)?)?;
@@ -32,7 +33,8 @@ async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<
     cluster.serve_all().await?;
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone())?;
-    let config = ClientConfig::builder_with_provider(cellmesh_net::crypto_provider()).with_safe_default_protocol_versions()?;
+    let config =
+        ClientConfig::builder_with_provider(cellmesh_net::crypto_provider()).with_safe_default_protocol_versions()?;
     let connector = TlsConnector::from(Arc::new(config.with_root_certificates(roots).with_no_client_auth()));
     let mut stream = connector.connect("depot.example".try_into()?, TcpStream::connect(address).await?).await?;
 
@@ -138,7 +140,11 @@ async fn measure_failover() -> Result<()> {
             busiest = busiest.max((status["served_for_peers"].as_u64().unwrap_or(0), core.into()));
         }
         ensure!(busiest.0 > 0, "no home has served");
-        if fault == "kill" { cluster.kill(&busiest.1).await? } else { cluster.pause(&busiest.1)? }
+        if fault == "kill" {
+            cluster.kill(&busiest.1).await?
+        } else {
+            cluster.pause(&busiest.1)?
+        }
         let all = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
         let met = |error: &str| all.iter().filter(|client| client.errors.contains(error)).count();
         println!(

@@ -21,7 +21,8 @@ use crate::work::Work;
 /// Few keys have conflicts, so a page looks at many.
 const CONFLICT_PAGE_KEYS: usize = 10_000;
 
-const HELP: &str = "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
+const HELP: &str =
+    "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
 STATUS | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor>]
 SCAN <cursor> [<options of SCAN>]
@@ -177,7 +178,12 @@ impl MapCommand {
             ("balance", [switch]) if ["on", "off"].contains(&&*keyword(switch)) => {
                 Change::Balance(keyword(switch) == "on")
             }
-            _ => return Err(format!("ERR unknown subcommand or wrong arguments for 'MESH {}'; try MESH HELP", quoted(subcommand))),
+            _ => {
+                return Err(format!(
+                    "ERR unknown subcommand or wrong arguments for 'MESH {}'; try MESH HELP",
+                    quoted(subcommand)
+                ));
+            }
         };
         Ok(Self::Change(change))
     }

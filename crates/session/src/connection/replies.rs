@@ -45,7 +45,18 @@ struct Awaited {
 impl Replies {
     pub fn new(bytes_max: usize) -> Self {
         let (bytes, gates, lsn, awaited) = Default::default();
-        Self { bytes_max, bytes, freed_bytes: 0, sent: 0, released: 0, gates, lsn, awaited, first_awaited: 0, held_bytes: 0 }
+        Self {
+            bytes_max,
+            bytes,
+            freed_bytes: 0,
+            sent: 0,
+            released: 0,
+            gates,
+            lsn,
+            awaited,
+            first_awaited: 0,
+            held_bytes: 0,
+        }
     }
 
     /// Holds back all replies from the next one on, until the log is synced up to here.

@@ -51,18 +51,7 @@ impl Home {
     /// Serves a link to this cell, whose tier is that of its certificate.
     pub fn new(service: Arc<Service>, peer: CellId, peer_tier: Tier) -> Self {
         let (asks, logins, refused_epochs, reported, changes, outgoing) = Default::default();
-        Self {
-            service,
-            peer,
-            peer_tier,
-            asks,
-            logins,
-            refused_epochs,
-            reported,
-            changes,
-            outgoing,
-            outgoing_bytes: 0,
-        }
+        Self { service, peer, peer_tier, asks, logins, refused_epochs, reported, changes, outgoing, outgoing_bytes: 0 }
     }
 
     /// Takes a message whose [`Direction`] is `Asks`. After an error the link must be closed.
@@ -130,7 +119,9 @@ impl Home {
                 batch.lsn = batch.lsn.max(lsn);
                 (number, Some(Answer::Probed(Sight { serves: view.served.gaps(&span).next().is_none(), known })))
             }
-            Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => (number, Some(Answer::NotServed)),
+            Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => {
+                (number, Some(Answer::NotServed))
+            }
             Ask::Run { number, epoch, login, resp3, work } => {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
                 let answer = match self.run_work((*number, work), *login, protocol, batch, now) {

@@ -99,7 +99,8 @@ impl Link {
         {
             self.push(stream, &Ask::Login { login: user.index, credentials: user.credentials() });
         }
-        let (number, login, resp3) = (self.next_number, user.map(|user| user.index), request.protocol == Protocol::Resp3);
+        let (number, login, resp3) =
+            (self.next_number, user.map(|user| user.index), request.protocol == Protocol::Resp3);
         self.push(stream, &Ask::Run { number, epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
         self.expect(Sent::Request(request));
     }
@@ -143,9 +144,11 @@ impl Link {
     /// Gives up on all that is unanswered, and returns its requests in the order in which they were sent.
     pub fn abandon(&mut self) -> impl DoubleEndedIterator<Item = Request> + use<> {
         self.abandoned = self.next_number;
-        take(&mut self.sent).into_iter().sorted_unstable_by_key(|(number, _)| *number).filter_map(|(_, sent)| match sent {
-            Sent::Request(request) => Some(request),
-            Sent::Probe { .. } => None,
-        })
+        take(&mut self.sent).into_iter().sorted_unstable_by_key(|(number, _)| *number).filter_map(
+            |(_, sent)| match sent {
+                Sent::Request(request) => Some(request),
+                Sent::Probe { .. } => None,
+            },
+        )
     }
 }

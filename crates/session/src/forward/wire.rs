@@ -68,7 +68,10 @@ pub(super) enum Ask<'a> {
         resp3: bool,
         work: Cow<'a, Work>,
     },
-    Probe { number: u64, stretch: Stretch },
+    Probe {
+        number: u64,
+        stretch: Stretch,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

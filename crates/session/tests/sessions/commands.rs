@@ -119,7 +119,8 @@ fn a_conflict_names_the_cell_that_lost() {
 #[test]
 fn pipelined_writes_to_one_key_share_a_record_and_reply_as_they_would_alone() {
     let mut world = World::new();
-    let commands = ["INCR #", "INCR #", "INCRBY # 5", "SADD # m", "DEL #", "SADD # m", "SADD # m", "GET", "SCARD #", "INCR k"];
+    let commands =
+        ["INCR #", "INCR #", "INCRBY # 5", "SADD # m", "DEL #", "SADD # m", "SADD # m", "GET", "SCARD #", "INCR k"];
     let mut requests = Vec::new();
     for command in commands {
         write_request(&command.replace('#', "{own}k").split(' ').collect_vec(), &mut requests);
