@@ -3,7 +3,7 @@
 use cellmesh_replica::Table;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DataBlockIndexType,
-    LogLevel, Options,
+    LogLevel, Options, WriteBufferManager,
 };
 
 const KIB: usize = 1 << 10;
@@ -25,9 +25,20 @@ impl Default for StoreConfig {
 }
 
 impl StoreConfig {
-    /// Each of the two large tables may have two memtables, so these take at most two thirds of the budget.
+    /// A table has two memtables at most, and each may be overrun by one batch.
     fn memtable_bytes(&self) -> usize {
-        (self.memory_bytes / 6).clamp(MIB, 128 * MIB)
+        (self.memory_bytes / 5).clamp(MIB, 128 * MIB)
+    }
+
+    /// The options of the database and of its tables.
+    pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
+        // Memtables take their room from the block cache, which has it all while little is written.
+        let cache = Cache::new_lru_cache(self.memory_bytes);
+        let memtables = WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
+        let mut database = database(self);
+        database.set_write_buffer_manager(&memtables);
+        let describe = |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table));
+        (database, Table::ALL.map(describe).into())
     }
 }
 
@@ -39,7 +50,7 @@ pub(crate) fn table_name(table: Table) -> &'static str {
     }
 }
 
-pub(crate) fn database(config: &StoreConfig) -> Options {
+fn database(config: &StoreConfig) -> Options {
     let mut options = Options::default();
     options.create_if_missing(true);
     options.create_missing_column_families(true);
@@ -61,12 +72,6 @@ pub(crate) fn database(config: &StoreConfig) -> Options {
     options.set_max_log_file_size(MIB);
     options.set_keep_log_file_num(2);
     options
-}
-
-pub(crate) fn tables(config: &StoreConfig) -> Vec<ColumnFamilyDescriptor> {
-    let cache = Cache::new_lru_cache(config.memory_bytes.saturating_sub(config.memtable_bytes() * 3).max(MIB));
-    let describe = |table| ColumnFamilyDescriptor::new(table_name(table), table_options(config, &cache, table));
-    Table::ALL.map(describe).into()
 }
 
 fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {

@@ -65,15 +65,16 @@ fn scan(
 impl RocksStore {
     /// Opens the store in this folder, or makes an empty one.
     pub fn open(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
-        let database = DB::open_cf_descriptors(&options::database(config), folder, options::tables(config));
+        let (options, tables) = config.options();
+        let database = DB::open_cf_descriptors(&options, folder, tables);
         Ok(Self::over(database.map_err(storage_error)?))
     }
 
     /// Opens a damaged store, to read what still can be.
     pub fn open_damaged(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
-        let mut options = options::database(config);
+        let (mut options, tables) = config.options();
         options.set_paranoid_checks(false);
-        let database = DB::open_cf_descriptors_read_only(&options, folder, options::tables(config), false);
+        let database = DB::open_cf_descriptors_read_only(&options, folder, tables, false);
         Ok(Self::over(database.map_err(|error| StorageError::Damaged(error.into_string()))?))
     }
 

@@ -42,7 +42,7 @@ impl Config {
         Self {
             shards: 1024,
             cache_bytes: bytes / 16 * 9,
-            unwritten_bytes_max: (bytes / 6).min(256 * MIB),
+            unwritten_bytes_max: (bytes / 8).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             history_bytes: (bytes / 8).min(256 * MIB),
             log_trim_bytes: 192 * MIB,

@@ -98,10 +98,10 @@ impl Storage {
     /// Opens the data folder, replays its log, and starts the threads. It blocks until the replica is ready.
     pub fn start(folder: &Path, cell: &CellId, memory_bytes: u64, threads: usize) -> Result<Self> {
         let started = Instant::now();
-        // The last quarter is for connections, links and the allocator's slack.
+        // The last third is for connections, links and the allocator's slack.
         let memory_bytes = usize::try_from(memory_bytes)?;
         let config = Config::for_memory(memory_bytes / 2);
-        let store_config = StoreConfig { memory_bytes: memory_bytes / 4, background_jobs: (threads / 2).clamp(2, 8) };
+        let store_config = StoreConfig { memory_bytes: memory_bytes / 6, background_jobs: (threads / 2).clamp(2, 8) };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", folder.display()))?;
         let replica = disk.replica().clone();
