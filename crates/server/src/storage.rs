@@ -12,6 +12,8 @@ use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::watch;
 
+/// What a busy cell takes whatever its caches hold: its code, and its threads' stacks, heaps and buffers.
+const FIXED_MEMORY_BYTES: u64 = 128 << 20;
 /// The least time between two publications. Writes within it share their records.
 const PUBLISH_GAP: Duration = Duration::from_millis(2);
 /// How long a change may stay out of the store. A key that changes again meanwhile is written once.
@@ -98,8 +100,8 @@ impl Storage {
     /// Opens the data folder, replays its log, and starts the threads. It blocks until the replica is ready.
     pub fn start(folder: &Path, cell: &CellId, memory_bytes: u64, threads: usize) -> Result<Self> {
         let started = Instant::now();
-        // The last third is for connections, links and the allocator's slack.
-        let memory_bytes = usize::try_from(memory_bytes)?;
+        // The last third of the rest is for connections, links and the allocator's slack.
+        let memory_bytes = usize::try_from(memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2))?;
         let config = Config::for_memory(memory_bytes / 2);
         let store_config = StoreConfig { memory_bytes: memory_bytes / 6, background_jobs: (threads / 2).clamp(2, 8) };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
