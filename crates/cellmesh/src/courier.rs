@@ -76,7 +76,7 @@ fn carry(common: &Common, request: &Request, file: &File) -> Result<String> {
                     format!("{units} items from {writer} for {to} ({})", ByteSize(file.metadata()?.len()));
                 if !other_homes.is_empty() {
                     summary += &format!(
-                        "\n{name} keeps only a part of what {field_cell} holds. For the rest, do the same at: {}",
+                        "\n{name} keeps only a part of what {field_cell} holds. The rest needs the same step, if not done yet, at: {}",
                         other_homes.iter().join(", ")
                     );
                 }

@@ -31,7 +31,7 @@ enum Command {
     /// Write a folder with settings and keys for each cell in a cluster file
     Provision(provision::Arguments),
     /// Run one cell
-    Serve(serve::Arguments),
+    Serve(Box<serve::Arguments>),
     /// Ride out a blackout on a fresh local cluster, and check every answer
     Drill(cellmesh_drill::blackout::Options),
     /// Kill, pause, cut and wipe cells under load, and check what clients saw against each promise
@@ -71,7 +71,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Provision(arguments) => provision::run(&arguments),
-        Command::Serve(arguments) => serve::run(arguments),
+        Command::Serve(arguments) => serve::run(*arguments),
         Command::Drill(options) => checks::drill(options),
         Command::Faults(options) => checks::faults(options),
         Command::Bench(options) => checks::bench(options),

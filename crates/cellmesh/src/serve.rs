@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Duration;
 use std::{panic, process, thread};
 
 use anyhow::{Context, Result};
@@ -16,6 +17,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+/// Tasks end at once, but a thread that waits on standard input or a name server may never.
+const TASKS_END_TIME_MAX: Duration = Duration::from_millis(250);
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
 #[derive(clap::Args)]
@@ -64,9 +67,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let workers = threads.min(8).max(threads / 4);
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
-    // A thread may still wait on standard input or a name server.
-    runtime.shutdown_background();
-    result
+    runtime.shutdown_timeout(TASKS_END_TIME_MAX);
+    result.inspect(|()| tracing::info!("stopped"))
 }
 
 async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
@@ -88,9 +90,7 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
         }
     };
     tracing::info!(cause, "stopping");
-    cell.stop().await?;
-    tracing::info!("stopped");
-    Ok(())
+    cell.stop().await
 }
 
 /// Replaces this process by a fresh one with the same id and arguments, so that no supervisor is needed.

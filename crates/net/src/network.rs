@@ -297,6 +297,11 @@ impl Shared {
         }
     }
 
+    /// A cell that is no longer dialed may be back at any time without this one hearing of it.
+    pub(crate) fn forget_failure(self: &Arc<Self>, cell: &CellId) {
+        self.with_peer(cell, |entry| entry.failure = None);
+    }
+
     async fn accept_all(self: Arc<Self>, listener: TcpListener) {
         let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
         while let Ok(permit) = handshakes.clone().acquire_owned().await {

@@ -100,8 +100,13 @@ impl Peer {
 
     /// Waits for the peer to dial in, and dials it for as long as the link is wanted.
     async fn establish(&mut self) -> Result<Agreed, NetError> {
+        let mut was_wanted = false;
         loop {
             let wanted = *self.wants.borrow_and_update() > 0;
+            if !wanted && was_wanted {
+                self.network.forget_failure(&self.name);
+            }
+            was_wanted = wanted;
             tokio::select! {
                 secured = self.inbox.next() => return self.welcome(secured).await,
                 secured = dial(&self.network, &self.name, &mut self.backoff), if wanted => return self.greet(secured).await,

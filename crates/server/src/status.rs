@@ -56,12 +56,14 @@ impl Host for CellHost {
         let syncs = self.syncer.status();
         let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
         let backlog_bytes: u64 = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes).sum();
-        let peers = self
-            .network
-            .peers()
-            .into_iter()
-            .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some());
         let map = self.mesh.view().borrow().map.clone();
+        let is_retired =
+            |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());
+        let peers = self.network.peers();
+        let peers = peers
+            .iter()
+            .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some())
+            .filter(|peer| !is_retired(&peer.name));
         let fields = [
             ("caught_up", json!(caught_up)),
             ("backlog_bytes", json!(backlog_bytes)),
@@ -72,7 +74,7 @@ impl Host for CellHost {
             ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
-            ("links", peers.map(|peer| describe_link(&peer, syncs.get(&peer.name))).collect()),
+            ("links", peers.map(|peer| describe_link(peer, syncs.get(&peer.name))).collect()),
         ];
         fields.into_iter().chain(self.describe_disk()).map(|(name, value)| (name.into(), value)).collect()
     }

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::Stdio;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{Client, PATIENCE, wait_for};
 use cellmesh_settings::CellFolder;
 use rustix::process::{Pid, Signal, kill_process};
@@ -66,7 +66,12 @@ async fn up_replicates_stops_cleanly_and_starts_again_with_its_data() -> Result<
     assert_eq!(names, ["core-1", "core-2", "core-3", "field-1", "field-2"]);
     assert_eq!(up.cells[4][1], format!("127.0.0.1:{}", port.parse::<u16>()? + 4));
     let mut field = up.connect(4, None).await?;
-    assert_eq!([field.show("INCRBY stock 7").await?, field.show("WAIT 1 0").await?], ["7", "1"]);
+    assert_eq!(field.show("INCRBY stock 7").await?, "7");
+    let replicated = || async {
+        ensure!(up.connect(3, None).await?.show("GET stock").await? == "7");
+        Ok(())
+    };
+    wait_for("the other field cell", PATIENCE, replicated).await?;
 
     let dir_text = dir.path().to_string_lossy();
     assert!(complaint_of(&["up", "--dir", &dir_text]).await?.contains("is in use by another cellmesh process"));

@@ -3,10 +3,14 @@
 
 mod rig;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use cellmesh_crdt::Tier;
 use cellmesh_net::Lane;
 use rig::{Cluster, Event, Relay};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 #[tokio::test]
@@ -126,4 +130,19 @@ async fn a_renewed_certificate_keeps_links_up_and_admits_cells_that_were_dark() 
     assert_eq!(a.next_message().await.1, "old link");
     ship.connect(&a).await.send(Lane::Control, "new link");
     assert_eq!(a.next_message().await.1, "new link");
+}
+
+#[test]
+fn a_certificate_is_accepted_whatever_the_clock_says() {
+    let credentials = Cluster::new().credentials("ship");
+    let [authority, cell] = [credentials.authority_pem.as_str(), credentials.cell_pem.expose()]
+        .map(|pem| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap());
+    let (anchors, cell) =
+        ([webpki::anchor_from_trusted_cert(&authority).unwrap()], webpki::EndEntityCert::try_from(&cell).unwrap());
+    for years_since_1970 in [0, 70, 1000] {
+        let now = UnixTime::since_unix_epoch(Duration::from_secs(years_since_1970 * 365 * 86_400));
+        for usage in [webpki::KeyUsage::client_auth(), webpki::KeyUsage::server_auth()] {
+            cell.verify_for_usage(webpki::ALL_VERIFICATION_ALGS, &anchors, &[], now, usage, None, None).unwrap();
+        }
+    }
 }

@@ -16,13 +16,20 @@ use axum::{Json, Router};
 use cellmesh_map::Map;
 use cellmesh_mesh::View;
 use cellmesh_session::Service;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use visitor::{Failure, Visitor};
 
+use crate::listen::PAUSE_AFTER_ACCEPT_ERROR;
 use crate::{Clock, Storage};
+
+/// Further connections wait in the kernel, so that they cannot use up what clients need.
+const CONNECTIONS_MAX: usize = 256;
 
 /// Keys are shown on the page. Should one ever be taken for markup, it still could not run or fetch anything.
 const SAFETY_HEADERS: [(HeaderName, &str); 3] = [
@@ -43,7 +50,7 @@ pub(crate) struct Site {
 }
 
 impl Site {
-    pub(crate) async fn serve(self, listener: TcpListener) -> std::io::Result<()> {
+    pub(crate) async fn serve(self, listener: TcpListener) {
         let asset = |kind, text| get(move || async move { ([(header::CONTENT_TYPE, kind)], text) });
         let routes = Router::new()
             .route("/", get(page))
@@ -54,7 +61,18 @@ impl Site {
             .route("/metrics", get(metrics::scrape))
             .route("/health", get(health))
             .layer(axum::middleware::map_response(async |response: Response| (SAFETY_HEADERS, response)));
-        axum::serve(listener, routes.with_state(Arc::new(self))).await
+        let service = TowerToHyperService::new(routes.with_state(Arc::new(self)));
+        let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        while let Ok(permit) = room.clone().acquire_owned().await {
+            let Ok((stream, _)) = listener.accept().await else {
+                tokio::time::sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
+                continue;
+            };
+            // With a timer, hyper closes a connection that sends no request for 30 seconds.
+            let connection =
+                http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service.clone());
+            tokio::spawn(async move { drop((connection.await, permit)) });
+        }
     }
 }
 

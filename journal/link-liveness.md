@@ -1,0 +1,51 @@
+# A link is dead only if nothing comes back, and a spare is dialed before then
+
+## Problem
+
+Four demands pull against each other. One message may take minutes on a thin link and must not time out. A paused home
+must be noticed within a second. A link that was cut without a word must be in use within 5 s of its return. An idle link
+may cost 10 MB a day, which is 115 bytes a second.
+
+## Finding a dead link
+
+| option | verdict |
+| --- | --- |
+| TCP keepalive and `TCP_USER_TIMEOUT` | A paused process's kernel still acknowledges, and so does a relay or satellite proxy. |
+| Ping, and time out without a pong | The ping queues behind the slow message. |
+| Both sides send a heartbeat each second | About 130 bytes each with the TCP acknowledgement: 22 MB a day. |
+| The receiver reports whenever bytes reach it; one side pings after 4 s of quiet (chosen) | 4.2 to 5.1 MB a day. |
+
+"Bytes reach it" is counted below TLS, since a 16 KB record takes 16 s at 8 kbit/s.
+
+The first version closed a link after 2 s of silence with a request outstanding, and a failover within a second would have
+needed 600 ms. Closing turns every forwarded write in flight into `UNCERTAIN` and restarts the sync, which is a high price
+for a peer that was only descheduled. So silence has stages:
+
+| silence with bytes unacknowledged | meaning |
+| --- | --- |
+| 0.5 s + 4 round trips, with a request among them | stalled: sessions send new work elsewhere, and the link stays |
+| 1.5 s + 3 round trips | a spare connection is dialed, and replaces the link only if that is still silent |
+| 4 s + 4 round trips | the link ends |
+
+## Coming back
+
+We expected that ending the link at the last stage and dialing again would meet the 5 s. On real packets
+(`scripts/lossy_link.py`, 1% loss) it did on short links, and missed on long ones. A cut that ends just after one of
+TCP's retries waits for the next, which has backed off, or for our timeout and then three round trips of handshake.
+
+| link | worst of 15 cuts, with no spare | worst of 10 cuts, with a spare |
+| --- | --- | --- |
+| 2 Mbit/s, 600 ms | 5.4 s | 4.2 s |
+| 400 kbit/s, 800 ms | 7.4 s | 4.5 s |
+
+A shorter timeout would have done as well on paper, but ends good links when one packet is lost twice. The spare costs
+nothing in that case: the old connection is heard again, and the dial is dropped.
+
+Dials overlap for the same reason. An attempt that went into the cut hangs, and looks just like a good one on a slow
+link, so a new one starts about every second while the older ones go on. Only the one that sends its hello replaces
+anything.
+
+## Dark or merely unused
+
+At first a link that nobody needed simply fell silent and closed. The status page could then not tell that from a ship
+going dark. A side that stops wanting a link now says so.
