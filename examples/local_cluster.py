@@ -38,11 +38,16 @@ class LocalCluster:
     """Use it in a `with` block. `field` gives each field cell's name and what it holds."""
 
     def __init__(
-        self, core: list[str], field: dict[str, list[str]], password: str = "", launcher: Sequence[str] = ()
+        self,
+        core: list[str],
+        field: dict[str, list[str]],
+        password: str = "",
+        launcher: Sequence[str] = (),
+        memory: str = "1GiB",
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
-        self._password, self._launcher = password, launcher
+        self._password, self._launcher, self._memory = password, launcher, memory
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._scratch = tempfile.TemporaryDirectory()
         self._folder = Path(self._scratch.name)
@@ -78,7 +83,9 @@ class LocalCluster:
     def start(self, cell: str) -> None:
         # The cell ends when its input closes, so it cannot outlive this program.
         serve = [PROGRAM, "serve", "--dir", str(self._folder / cell), "--log", "error", "--stop-with-stdin"]
-        self._processes[cell] = subprocess.Popen([*self._launcher, *serve], stdin=subprocess.PIPE)
+        self._processes[cell] = subprocess.Popen(
+            [*self._launcher, *serve, "--memory", self._memory], stdin=subprocess.PIPE
+        )
 
     def stop(self, cell: str) -> None:
         self._processes.pop(cell).communicate()

@@ -83,7 +83,9 @@ def valkey(launcher: list[str]) -> Iterator[int]:
 def compare_commands(launcher: list[str], arguments: argparse.Namespace) -> None:
     print("| command | size | Valkey, thousands/s | cellmesh ÷ Valkey | forwarded ÷ Valkey |\n" + "| --- " * 5 + "|")
     for size, members, value_bytes in SIZES:
-        cluster = LocalCluster(core=["home"], field={"edge": ["{elsewhere}"]}, launcher=launcher)
+        cluster = LocalCluster(
+            core=["home"], field={"edge": ["{elsewhere}"]}, launcher=launcher, memory=arguments.memory
+        )
         with valkey(launcher) as peer, cluster:
             for case in split_cases(CASES, arguments.only):
                 for port in (peer, cluster.ports["home"]):
@@ -107,7 +109,7 @@ def compare_sizes(launcher: list[str], arguments: argparse.Namespace) -> None:
         cases = [case for case in split_cases(SCALE_CASES, arguments.only) if case.split()[1] == key]
         rates: dict[str, list[float]] = {case: [] for case in cases}
         for members in sizes if cases else ():
-            with LocalCluster(core=["home"], field={}, launcher=launcher) as cluster:
+            with LocalCluster(core=["home"], field={}, launcher=launcher, memory=arguments.memory) as cluster:
                 port = cluster.ports["home"]
                 fill(port, FILLS[key], members)
                 for case in cases:
@@ -126,6 +128,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=1, help="the length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, of which the median counts")
     parser.add_argument("--members", type=int, default=5_000_000, help="the large size of the scale table")
+    parser.add_argument("--memory", default="4GiB", help="each cell's memory")
     arguments = parser.parse_args()
     # The servers get four cores, and the load the rest if there are any.
     cores = sorted(os.sched_getaffinity(0))

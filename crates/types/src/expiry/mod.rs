@@ -65,12 +65,22 @@ pub(crate) fn claim(key: &mut dyn Key, coverage: &Coverage) {
 /// set for, and the key has no time to live.
 pub(crate) fn covers_anything(key: &mut dyn Key, coverage: &Coverage) -> bool {
     let closings = key.closings();
-    let has_covered_unit = scan_prefix(key, b"", |unit| {
-        let is_covered = value::is_visible(unit, &closings) && covers_some_of(unit, coverage, &closings);
-        if is_covered { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    let is_covered = |unit: &Unit| value::is_visible(unit, &closings) && covers_some_of(unit, coverage, &closings);
+    // Every write under a deadline asks this, and a scan of a large key reads the disk.
+    let last_found = index::existing(key).and_then(|indexes| indexes.covered_unit.clone());
+    if last_found.is_some_and(|name| key.unit(&name).is_some_and(is_covered)) {
+        return true;
+    }
+    let mut found = None;
+    scan_prefix(key, b"", |unit| {
+        found = is_covered(unit).then(|| unit.name.clone());
+        if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
+    if let Some(indexes) = index::existing(key) {
+        indexes.covered_unit.clone_from(&found);
+    }
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
-    has_covered_unit || !coverage.is_set_within(&key.seen())
+    found.is_some() || !coverage.is_set_within(&key.seen())
 }
 
 fn covers_some_of(unit: &Unit, coverage: &Coverage, closings: &[Closing]) -> bool {

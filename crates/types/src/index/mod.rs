@@ -34,6 +34,8 @@ pub(crate) struct Indexes {
     by_hash: Option<Box<Order<Hashed>>>,
     by_target: Option<Box<Order<Incoming>>>,
     writers: Option<Box<Writers>>,
+    /// The name of a unit that the deadlines covered when last asked.
+    pub(crate) covered_unit: Option<Blob>,
     /// What an expired key still shows.
     pub(crate) survivors: Option<Vec<Unit>>,
     /// The unit name and value of the counter with many runs that was used last.
