@@ -60,9 +60,11 @@ def fill(port: int, case: str, members: int, value_bytes: int = 16) -> None:
     benchmark(port, case, ["--sequential", "-r", members, "-n", members, "-d", value_bytes, "-c", clients, "-P", depth])
 
 
-def rate(port: int, case: str, members: int, value_bytes: int, seconds: int) -> float:
-    clients, depth = (4, 1) if members >= 1000 and WHOLE_KEY.search(case) else (32, 16)
-    return benchmark(port, case, ["--duration", seconds, "-r", members, "-d", value_bytes, "-c", clients, "-P", depth])
+def rate(port: int, case: str, members: int, value_bytes: int, arguments: argparse.Namespace) -> float:
+    clients, depth = (4, 1) if members >= 1000 and WHOLE_KEY.search(case) else (32, arguments.depth)
+    return benchmark(
+        port, case, ["--duration", arguments.seconds, "-r", members, "-d", value_bytes, "-c", clients, "-P", depth]
+    )
 
 
 @contextlib.contextmanager
@@ -94,7 +96,7 @@ def compare_commands(launcher: list[str], arguments: argparse.Namespace) -> None
                         fill(port, FILLS[key[0]].replace(f" {key[0]} ", f" {key} "), members, value_bytes)
                 ports = (peer, *cluster.ports.values())
                 runs = [
-                    [rate(port, case, members, value_bytes, arguments.seconds) for port in ports]
+                    [rate(port, case, members, value_bytes, arguments) for port in ports]
                     for _ in range(arguments.repeats)
                 ]
                 theirs, local, forwarded = map(statistics.median, zip(*runs, strict=True))
@@ -114,7 +116,7 @@ def compare_sizes(launcher: list[str], arguments: argparse.Namespace) -> None:
                 fill(port, FILLS[key], members)
                 for case in cases:
                     benchmark(port, case, ["-n", 1, "-c", 1, "-r", members])  # Builds any index that it needs.
-                    runs = [rate(port, case, members, 16, arguments.seconds) for _ in range(arguments.repeats)]
+                    runs = [rate(port, case, members, 16, arguments) for _ in range(arguments.repeats)]
                     rates[case].append(statistics.median(runs))
         for case, (few, many) in rates.items():
             print(f"| `{case}` | {few / 1000:.0f} | {many / 1000:.0f} | {few / many:.1f} |", flush=True)
@@ -129,6 +131,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, of which the median counts")
     parser.add_argument("--members", type=int, default=5_000_000, help="the large size of the scale table")
     parser.add_argument("--memory", default="4GiB", help="each cell's memory")
+    parser.add_argument("--depth", type=int, default=16, help="commands in each pipeline")
     arguments = parser.parse_args()
     # The servers get four cores, and the load the rest if there are any.
     cores = sorted(os.sched_getaffinity(0))

@@ -63,9 +63,9 @@ impl<T: Ord + Clone> RankTree<T> {
         let (mut node, mut rank) = (&self.root, 0);
         loop {
             match node {
-                Node::Leaf(items) => return rank + items.partition_point(is_before),
+                Node::Leaf(items) => return rank + search(items, is_before),
                 Node::Branch(branch) => {
-                    let child = branch.borders.partition_point(&is_before);
+                    let child = search(&branch.borders, &is_before);
                     rank += branch.counts[..child].iter().sum::<usize>();
                     node = &branch.children[child];
                 }
@@ -122,9 +122,9 @@ impl<T: Ord + Clone> Node<T> {
     /// Returns the upper half and its border if the node had to split.
     fn insert(&mut self, item: T) -> Option<(T, Self)> {
         match self {
-            Self::Leaf(items) => items.insert(items.partition_point(|other| *other < item), item),
+            Self::Leaf(items) => items.insert(search(items, |other| *other < item), item),
             Self::Branch(branch) => {
-                let child = branch.borders.partition_point(|border| *border <= item);
+                let child = search(&branch.borders, |border| *border <= item);
                 branch.counts[child] += 1;
                 let upper_half = branch.children[child].insert(item);
                 branch.adopt(child, upper_half);
@@ -135,9 +135,13 @@ impl<T: Ord + Clone> Node<T> {
 
     fn remove(&mut self, item: &T) -> bool {
         match self {
-            Self::Leaf(items) => items.binary_search(item).map(|index| items.remove(index)).is_ok(),
+            Self::Leaf(items) => {
+                let index = search(items, |other| other < item);
+                let is_there = items.get(index).is_some_and(|found| found.cmp(item).is_eq());
+                is_there.then(|| items.remove(index)).is_some()
+            }
             Self::Branch(branch) => {
-                let child = branch.borders.partition_point(|border| border <= item);
+                let child = search(&branch.borders, |border| border <= item);
                 let was_there = branch.children[child].remove(item);
                 branch.counts[child] -= usize::from(was_there);
                 if branch.children[child].fullness() == 0 && branch.children.len() > 1 {
@@ -195,6 +199,14 @@ impl<T: Ord + Clone> Branch<T> {
         let upper_half = self.children[child].split_if_full();
         self.adopt(child, upper_half);
     }
+}
+
+/// How many items `is_before` holds for. Unlike a binary search's, these reads do not wait on one another, so in a
+/// large tree their cache misses overlap.
+fn search<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    const STRIDE: usize = 8;
+    let start = STRIDE * items.chunks_exact(STRIDE).filter(|chunk| is_before(&chunk[STRIDE - 1])).count();
+    start + items[start..].iter().take(STRIDE - 1).filter(|item| is_before(item)).count()
 }
 
 #[cfg(test)]
