@@ -10,6 +10,7 @@ use cellmesh_drill::{bench, blackout};
 use cellmesh_harness::verify;
 use cellmesh_settings::{ClusterFile, Secret};
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
@@ -60,10 +61,12 @@ pub fn verify(arguments: &VerifyArguments) -> Result<()> {
     Ok(())
 }
 
-/// Ctrl-C drops the job instead of ending the process, so that its cells and their folders are cleared away.
+/// A signal drops the job instead of ending the process, so that its cells and their folders are cleared away.
 fn run_and_print<R: Display + Serialize>(job: impl Future<Output = Result<R>>, as_json: bool) -> Result<R> {
     let report = tokio::runtime::Runtime::new()?.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
+            _ = terminate.recv() => bail!("terminated"),
             report = job => report,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         }

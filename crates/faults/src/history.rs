@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use crate::keys::{Action, Shown, Tag, each};
+use crate::keys::{Action, LIFE_MAX, Shown, Tag, each};
 
 /// Time since the run began.
 pub type Time = Duration;
@@ -73,6 +73,7 @@ impl Event {
     pub fn possible_period(&self) -> Option<Range<Time>> {
         match self.outcome {
             Outcome::Refused(_) | Outcome::NoDocument => None,
+            Outcome::Saved { .. } if self.action == Action::Expire => Some(self.sent..self.answered + LIFE_MAX),
             Outcome::Saved { .. } | Outcome::Read(_) => Some(self.sent..self.answered),
             _ => Some(self.sent..Time::MAX),
         }

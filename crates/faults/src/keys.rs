@@ -1,6 +1,7 @@
 //! Keys in which every write can be told from every other, and the commands for them.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
@@ -13,6 +14,9 @@ pub type Elements = u32;
 
 /// A key takes no more elements than this, so that a score stays exact as a float.
 pub const ELEMENTS_MAX: Element = 24;
+const LIFE: Duration = Duration::from_millis(300);
+/// By then a life has ended at every cell, whose corrected clocks differ a little.
+pub const LIFE_MAX: Duration = LIFE.saturating_add(Duration::from_secs(1));
 /// Makes a document large enough to be stored apart from its key.
 const DOCUMENT_PADDING_BYTES: usize = 5000;
 
@@ -126,6 +130,8 @@ pub enum Action {
     Remove(Element),
     /// Deletes the key.
     Clear,
+    /// Gives the key a short life. A key gets this at most once, so nothing can lengthen that life.
+    Expire,
     Read,
 }
 
@@ -141,6 +147,7 @@ impl Key {
     pub fn command(&self, action: Action) -> Command {
         match (action, self.model) {
             (Action::Clear, _) => command!["DEL", self],
+            (Action::Expire, _) => command!["PEXPIRE", self, LIFE.as_millis()],
             (Action::Add(element), Model::Set) => {
                 command!["SADD", self, element, filler(element, 1), filler(element, 2)]
             }

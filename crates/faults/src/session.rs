@@ -13,7 +13,7 @@ use rand_distr::Zipf;
 use tokio::time::{sleep, timeout};
 
 use crate::history::{Event, Outcome, Source};
-use crate::keys::{Action, Elements, Family, Key, Tag, each};
+use crate::keys::{Action, Element, Elements, Family, Key, Tag, each};
 use crate::rounds::Suite;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
@@ -25,6 +25,8 @@ const RECENT_KEYS: usize = 32;
 const LANES: f64 = 512.0;
 /// One key in this many is ever deleted, since a deletion excuses the loss of what came before it.
 const CLEARED_ONE_IN: u64 = 10;
+/// As many keys again get an expiry in place of this element.
+const EXPIRY_TURN: Element = 6;
 
 struct Request {
     key: Key,
@@ -132,7 +134,8 @@ impl Session {
             _ => {
                 let (tag, lane) = self.lane();
                 let (key, element) = self.suite.next_element(tag, lane);
-                (key, Action::Add(element))
+                let expires = key.model.allows_removal() && key.number % CLEARED_ONE_IN == 1 && element == EXPIRY_TURN;
+                (key, if expires { Action::Expire } else { Action::Add(element) })
             }
         };
         let is_increment = matches!(action, Action::Add(_)) && key.model.family() == Family::Increments;

@@ -111,7 +111,7 @@ impl Suite {
         let culprit = &events[violation.event];
         let bears_on_it = |event: &&Event| match event.action {
             Action::Add(element) | Action::Remove(element) => violation.elements >> element & 1 == 1,
-            Action::Clear => true,
+            Action::Clear | Action::Expire => true,
             Action::Read => event.source == culprit.source || event.source == Source::AllReplicas,
         };
         let earlier = events[..violation.event].iter().filter(bears_on_it).tail(CONTEXT_EVENTS_MAX);

@@ -3,10 +3,11 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command};
+use cellmesh_harness::{CellPlan, Cluster, Command, Cut, ReplyExt, Shape, command};
 use futures_util::future::try_join_all;
 
 use crate::data::{Crates, placement, run_all, run_when_ready, start_unbalanced};
+use crate::start;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unheard_increment_survives_two_moves() -> Result<()> {
@@ -53,6 +54,40 @@ async fn increments_during_splits_and_moves_add_up() -> Result<()> {
     let (counts, ()) = tokio::try_join!(writers, operator)?;
     assert!(counts.iter().all(|count| *count > 0));
     cluster.wait_for_reply_everywhere("GET stock", &counts.iter().sum::<usize>().to_string()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_cells_writes_arrive_after_every_core_cell_was_replaced() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let crates = Crates { count: 500, size_bytes: 100 };
+    crates.write(&cluster, "core-1").await?;
+    crates.wait_for_all(&cluster, "field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::BlackHole);
+    cluster.run("field-1", "INCRBY stock 1").await?;
+    run_all(&cluster, "field-1", (0..crates.count).step_by(2).map(|index| command!["DEL", Crates::key(index)])).await?;
+
+    for (old, new) in [("core-2", "core-4"), ("core-3", "core-5"), ("core-1", "core-6")] {
+        cluster.add(CellPlan::core(new)).await?;
+        run_when_ready(&cluster, new, "INCRBY stock 10").await?;
+        run_when_ready(&cluster, new, &format!("MESH DRAIN {old}")).await?;
+        let is_empty = || async {
+            let slots = cluster.connect(new).await?.slots().await?;
+            ensure!(slots.iter().all(|slot| !slot.moving && !slot.homes.iter().any(|home| home == old)), "{slots:?}");
+            Ok(())
+        };
+        cluster.wait_for(&format!("{old} to be drained"), is_empty).await?;
+    }
+    // The dark cell knows only the first three. One stays on, with no data, to tell it of the others.
+    cluster.kill("core-2").await?;
+    cluster.change_map("core-4", "MESH RETIRE core-2").await?;
+    cluster.kill("core-3").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET stock", "31").await?;
+    for cell in ["core-4", "core-5", "core-6", "field-1"] {
+        cluster.wait_for("the removals", || crates.check(&cluster, cell, |index| index % 2 == 1)).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

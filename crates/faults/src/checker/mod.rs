@@ -11,7 +11,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use crate::history::{Cell, Conditions, Event, Outcome, Source};
-use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, Shown, each};
+use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Shown, each};
 
 /// The promises, as `docs/guarantees.md` words them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -92,7 +92,7 @@ impl Checker<'_> {
             let effect = match (event.action, &event.outcome) {
                 (Action::Add(element), Outcome::Saved { .. }) => Past { added: 1 << element, removed: 0 },
                 (Action::Remove(element), Outcome::Saved { .. }) => Past { added: 0, removed: known & 1 << element },
-                (Action::Clear, Outcome::Saved { .. }) => Past { added: 0, removed: known },
+                (Action::Clear | Action::Expire, Outcome::Saved { .. }) => Past { added: 0, removed: known },
                 (_, Outcome::Read(shown)) => Past { added: shown.elements, removed: known & !shown.elements },
                 _ => Past::default(),
             };
@@ -109,6 +109,9 @@ impl Checker<'_> {
         let settled_at = if is_settling { Some(event.sent) } else { last_settling.map(|(other, _)| other.sent) };
         let mut duties = Duties::default();
         for (other, effect) in earlier() {
+            if other.action == Action::Expire && event.sent < other.answered + LIFE_MAX {
+                continue;
+            }
             if other.source == Source::AllReplicas {
                 duties.settled.added |= effect.added;
             } else if other.source == event.source {
@@ -133,7 +136,8 @@ impl Checker<'_> {
         };
         for (action, period) in possible() {
             let Action::Add(element) = action else { continue };
-            let removes = |action| action == Action::Clear || action == Action::Remove(element);
+            let removes =
+                |action| matches!(action, Action::Clear | Action::Expire) || action == Action::Remove(element);
             sent |= 1 << element;
             if possible().any(|(action, removal)| removes(action) && period.start <= removal.end) {
                 removable |= 1 << element;

@@ -68,6 +68,13 @@ fn a_removal_takes_what_it_saw_and_nothing_later() {
 }
 
 #[test]
+fn an_expiry_is_a_removal_once_its_time_has_surely_come() {
+    let (add, expire, read) = ((CORE, Add(0), SAVED), (CORE, Action::Expire, SAVED), (CORE, Read, shows(1)));
+    assert_eq!(broken(&[add.clone(), expire.clone(), read.clone()]), None);
+    assert_eq!(broken(&[add, expire, read.clone(), read]), Some(SessionsSeeTheirPast));
+}
+
+#[test]
 fn sessions_and_pools_never_go_back() {
     assert_eq!(broken(&[(CORE, Add(0), SAVED), (CORE, Read, shows(0))]), Some(SessionsSeeTheirPast));
     let went_back = [(FIELD, Add(0), SAVED), (CORE, Read, shows(1)), (CORE, Read, shows(0))];
