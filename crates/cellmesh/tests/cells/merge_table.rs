@@ -138,3 +138,22 @@ async fn every_row_merges_as_the_table_says() -> Result<()> {
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_saw_an_expiry_stays_expired_when_another_cell_starts_the_key_anew() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.run(C, "SADD crew first").await?;
+    cluster.run(C, "EXPIRE crew 5").await?;
+    cluster.wait_for_reply(A, "PEXPIRETIME crew", &cluster.run(C, "PEXPIRETIME crew").await?).await?;
+    cluster.relay.isolate(A, Cut::Reset);
+    cluster.run(A, "SADD crew doomed").await?;
+    cluster.wait_for_reply_everywhere("EXISTS crew", "0").await?;
+    cluster.run(C, "SADD crew fresh").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply(A, "SISMEMBER crew fresh", "1").await?;
+    cluster.wait_until_caught_up().await?;
+    for cell in [A, C] {
+        assert_eq!(cluster.run(cell, "SMEMBERS crew").await?, "[fresh]");
+    }
+    Ok(())
+}
