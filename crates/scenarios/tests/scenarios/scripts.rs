@@ -83,7 +83,7 @@ scripts! {
 
     // Moves.
     a_confirmation_counts_only_for_the_leaving_that_it_was_given_for: homes(1).holders(1), [],
-        "release 1; confirm 1 0; hold 1; hear 1; sync 0 1; release 1; commit 0; incr 0; hold 1; join 1 0; incr 1";
+        "release 1; confirm 1 0; hold 1; hear 0 1; talk 1 0; sync 0 1; talk 1 0; incr 1; release 1; commit 0; listed 1";
     a_joiner_serves_a_whole_range_or_none_of_it: homes(2).newcomer(), [],
         "incr 0; incr2 0; hold 2; hear 2 0; talk 2 0; half 0 2; talk 2 0; refuses 2; restart 2; refuses 2";
     a_leaver_hands_over_a_whole_range_or_none_of_it: homes(2).holders(1).spare(), [],
@@ -112,6 +112,10 @@ scripts! {
         "incr 0; incr 1; incr2 0; incr2 1; open 0; call 0 1; split; poll 0 1; close 0; work 0; work 0; folded 0";
     a_delete_that_meets_a_fold_voids_it: homes(3), [],
         "incr 0; incr 1; open 0; poll 0 1 2; del 2; incr 1; close 0; work 0; folded 0";
+    a_cut_on_a_run_of_this_round_stays: homes(2), [],
+        "open 0; sync 0 1; incr 1; poll 0 1; del 0; incr 1; close 0; work 0";
+    a_cell_reports_only_once_it_has_the_anchors: homes(3), [],
+        "incr 0; incr 1; open 0; call 0 1 2; call 0 1; talk 0 2; work 0; call 0 1; talk 0 2; close 0; work 0; unfolded 0";
     a_home_vouches_only_once_it_has_heard_of_the_joining: homes(2).newcomer().patient(), [],
         "incr 0; incr 1; hold 2; hear 2; sync 1 2; refuses 2; round 0 1; horizon; backup 2; hear 0 1; poll 0 1 2;
          restore 2; close 0; work 0";
@@ -159,7 +163,7 @@ scripts! {
     a_fold_takes_only_what_every_replica_saw: homes(3), [],
         "backup 1; incr 0; incr 2; open 0; poll 0 1 2; restore 1; incr 1; sync 1 0; close 0; work 0; unfolded 0; del 2";
     a_cut_on_a_run_that_not_all_saw_stays: homes(3), [],
-        "backup 1; open 0; poll 0 1 2; close 0; restore 1; incr 1; sync 1 0; del 0; work 0; incr 1";
+        "backup 1; incr 0; del 0; open 0; poll 0 1 2; close 0; restore 1; incr 1; sync 1 0; del 0; work 0; incr 1";
     a_run_that_went_on_past_its_fold_is_set_aside: homes(2).holders(1), [4 + 16],
         "incr 0; incr 2; sync 2 0; incr 2; backup 2; wipe 2; hear 0 1; round 0 1 2; restore 2";
     so_is_the_run_of_a_cell_that_was_not_listed: homes(2).holders(1), [4 + 16],
@@ -189,7 +193,7 @@ scripts! {
     a_fold_whose_closing_missed_an_earlier_one_is_in_doubt: homes(3).kept_by(2), [1 + 4],
         "incr 0; incr 1; sync 0 1; sync 1 2; backup 0; backup 1; del 2; round 2 0 1; restore 0; restore 1; backup 2;
          wipe 2; hear 0 1; round 0 1 2; restore 2";
-    two_homes_that_each_ran_a_round_alone_count_nothing_twice: homes(1).spare(), [],
+    a_former_home_that_is_restored_after_a_round_counts_nothing_twice: homes(1).spare(), [],
         "incr 0; backup 0; move 0 1; join 1 0; confirm 0 1; commit 0; hear 1; incr 1; round 1; folded 1; restore 0; incr 0";
     a_round_leaves_a_conflict_alone: homes(2).holders(1), [4 + 16],
         "incr 0; incr 2; sync 2 0; incr 2; backup 2; wipe 2; hear 0 1; round 0 1 2; restore 2; sync 2 0; hear 2;

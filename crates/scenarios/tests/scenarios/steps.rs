@@ -17,7 +17,7 @@
 //! | `close a`, `work a`, `round a b…` | the round closes; `a` ends its pass; a whole round, or all up to a long wait |
 //! | `restart a`, `backup a`, `restore a`, `wipe a` | what befalls a disk. A restored cell reaches nobody at first |
 //! | `horizon`, `month` | that much time passes |
-//! | `serves a`, `refuses a`, `folded a`, `unfolded a` | what must hold at this point |
+//! | `listed a`, `serves a`, `refuses a`, `folded a`, `unfolded a` | what must hold at this point |
 
 use std::time::Duration;
 
@@ -136,6 +136,7 @@ impl World {
             ("month", []) => self.wait(Duration::from_hours(31 * 24), &Vec::from_iter(self.all())),
 
             ("serves", &[cell]) => _ = self.read(cell, &self.decoy)?,
+            ("listed", &[cell]) => _ = self.range().member(&self.name(cell))?,
             ("refuses", &[cell]) => self.read(cell, &self.decoy).is_none().then_some(())?,
             ("folded", &[cell]) => self.is_folded(cell).then_some(())?,
             ("unfolded", &[cell]) => (!self.is_folded(cell)).then_some(())?,
