@@ -182,9 +182,12 @@ impl Connection {
         let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
         let mut urgent = false;
         let batch_bytes = self.stream.get_mut().0.fit_to(&self.flow.pacer)?;
+        let pacer = &self.flow.pacer;
+        let is_unbounded =
+            pacer.bulk_piece_bytes(batch_bytes) == 0 && self.stream.get_ref().0.is_end_to_end(pacer.round_trip)?;
+        let bulk_bytes = |batched| if is_unbounded { pacer.piece_bytes() } else { pacer.bulk_piece_bytes(batched) };
         while self.output.len() < batch_bytes
-            && let Some(lane) =
-                state.outbox.pop_piece(self.flow.pacer.bulk_piece_bytes(self.output.len()), &mut self.output)
+            && let Some(lane) = state.outbox.pop_piece(bulk_bytes(self.output.len()), &mut self.output)
         {
             urgent |= lane == Lane::Forward;
         }

@@ -2,6 +2,9 @@
 //!
 //! TCP alone would do so only as far as the next relay or satellite proxy, whose buffer can hold minutes of a thin
 //! link. An urgent message cannot overtake what waits there, so little may.
+//!
+//! Where TCP runs end to end the window is not applied. Acknowledgements travel in the other direction's stream, and
+//! while that repairs a loss they would hold up a direction that has lost nothing.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

@@ -19,6 +19,16 @@ const UNSENT_BYTES_MAX: usize = 128 * 1024;
 /// A link with a shorter round trip counts as fast before its rate is known.
 const NEARBY: Duration = Duration::from_millis(10);
 
+/// The start of the kernel's `tcp_info`, as words, and the one of them with the smoothed round trip in microseconds.
+type TcpInfoWords = [u32; 18];
+const ROUND_TRIP_WORD: usize = 17;
+
+mod option {
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+
+    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, super::TcpInfoWords);
+}
+
 /// TCP payload of all links since the cell started, handshakes and TLS overhead included.
 #[derive(Default)]
 pub(crate) struct Traffic {
@@ -56,6 +66,12 @@ impl Socket {
             SockRef::from(&self.stream).set_tcp_notsent_lowat(bytes as u32)?;
         }
         Ok(bytes / 2)
+    }
+
+    /// Whether TCP runs all the way to the peer. A relay or satellite proxy acknowledges much sooner than the peer can.
+    pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {
+        let microseconds = nix::sys::socket::getsockopt(&self.stream, option::TcpInfo)?[ROUND_TRIP_WORD];
+        Ok(Duration::from_micros(microseconds.into()) * 2 >= round_trip)
     }
 
     /// The kernel applies its limit only when it starts a new buffer, and small writes can add 64 KB to the last one.
