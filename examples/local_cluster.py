@@ -80,12 +80,13 @@ class LocalCluster:
     def connect(self, cell: str) -> redis.Redis:
         return redis.Redis.from_url(self.url(cell), decode_responses=True)
 
-    def start(self, cell: str) -> None:
+    def start(self, cell: str, launcher: Sequence[str] = (), options: Sequence[str] = ()) -> int:
+        """Returns the id of the process."""
         # The cell ends when its input closes, so it cannot outlive this program.
         serve = [PROGRAM, "serve", "--dir", str(self._folder / cell), "--log", "error", "--stop-with-stdin"]
-        self._processes[cell] = subprocess.Popen(
-            [*self._launcher, *serve, "--memory", self._memory], stdin=subprocess.PIPE
-        )
+        command = [*self._launcher, *launcher, *serve, "--memory", self._memory, *options]
+        self._processes[cell] = subprocess.Popen(command, stdin=subprocess.PIPE)
+        return self._processes[cell].pid
 
     def stop(self, cell: str) -> None:
         self._processes.pop(cell).communicate()

@@ -1,0 +1,175 @@
+"""Times one field cell's backlog merging into one core cell over loopback, and then checks every key there.
+
+Each cell gets four cores, and restarts before the merge, so that it has no history and must sweep. The `documents`
+case needs valkey-server on the path. Run it as `PYTHONPATH=examples python3 scripts/bench_merge.py CASE`.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import random
+import re
+import socket
+import time
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import redis
+from bench_commands import valkey
+from local_cluster import LocalCluster, wait_until
+
+CORES = sorted(os.sched_getaffinity(0))
+LAUNCHERS = {
+    cell: ["taskset", "-c", ",".join(map(str, cores))]
+    for cell, cores in (("ship", CORES[:4]), ("depot", CORES[4:8] or CORES))
+}
+DOCUMENT_BYTES = 5000
+
+Item = tuple[bytes, bytes | None]
+
+
+def bulk(word: bytes | None) -> bytes:
+    return b"$-1\r\n" if word is None else b"$%d\r\n%b\r\n" % (len(word), word)
+
+
+def exchange(port: int, pairs: Iterable[tuple[bytes, bytes]]) -> None:
+    """Sends each request, and demands its reply."""
+    with socket.create_connection(("127.0.0.1", port), timeout=120) as connection:
+        replies, remaining = connection.makefile("rb"), iter(pairs)
+        while batch := list(itertools.islice(remaining, 1000)):
+            connection.sendall(b"".join(request for request, _ in batch))
+            expected = b"".join(reply for _, reply in batch)
+            if replies.read(len(expected)) != expected:
+                raise AssertionError(f"a wrong reply in the batch from {batch[0][0][:60]!r}")
+
+
+def write(port: int, items: Iterable[Item], as_json: bool = False) -> None:
+    head, path = (b"*4\r\n" + bulk(b"JSON.SET"), bulk(b"$")) if as_json else (b"*3\r\n" + bulk(b"SET"), b"")
+
+    def pair(key: bytes, value: bytes | None) -> tuple[bytes, bytes]:
+        if value is None:
+            return b"*2\r\n" + bulk(b"DEL") + bulk(key), b":1\r\n"
+        return head + bulk(key) + path + bulk(value), b"+OK\r\n"
+
+    exchange(port, itertools.starmap(pair, items))
+
+
+def check(port: int, items: Iterable[Item], as_json: bool = False) -> None:
+    head = b"*2\r\n" + bulk(b"JSON.GET" if as_json else b"GET")
+    exchange(port, ((head + bulk(key), bulk(value)) for key, value in items))
+
+
+def documents(count: int, varied_bytes: int) -> Callable[[], Iterator[Item]]:
+    """Each has this much text that compresses about 2.5 times, repeated to fill it."""
+    draw = random.Random(1)
+    words = ["".join(draw.choices("etaoinshrdlucmfwyp", k=draw.randint(3, 10))) for _ in range(300)]
+    text = " ".join(draw.choices(words * 10 + [str(number) for number in range(1000)], k=8_000_000)).encode()
+
+    def make() -> Iterator[Item]:
+        for index in range(count):
+            start = index * 7_368_787 % (len(text) - varied_bytes)
+            manifest = text[start : start + varied_bytes] * (DOCUMENT_BYTES // varied_bytes)
+            yield b"shipment:%d" % index, b'{"id":%d,"manifest":"%b"}' % (index, manifest)
+
+    return make
+
+
+def small_items(count: int) -> Iterator[Item]:
+    return ((b"item:%d" % index, b"%d" % (index * 2_654_435_761 % 10**9)) for index in range(count))
+
+
+@contextlib.contextmanager
+def dark_ship(memory: str) -> Iterator[LocalCluster]:
+    with LocalCluster(core=["depot"], field={"ship": ["*"]}, memory=memory) as cluster:
+        cluster.stop("depot")
+        yield cluster
+
+
+def status(client: redis.Redis) -> Any:
+    return json.loads(client.execute_command("MESH", "STATUS"))
+
+
+def merge(cluster: LocalCluster) -> dict[str, Any]:
+    """Starts both cells, and follows the merge from when their link is up."""
+    cluster.stop("ship")
+    clients, processes = {cell: cluster.connect(cell) for cell in LAUNCHERS}, {}
+    for cell in ("depot", "ship"):
+        processes[cell] = cluster.start(cell, LAUNCHERS[cell], ["--threads", "4"])
+        wait_until(f"{cell} to start", lambda cell=cell: status(clients[cell]))  # type: ignore[misc]
+    started, progress = time.monotonic(), []
+    while not all((last := status(client))["caught_up"] for client in clients.values()):
+        progress.append(last["link_bytes_sent"] + last["link_bytes_received"])
+        time.sleep(0.02)
+    seconds, last = time.monotonic() - started, status(clients["depot"])
+    link_bytes = last["link_bytes_sent"] + last["link_bytes_received"]
+    fifths = [0, *(progress[len(progress) * fifth // 5] for fifth in range(1, 5) if progress), link_bytes]
+    return {
+        "seconds": round(seconds, 2),
+        "link_bytes": link_bytes,
+        "share_in_each_fifth": [round((end - start) / link_bytes, 2) for start, end in itertools.pairwise(fifths)],
+        "peak_mib": {cell: peak_mib(process) for cell, process in processes.items()},
+    }
+
+
+def peak_mib(process: int) -> int:
+    [kib] = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{process}/status").read_text())
+    return int(kib) // 1024
+
+
+def valkey_copy_seconds(items: Iterable[Item]) -> float:
+    with valkey(LAUNCHERS["ship"]) as source, valkey(LAUNCHERS["depot"]) as target:
+        primary, replica = redis.Redis("127.0.0.1", source), redis.Redis("127.0.0.1", target)
+        for client in (primary, replica):
+            client.config_set("appendonly", "no")
+            client.config_set("repl-diskless-sync-delay", 0)
+        write(source, items)
+        started = time.monotonic()
+        replica.replicaof("127.0.0.1", source)
+        wait_until("the copy", lambda: replica.info("replication")["master_link_status"] == "up")
+        return time.monotonic() - started
+
+
+def merge_documents(arguments: argparse.Namespace) -> dict[str, Any]:
+    count = arguments.count or 200_000
+    make, megabytes = documents(count, arguments.varied_bytes), count * DOCUMENT_BYTES / 1e6
+    with dark_ship(arguments.memory) as cluster:
+        write(cluster.ports["ship"], make(), as_json=True)
+        result = merge(cluster)
+        check(cluster.ports["depot"], make(), as_json=True)
+    result["mb_per_second"] = round(megabytes / result["seconds"])
+    if not arguments.alone:
+        result["valkey_mb_per_second"] = round(megabytes / valkey_copy_seconds(make()))
+    return result
+
+
+def merge_small_items(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Then changes or removes one key in a thousand, and merges again."""
+    count = arguments.count or 5_000_000
+    changes = {b"item:%d" % index: b"new" if index % 2000 else None for index in range(0, count, 1000)}
+    with dark_ship(arguments.memory) as cluster:
+        write(cluster.ports["ship"], small_items(count))
+        first = merge(cluster)
+        cluster.stop("depot")
+        write(cluster.ports["ship"], changes.items())
+        second = merge(cluster)
+        check(cluster.ports["depot"], ((key, changes.get(key, value)) for key, value in small_items(count)))
+    return first | {"items_per_second": round(count / first["seconds"]), "one_in_a_thousand": second}
+
+
+def main() -> None:
+    cases = {"documents": merge_documents, "small": merge_small_items}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=cases)
+    parser.add_argument("--count", type=int, help="how many keys [default: 200,000 documents or 5,000,000 items]")
+    parser.add_argument("--memory", default="1GiB", help="for each cell")
+    parser.add_argument("--varied-bytes", type=int, default=DOCUMENT_BYTES, help="less makes documents compress more")
+    parser.add_argument("--alone", action="store_true", help="leave out Valkey")
+    arguments = parser.parse_args()
+    print(json.dumps(cases[arguments.case](arguments)))
+
+
+if __name__ == "__main__":
+    main()
