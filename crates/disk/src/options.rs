@@ -34,7 +34,8 @@ impl StoreConfig {
     pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
         // Memtables take their room from the block cache, which has it all while little is written.
         let cache = Cache::new_lru_cache(self.memory_bytes);
-        let memtables = WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
+        let memtables =
+            WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
         let mut database = database(self);
         database.set_write_buffer_manager(&memtables);
         let describe = |table| ColumnFamilyDescriptor::new(table_name(table), table_options(self, &cache, table));

@@ -4,6 +4,7 @@
 //! followed in history. A chunk that is sent moves its span from the second to the third.
 
 mod chunk;
+mod level;
 mod outlet;
 mod queue;
 mod resume;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{Frame, Knowledge};
 use cellmesh_replica::Replica;
 
+use super::level::Level;
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
 use crate::wire::{self, Batch, Compressor, FrameCodec, Message, Parcel};
@@ -14,13 +15,6 @@ use crate::{Config, Path};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
 const QUEUED_BYTES_MIN: usize = 64 << 10;
-
-/// Below this rate the link is so slow that a higher zstd level costs little CPU.
-const SLOW_BYTES_PER_SECOND: u64 = 1_000_000;
-/// Above this rate the default zstd level would hold the link back.
-const FAST_BYTES_PER_SECOND: u64 = 20_000_000;
-/// A change of level starts the stream anew, and a link's rate is not known at once.
-const LEVEL_HOLD: Duration = Duration::from_secs(2);
 
 /// The frames of the next batch.
 #[derive(Default)]
@@ -85,8 +79,7 @@ impl Load {
 pub(super) struct Outlet {
     codec: FrameCodec,
     compressor: Compressor,
-    level: i32,
-    level_since: Option<Duration>,
+    level: Level,
     last_batch_at: Duration,
     /// Sums over recent batches, of their weight and of their bytes on the wire.
     recent: (f64, f64),
@@ -100,8 +93,7 @@ impl Outlet {
         Self {
             codec: FrameCodec::default(),
             compressor: Compressor::default(),
-            level: zstd::DEFAULT_COMPRESSION_LEVEL,
-            level_since: None,
+            level: Level::default(),
             last_batch_at: Duration::ZERO,
             recent: (2.0, 1.0),
             bytes_per_second_max: None,
@@ -136,18 +128,12 @@ impl Outlet {
         queued_until.max(Some(self.paid_at).filter(|paid_at| *paid_at > now))
     }
 
-    /// Packs a batch. Only a link with a backlog shows its real rate.
+    /// Packs a batch.
     pub fn pack(&mut self, load: Load, path: Path, backlog: bool, now: Duration) -> (Bytes, Flight) {
-        if backlog && now >= *self.level_since.get_or_insert(now) + LEVEL_HOLD {
-            self.level_since = Some(now);
-            self.level = match self.bytes_per_second(path) {
-                ..SLOW_BYTES_PER_SECOND => 7,
-                FAST_BYTES_PER_SECOND.. => 1,
-                _ => zstd::DEFAULT_COMPRESSION_LEVEL,
-            };
-        }
-        let (packing, bytes) = self.compressor.pack(&self.codec.encode(&load.parcels), self.level);
+        let (packing, bytes) = self.compressor.pack(&self.codec.encode(&load.parcels), self.level.get());
         let message = wire::encode(&Message::Batch(Batch { packing, bytes: bytes.into() }));
+        let was_held_back = path.queued_bytes > 0 || self.bytes_per_second_max.is_some();
+        self.level.note_batch(message.len(), was_held_back, backlog, now);
         const KEPT: f64 = 0.8;
         self.recent = (self.recent.0 * KEPT + load.weight as f64 + 1.0, self.recent.1 * KEPT + message.len() as f64);
         self.last_batch_at = now;
@@ -166,6 +152,6 @@ impl Outlet {
     /// Frees the compressor. An empty batch then frees the peer's side.
     pub fn rest(&mut self) {
         self.compressor.close();
-        (self.level, self.level_since) = (zstd::DEFAULT_COMPRESSION_LEVEL, None);
+        self.level = Level::default();
     }
 }
