@@ -29,14 +29,26 @@ pub(super) struct Chunk {
     pub fingerprints: Vec<u64>,
     /// The bytes of all that was passed, sent or not.
     pub scanned_bytes: usize,
+    /// The first and last position that held anything.
+    pub scanned: Option<(Position, Position)>,
 }
 
 impl Chunk {
+    /// About the bytes between this chunk and a later position, if they lie as thickly as here.
+    ///
+    /// Keys are spread evenly over their hash tag's range, and keys with no tag over the ring.
+    pub fn bytes_ahead(&self, end: Position) -> Option<f64> {
+        let (first, last) = self.scanned.filter(|(first, last)| first < last)?;
+        let tag = last.tag_range();
+        let end = if tag.contains(&first) { end.min(*tag.end()) } else { end };
+        Some(self.scanned_bytes as f64 * end.0.saturating_sub(last.0) as f64 / (last.0 - first.0) as f64)
+    }
+
     /// Scans from the start of the span until the room is used up. The snapshot must know `upto` all over it.
     pub fn scan(snapshot: &Snapshot, span: Span, base: Vector, upto: Vector, room: &mut Room) -> Result<Self, Refusal> {
         let frame = Frame { span: span.clone(), base, upto, swept: true, keys: Vec::new() };
-        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0 };
-        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes } = &mut chunk;
+        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0, scanned: None };
+        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes, scanned } = &mut chunk;
         let is_new = |part: &Part| part.versions.iter().any(|version| !base.has(version.dot));
         // A key may take as much room again before it is cut, so that only large collections are.
         let (spare, mut spare_left) = (*room, *room);
@@ -57,6 +69,7 @@ impl Chunk {
             if !same_key {
                 (last, spare_left) = (Some((stored.position, stored.key.clone())), spare);
                 *scanned_bytes += stored.key.len();
+                scanned.get_or_insert((stored.position, stored.position)).1 = stored.position;
             }
             *scanned_bytes += stored.content_bytes();
             for part in stored.unit.parts.iter().filter(|part| !is_new(part)) {

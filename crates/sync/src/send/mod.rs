@@ -70,6 +70,7 @@ pub(crate) struct Sender {
     /// The end of history at the last poll.
     history_seen: u64,
     reported_at: Duration,
+    backlog_since: Duration,
 }
 
 impl Sender {
@@ -90,6 +91,7 @@ impl Sender {
             sweep_is_next: false,
             history_seen: 0,
             reported_at: Duration::ZERO,
+            backlog_since: Duration::ZERO,
         }
     }
 
@@ -362,8 +364,11 @@ impl Sender {
             backlog.bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
             backlog.milliseconds = backlog.bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path);
         }
-        // The first report of a backlog goes by a rate that was measured on an idle link.
-        let is_long = reported.bytes > 0 && Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
+        // Estimates are poor at first, when the rate is that of an idle link, and may stay so.
+        let lasted = now - if reported.bytes > 0 { self.backlog_since } else { now };
+        self.backlog_since = now - lasted;
+        let is_long =
+            !lasted.is_zero() && 2 * lasted + Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
         let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
         let mut peer = self.peer.lock();
         step.pending_changed = peer.pending != pending;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Knowledge, Position, Span, Spans, Vector};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 
@@ -32,6 +32,8 @@ struct Leg {
     lacked_share: f64,
     scanned_bytes: usize,
     sent_weight: usize,
+    /// What the last chunks suggest is left to scan. The store's own estimate misses what it has not flushed.
+    bytes_ahead: f64,
 }
 
 impl Sweep {
@@ -67,7 +69,10 @@ impl Sweep {
             for (span, mine, theirs) in overlay(mine, &theirs(&span), &span) {
                 let lacked = writes_beyond(&mine, &theirs);
                 let lacked_share = lacked as f64 / writes_beyond(&mine, &Vector::default()).max(1) as f64;
-                legs.push((lacked, Leg { span, priority, lacked_share, scanned_bytes: 0, sent_weight: 0 }));
+                legs.push((
+                    lacked,
+                    Leg { span, priority, lacked_share, scanned_bytes: 0, sent_weight: 0, bytes_ahead: 0.0 },
+                ));
             }
         }
         legs.sort_by_key(|(lacked, leg)| Reverse((leg.priority, *lacked)));
@@ -89,6 +94,9 @@ impl Sweep {
     pub fn note_chunk(&mut self, chunk: &Chunk) {
         if let Some(leg) = self.plan.front_mut() {
             leg.scanned_bytes += chunk.scanned_bytes;
+            let ahead = chunk.bytes_ahead(leg.span.end.position().unwrap_or(Position(u64::MAX)));
+            let earlier = if leg.sent_weight == 0 { ahead } else { Some(leg.bytes_ahead - chunk.scanned_bytes as f64) };
+            leg.bytes_ahead = ahead.zip(earlier).map_or(0.0, |(ahead, earlier)| (ahead + 3.0 * earlier.max(0.0)) / 4.0);
             leg.sent_weight += weight::of_frame(&chunk.frame);
         }
     }
@@ -124,7 +132,7 @@ impl Sweep {
             let spans = within(&self.unswept, &leg.span);
             let stored_bytes: u64 = spans.iter().map(|span| super::stored_bytes(replica, span)).sum1().unwrap_or(0);
             let sent = leg.sent_weight as f64 + leg.lacked_share * GUESS_BYTES;
-            stored_bytes as f64 * sent / (leg.scanned_bytes as f64 + GUESS_BYTES)
+            (stored_bytes as f64).max(leg.bytes_ahead) * sent / (leg.scanned_bytes as f64 + GUESS_BYTES)
         };
         self.plan.iter().map(left_of).sum()
     }
