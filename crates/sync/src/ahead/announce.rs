@@ -1,6 +1,6 @@
 //! Which spans a cell tells each peer are pending: its own backlog to that peer, and what its other peers announce.
 
-use cellmesh_crdt::{Border, Spans};
+use cellmesh_crdt::{Border, Span, Spans};
 use rangemap::RangeMap;
 
 use crate::spans::entries_within;
@@ -15,7 +15,12 @@ pub(super) type Pending = RangeMap<Border, u8>;
 pub(super) fn announcement<'a>(own: &Spans, others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
     let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
     let passed_on = heard.filter(|(_, hops)| *hops < HOPS_MAX).map(|(span, hops)| (span, hops + 1));
-    let mut all = Vec::from_iter(passed_on.chain(own.iter().map(|span| (span.clone(), 0))));
+    union(passed_on.chain(own.iter().map(|span| (span.clone(), 0))))
+}
+
+/// Where spans overlap, the fewest hops count.
+pub(super) fn union(spans: impl Iterator<Item = (Span, u8)>) -> Pending {
+    let mut all = Vec::from_iter(spans);
     // Later entries win, so the fewest hops go last.
     all.sort_by_key(|(_, hops)| std::cmp::Reverse(*hops));
     all.into_iter().collect()

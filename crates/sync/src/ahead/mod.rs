@@ -44,6 +44,8 @@ pub struct AheadConfig {
     pub queue_time_max: Duration,
     /// A read gives up after this long.
     pub wait_max: Duration,
+    /// How long a span counts as pending after its sender has let it go.
+    pub linger: Duration,
     /// How often announcements are renewed and the overlay is tidied.
     pub tick: Duration,
     /// The most fetches under way on one link.
@@ -68,6 +70,7 @@ impl Default for AheadConfig {
             relayed_for: Duration::from_secs(1),
             queue_time_max: Duration::from_secs(4),
             wait_max: Duration::from_secs(9),
+            linger: Duration::from_secs(3),
             tick: Duration::from_millis(250),
             fetches_max: 4096,
             key_bytes_max: 2 << 20,

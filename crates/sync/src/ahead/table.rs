@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, probe};
 
-use super::announce::Pending;
+use super::announce::{Pending, union};
 use super::overlay::Fetched;
 use super::{AheadConfig, AheadTotals, Freshness};
 
@@ -49,9 +49,22 @@ pub(super) struct Ask {
 /// A peer that has announced pending spans.
 #[derive(Default)]
 struct Source {
+    /// All that the announcements have.
     pending: Pending,
+    /// The latest announcements with their times of arrival, oldest first.
+    announcements: VecDeque<(Duration, Pending)>,
     /// The fetches under way, oldest first. Those that have ended go when they reach the front.
     asked: VecDeque<(Duration, Blob)>,
+}
+
+impl Source {
+    /// What a sender no longer has pending may still be on its way, so an announcement outlasts its successor.
+    fn forget_announcements(&mut self, replaced_before: Duration) {
+        while self.announcements.get(1).is_some_and(|(arrived_at, _)| *arrived_at < replaced_before) {
+            self.announcements.pop_front();
+        }
+        self.pending = union(self.announcements.iter().flat_map(|(_, pending)| pending.clone()));
+    }
 }
 
 #[derive(Default)]
@@ -209,8 +222,10 @@ impl Table {
         }
     }
 
-    pub fn set_pending(&mut self, link: u64, pending: Pending) {
-        self.sources.entry(link).or_default().pending = pending;
+    pub fn set_pending(&mut self, link: u64, pending: Pending, now: Duration) {
+        let source = self.sources.entry(link).or_default();
+        source.announcements.push_back((now, pending));
+        source.forget_announcements(now.saturating_sub(self.config.linger));
     }
 
     pub fn pending(&self) -> BTreeMap<u64, Pending> {
@@ -220,6 +235,9 @@ impl Table {
     /// Forgets links that have ended and keys that need no more care. Returns the spans to watch from now on.
     pub fn tidy(&mut self, is_up: impl Fn(u64) -> bool, known: &Knowledge, now: Duration) -> Spans {
         self.sources.retain(|link, _| is_up(*link));
+        self.sources
+            .values_mut()
+            .for_each(|source| source.forget_announcements(now.saturating_sub(self.config.linger)));
         let pending = self.sources.values().flat_map(|source| source.pending.iter());
         let mut watched: Spans = pending.map(|(span, _)| span.clone()).collect();
         let inside = |border: &Border| matches!(border, Border::At { key, .. } if !key.is_empty());

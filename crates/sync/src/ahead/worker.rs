@@ -130,7 +130,7 @@ impl Channel {
             let mut table = turn.ahead.table.lock();
             let watched = turn.ahead.watched.read().clone();
             turn.ahead.watch(watched.into_iter().chain(pending.iter().map(|(span, _)| span.clone())).collect());
-            table.set_pending(neighbor.id, pending);
+            table.set_pending(neighbor.id, pending, turn.now.uptime);
         }
         for (note, fetched) in keys {
             let key = fetched.delta().key.clone();

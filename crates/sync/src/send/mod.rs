@@ -367,8 +367,9 @@ impl Sender {
         // Estimates are poor at first, when the rate is that of an idle link, and may stay so.
         let lasted = now - if reported.bytes > 0 { self.backlog_since } else { now };
         self.backlog_since = now - lasted;
-        let is_long =
-            !lasted.is_zero() && 2 * lasted + Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
+        let is_long = backlog.bytes > 0
+            && !lasted.is_zero()
+            && 2 * lasted + Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
         let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
         let mut peer = self.peer.lock();
         step.pending_changed = peer.pending != pending;
