@@ -75,7 +75,8 @@ impl Clocks {
 impl Mesh {
     /// Takes a reading of the cell's own clocks.
     pub(crate) fn set_time(&mut self, now: Now) {
-        self.clocks.own = origin(now.unix_ms, now.uptime);
+        // A clock before 1970 reads as 0 all the time. Taken as it is, it would seem to jump back every few seconds.
+        self.clocks.own = origin(now.unix_ms, now.uptime).max(0);
         self.now = now.corrected(self.clocks.corrected);
     }
 
