@@ -70,6 +70,11 @@ impl Replica {
         unit.name.len() + row.len() + apart.iter().map(|(_, payload)| payload.len()).sum::<usize>()
     }
 
+    /// How many keys commands have used since the start, whichever cell their clients were at.
+    pub fn use_count(&self) -> u64 {
+        self.cache.use_count()
+    }
+
     /// A sample of the keys that commands used since the last call, each with the number of uses that it stands for.
     pub fn take_heat(&self) -> Vec<(Position, u32)> {
         self.cache.take_heat()

@@ -70,6 +70,7 @@ impl Host for CellHost {
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),
             ("uptime_seconds", json!(self.clock.now().uptime.as_millis() as f64 / 1000.0)),
+            ("key_uses", json!(self.storage.replica().use_count())),
             ("moving_slots", json!(map.as_ref().map(|map| map.slots().filter(|slot| map.is_moving(slot)).count()))),
             ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),

@@ -60,6 +60,9 @@ pub struct Options {
     /// The MESH READS mode of the load
     #[arg(long, default_value = "merged")]
     pub reads: Reads,
+    /// Cap and delay only the dark cells' links. Above some 300 cells, a relay for every link takes too many sockets
+    #[arg(long)]
+    pub direct: bool,
     /// Leave the balancer on
     #[arg(long)]
     pub balance: bool,
@@ -121,6 +124,9 @@ impl Options {
         plan.cells.extend((0..self.field).map(|field| {
             CellPlan::field(format!("field-{}", field + 1), Tag::held_by(field).map(|tag| tag.to_string()))
         }));
+        for (number, cell) in (0..).zip(&mut plan.cells) {
+            cell.is_relayed = !self.direct || self.dark_cells().contains(&number);
+        }
         plan.copies = self.copies;
         plan.directory = self.dir.clone();
         plan.serve_arguments = vec![format!("--threads={}", self.threads), format!("--memory={}", self.memory)];

@@ -49,7 +49,7 @@ impl ClusterFile {
             let host = unused_loopback();
             let reserved = [TcpListener::bind((host, 0))?, TcpListener::bind((host, 0))?];
             let (client, listen) = (reserved[0].local_addr()?, reserved[1].local_addr()?);
-            let peer = relay.route("an earlier cell", &plan.name, listen)?;
+            let peer = if plan.is_relayed { relay.route("an earlier cell", &plan.name, listen)? } else { listen };
             self.cells.push(Entry { plan, client, peer, listen, via: BTreeMap::new() });
         }
         for index in first_new..self.cells.len() {
@@ -67,5 +67,5 @@ impl ClusterFile {
 
 fn may_dial(dialer: &CellPlan, target: &CellPlan) -> bool {
     let neighbors = dialer.neighbors.contains(&target.name) || target.neighbors.contains(&dialer.name);
-    dialer.name != target.name && (target.tier == Tier::Core || neighbors)
+    dialer.is_relayed && dialer.name != target.name && (target.tier == Tier::Core || neighbors)
 }

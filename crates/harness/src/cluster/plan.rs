@@ -27,12 +27,15 @@ pub struct CellPlan {
     /// The field cells that a field cell syncs with directly.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub neighbors: Vec<String>,
+    /// Whether the links that it dials go through the relay, which takes a socket for each cell that it may dial.
+    #[serde(skip)]
+    pub is_relayed: bool,
 }
 
 impl CellPlan {
     /// A core cell.
     pub fn core(name: impl Into<String>) -> Self {
-        Self { name: name.into(), tier: Tier::Core, holds: Vec::new(), neighbors: Vec::new() }
+        Self { name: name.into(), tier: Tier::Core, holds: Vec::new(), neighbors: Vec::new(), is_relayed: true }
     }
 
     /// A field cell.

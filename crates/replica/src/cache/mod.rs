@@ -117,6 +117,10 @@ impl Cache {
         LockedShard { cache: EvictOnDrop(self), shard: self.shards[self.index(position)].lock() }
     }
 
+    pub fn use_count(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.lock().ledger.use_count).sum()
+    }
+
     /// Takes each shard's count of uses, with the position of its last one.
     pub fn take_heat(&self) -> Vec<(Position, u32)> {
         let heat = self.shards.iter().map(|shard| std::mem::take(&mut shard.lock().ledger.heat));

@@ -38,6 +38,7 @@ pub(crate) struct Ledger {
     reported_bytes: usize,
     /// The position of the last command, and the number of commands since that was last taken.
     pub heat: (Position, u32),
+    pub use_count: u64,
     hot: HotKey,
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
@@ -51,6 +52,7 @@ impl Ledger {
     /// Counts one command's use of a key.
     pub fn count_use(&mut self, position: Position, now: Now) {
         self.hot.count_use(position, now.uptime.as_secs() as u32);
+        self.use_count += 1;
         self.heat = (position, self.heat.1.saturating_add(1));
     }
 
@@ -90,7 +92,8 @@ fn hash(position: Position) -> u64 {
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
         let (heat, hot, changed, cut, batch) = Default::default();
-        let ledger = Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, heat, hot, changed, cut, batch };
+        let ledger =
+            Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, use_count: 0, heat, hot, changed, cut, batch };
         Self { entries: HashTable::new(), ledger, hand: 0 }
     }
 

@@ -20,6 +20,9 @@ use crate::work::Work;
 /// A wait for a peer lasts this many of its round trips more: a probe, a window of frames, and a probe again.
 const ROUND_TRIPS_PER_WAIT: u32 = 4;
 
+/// How long a core cell waits for a first link to the home that it prefers: a handshake between distant depots.
+const BEST_HOME_WAIT: Duration = Duration::from_millis(300);
+
 impl Router {
     pub(super) fn advance_all(&mut self, now: Now) {
         for index in self.unsettled.clone() {
@@ -124,6 +127,9 @@ impl Router {
         if route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves {
             return vec![Server::Here];
         }
+        if self.awaits_best_home(route, now) {
+            return Vec::new();
+        }
         let serves = |holder: &&Holder| match route.survey.sights.get(&holder.peer) {
             Some(sight) => sight.serves,
             None => holder.is_active && holder.is_home && !route.was_refused,
@@ -134,6 +140,14 @@ impl Router {
         let holders = linked().filter(serves).filter(|holder| holder.is_home || needs_field);
         let servers = holders.map(|holder| Server::Peer(holder.peer));
         servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
+    }
+
+    /// A route keeps its server, so one that took whichever home was linked first would load the homes unevenly for good.
+    fn awaits_best_home(&self, route: &Route, now: Now) -> bool {
+        let is_fresh = matches!(route.phase, Phase::Settling { since } if now.uptime < since + BEST_HOME_WAIT);
+        let best = route.holders.first().filter(|best| best.is_active).map(|best| &self.peers[best.peer]);
+        let is_on_its_way = best.is_some_and(|peer| peer.link.is_none() && (peer.want.is_none() || peer.is_dialing(now.uptime)));
+        is_fresh && is_on_its_way && route.wish.is_none() && !self.executor.is_field()
     }
 
     /// Probes each linked holder that has no probe outstanding, if the last round is `interval` old.

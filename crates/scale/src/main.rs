@@ -1,0 +1,84 @@
+//! Measures large clusters and the balancer, with many cells on one machine. Every answer under load is checked.
+
+mod balancing;
+mod counters;
+mod gauges;
+mod size;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan};
+use clap::{Parser, Subcommand};
+
+const CELLS_PER_REGION: usize = 6;
+
+/// Measures large clusters and the balancer, with many cells on one machine
+#[derive(Parser)]
+struct Options {
+    /// The cellmesh program
+    #[arg(long, default_value = "target/release/cellmesh")]
+    program: PathBuf,
+    /// Core cells
+    #[arg(long, default_value_t = 40)]
+    core: usize,
+    /// Field cells. Each holds a tag of its own, one that six share, and one that all share
+    #[arg(long, default_value_t = 0)]
+    field: usize,
+    /// Requests a second to each core cell, one in five of them a write
+    #[arg(long, default_value_t = 500)]
+    rate: u32,
+    /// Keep the cells' data and logs in this new folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    #[command(subcommand)]
+    case: Case,
+}
+
+#[derive(Subcommand)]
+enum Case {
+    /// Time to form and to spread a map change, then each cell's links, memory and idle traffic
+    Size,
+    /// Half the load turns to one hash tag: how soon the cells are even again
+    HotSpot,
+    /// One more core cell joins under load: what moves, and latency meanwhile
+    Join {
+        /// Values of 1 KB to store first
+        #[arg(long, default_value_t = 400_000)]
+        values: usize,
+    },
+    /// The CPU time that a request costs the cluster
+    Cost,
+}
+
+/// Dials the other cells directly, since a relay for each pair would take more sockets than a process gets.
+fn direct(plan: CellPlan) -> CellPlan {
+    CellPlan { is_relayed: false, ..plan }
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let options = Options::parse();
+    let mut plan = ClusterPlan::new(&options.program, options.core, 0);
+    plan.cells.extend((0..options.field).map(|index| {
+        let holds = [format!("{{own{index}}}"), format!("{{region{}}}", index / CELLS_PER_REGION), "{stock}".into()];
+        CellPlan::field(format!("field-{}", index + 1), holds)
+    }));
+    plan.cells = plan.cells.into_iter().map(direct).collect();
+    plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
+    plan.directory = options.dir;
+    let cluster = Cluster::provision(plan).await?;
+    let started = std::time::Instant::now();
+    cluster.serve_all().await?;
+    println!(
+        "{} cells caught up {:.1} s after the first started",
+        cluster.names().len(),
+        started.elapsed().as_secs_f64()
+    );
+    match options.case {
+        Case::Size => size::measure(&cluster).await,
+        Case::HotSpot => balancing::hot_spot(&cluster, options.rate).await,
+        Case::Join { values } => balancing::join(&cluster, options.rate, values).await,
+        Case::Cost => size::cost(&cluster, options.rate).await,
+    }
+}
