@@ -19,6 +19,9 @@ use tracing_subscriber::prelude::*;
 
 /// Tasks end at once, but a thread that waits on standard input or a name server may never.
 const TASKS_END_TIME_MAX: Duration = Duration::from_millis(250);
+/// The allocator gives freed pages back only while it is in use, so a cell that has gone idle must prompt it.
+const TIDY_PERIOD: Duration = Duration::from_secs(5);
+
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
 #[derive(clap::Args)]
@@ -77,8 +80,10 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     let mut hangup = signal(SignalKind::hangup())?;
     let cell = Cell::start(options).await?;
     let mut stdin_ended = pin!(async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await });
+    let mut tidying = tokio::time::interval(TIDY_PERIOD);
     let cause = loop {
         tokio::select! {
+            _ = tidying.tick() => mimalloc::collect(false),
             _ = terminate.recv() => break "SIGTERM",
             _ = interrupt.recv() => break "SIGINT",
             _ = &mut stdin_ended, if stop_with_stdin => break "end of standard input",

@@ -1,7 +1,7 @@
 //! Open-loop load on counters, from one session at each core cell.
 //!
 //! Each answer must lie between what its session has seen and what all have sent. At the end every counter must have
-//! exactly the increments that were acknowledged.
+//! the increments that were acknowledged, and no others but uncertain ones.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,6 +29,8 @@ fn key(index: usize) -> String {
 struct Shared {
     /// For each key, the increments that were sent and not refused.
     sent: Vec<AtomicU64>,
+    /// Those of them that were answered `UNCERTAIN`.
+    uncertain: Mutex<HashMap<usize, u64>>,
     is_hot: AtomicBool,
     is_over: AtomicBool,
     refusals: AtomicU64,
@@ -64,19 +66,21 @@ impl Counters {
     pub async fn finish(self, cluster: &Cluster) -> Result<()> {
         self.shared.is_over.store(true, SeqCst);
         self.sessions.join_all().await.into_iter().collect::<Result<()>>()?;
-        let sent = &self.shared.sent;
+        let (sent, uncertain) = (&self.shared.sent, self.shared.uncertain.lock().clone());
         let reads: Vec<_> = (0..sent.len()).map(|index| Command::from("GET").with(key(index))).collect();
         let check = || async {
             let replies = cluster.connect("core-1").await?.pipeline(&reads).await?;
             for (index, reply) in replies.iter().enumerate() {
-                let expected = sent[index].load(SeqCst);
-                ensure!(count(reply)? == expected, "{} is {}, not {expected}", key(index), render(reply));
+                let most = sent[index].load(SeqCst);
+                let expected = most - uncertain.get(&index).unwrap_or(&0)..=most;
+                ensure!(expected.contains(&count(reply)?), "{} is {}, not {expected:?}", key(index), render(reply));
             }
             Ok(())
         };
         cluster.wait_for("every counter to have its total", check).await?;
         let total: u64 = sent.iter().map(|sent| sent.load(SeqCst)).sum();
-        println!("all {total} increments count once; {} requests were refused", self.shared.refusals.load(SeqCst));
+        let (refusals, uncertain) = (self.shared.refusals.load(SeqCst), uncertain.values().sum::<u64>());
+        println!("all {total} increments count once; {refusals} requests were refused, and {uncertain} uncertain");
         Ok(())
     }
 }
@@ -120,6 +124,10 @@ async fn session(client: Client, shared: Arc<Shared>, per_second: u32) -> Result
             if ["TRYAGAIN", "LOADING", "NOREPLICA"].iter().any(|refusal| render(&reply).contains(refusal)) {
                 shared.sent[index].fetch_sub(is_write.into(), SeqCst);
                 shared.refusals.fetch_add(1, SeqCst);
+                continue;
+            }
+            if is_write && render(&reply).contains("UNCERTAIN") {
+                *shared.uncertain.lock().entry(index).or_default() += 1;
                 continue;
             }
             let value = count(&reply)?;

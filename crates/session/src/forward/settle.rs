@@ -20,7 +20,7 @@ use crate::work::Work;
 /// A wait for a peer lasts this many of its round trips more: a probe, a window of frames, and a probe again.
 const ROUND_TRIPS_PER_WAIT: u32 = 4;
 
-/// How long a core cell waits for a first link to the home that it prefers: a handshake between distant depots.
+/// How long a core cell waits for the home that it prefers to be linked and current: a handshake between depots.
 const BEST_HOME_WAIT: Duration = Duration::from_millis(300);
 
 impl Router {
@@ -127,9 +127,6 @@ impl Router {
         if route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves {
             return vec![Server::Here];
         }
-        if self.awaits_best_home(route, now) {
-            return Vec::new();
-        }
         let serves = |holder: &&Holder| match route.survey.sights.get(&holder.peer) {
             Some(sight) => sight.serves,
             None => holder.is_active && holder.is_home && !route.was_refused,
@@ -138,16 +135,21 @@ impl Router {
         // A write that only a field cell has may go dark with it, so that is the last resort.
         let needs_field = self.is_survey_complete(index, now) && !linked().filter(serves).any(|holder| holder.is_home);
         let holders = linked().filter(serves).filter(|holder| holder.is_home || needs_field);
+        let holders = holders.take(self.choice_count(route, now));
         let servers = holders.map(|holder| Server::Peer(holder.peer));
         servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
     }
 
-    /// A route keeps its server, so one that took whichever home was linked first would load the homes unevenly for good.
-    fn awaits_best_home(&self, route: &Route, now: Now) -> bool {
+    /// How many of the linked holders the route may choose from yet. It keeps its server, so if it took whichever was
+    /// linked or current first, the homes would be loaded unevenly for good.
+    fn choice_count(&self, route: &Route, now: Now) -> usize {
         let is_fresh = matches!(route.phase, Phase::Settling { since } if now.uptime < since + BEST_HOME_WAIT);
         let best = route.holders.first().filter(|best| best.is_active).map(|best| &self.peers[best.peer]);
-        let is_on_its_way = best.is_some_and(|peer| peer.link.is_none() && (peer.want.is_none() || peer.is_dialing(now.uptime)));
-        is_fresh && is_on_its_way && route.wish.is_none() && !self.executor.is_field()
+        match best.filter(|_| is_fresh && route.wish.is_none() && !self.executor.is_field()) {
+            Some(best) if best.link.is_some() => 1,
+            Some(best) if best.want.is_none() || best.is_dialing(now.uptime) => 0,
+            _ => usize::MAX,
+        }
     }
 
     /// Probes each linked holder that has no probe outstanding, if the last round is `interval` old.
