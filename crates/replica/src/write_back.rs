@@ -95,22 +95,28 @@ impl Replica {
 
     /// Writes back, flushes the store, and frees the segments that a restart no longer needs.
     pub fn trim_log(&self) -> Result<(), Refusal> {
-        let _trimming = self.trimming.lock();
-        self.write_back()?;
-        let lsn = self.stored.lock().lsn;
-        let trimmed = self.cache.backing.store.flush().and_then(|()| {
-            // As much as is written between two trims is kept for reuse.
-            self.segments.trim(lsn, self.config.log_trim_bytes * 2)
-        });
-        trimmed.map_err(|error| self.health.write_failed(error))?;
-        self.relieve(self.tail.lock());
-        Ok(())
+        // As much as is written between two trims is kept for reuse.
+        self.trim(self.config.log_trim_bytes * 2)
     }
 
     /// Trims the log and gives its spare space back, as suits a cell that has gone quiet.
     pub fn shrink_log(&self) -> Result<(), Refusal> {
-        self.trim_log()?;
-        self.segments.shrink().map_err(|error| self.health.write_failed(error))
+        self.write_back()?;
+        // On a full disk the segments that are there are worth more than their space.
+        if self.segments.device.has_room() {
+            self.segments.shrink(&self.log_writer).map_err(|error| self.health.write_failed(error))?;
+        }
+        self.trim(0)
+    }
+
+    fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
+        let _trimming = self.trimming.lock();
+        self.write_back()?;
+        let lsn = self.stored.lock().lsn;
+        let trimmed = self.cache.backing.store.flush().and_then(|()| self.segments.trim(lsn, spare_bytes_max));
+        trimmed.map_err(|error| self.health.write_failed(error))?;
+        self.relieve(self.tail.lock());
+        Ok(())
     }
 
     /// Makes a spare log segment if there is none, and finds out whether the disk is full.

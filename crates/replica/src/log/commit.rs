@@ -9,7 +9,7 @@ use crate::{Event, Refusal, Replica, StorageError};
 /// The state of the one caller that writes to the device.
 #[derive(Default)]
 pub(crate) struct LogWriter {
-    open: Option<Open>,
+    pub open: Option<Open>,
     /// A commit that found the disk full.
     waiting: Option<Commit>,
 }

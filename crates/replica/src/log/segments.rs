@@ -11,8 +11,12 @@ use cellmesh_crdt::probe;
 use parking_lot::Mutex;
 
 use super::block::Block;
+use super::commit::LogWriter;
 use super::{LogDevice, Lsn};
 use crate::{Config, StorageError};
+
+/// A quiet log keeps segments of up to this many times the least size.
+const SMALL_SEGMENT_FACTOR: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Segment {
@@ -75,16 +79,18 @@ impl Segments {
         let alignment_bytes = self.device.alignment_bytes();
         let bytes = block.padded_bytes(alignment_bytes);
         let overflows = open.as_ref().is_none_or(|open| open.offset + bytes > open.segment.bytes);
-        if open.is_none() {
-            self.prepare()?;
-        }
-        if overflows
-            && let Some(segment) = self.spares.lock().pop_front()
-            && let Some(filled) = open.replace(Open { segment, offset: 0 })
-        {
-            self.close(filled.segment);
-        }
-        let Open { segment, offset } = open.as_mut().expect("a spare was prepared");
+        let Open { segment, offset } = loop {
+            if overflows
+                && let Some(segment) = self.spares.lock().pop_front()
+                && let Some(filled) = open.replace(Open { segment, offset: 0 })
+            {
+                self.close(filled.segment);
+            }
+            match open {
+                Some(open) => break open,
+                None => self.prepare()?,
+            }
+        };
         self.device.write(segment.number, *offset, block.seal(segment.number, *offset, alignment_bytes))?;
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
@@ -139,14 +145,20 @@ impl Segments {
         self.device.list()?.into_iter().try_for_each(|(number, _)| self.device.remove(number))
     }
 
-    /// Deletes all spares but the next one, and starts again with small ones.
-    pub fn shrink(&self) -> Result<(), StorageError> {
+    /// Deletes the large spares and closes a large open segment, so that the log starts again with small ones.
+    pub fn shrink(&self, writer: &Mutex<LogWriter>) -> Result<(), StorageError> {
+        let is_small = |segment: &Segment| segment.bytes <= self.bytes_min * SMALL_SEGMENT_FACTOR;
         let mut next = self.next.lock();
         next.bytes = self.bytes_min;
         let mut spares = self.spares.lock();
-        let kept = spares.len().min(1);
+        let kept = spares.iter().take(1).filter(|spare| is_small(spare)).count();
         let surplus = spares.split_off(kept);
-        drop(spares);
-        surplus.iter().try_for_each(|segment| self.device.remove(segment.number))
+        drop((spares, next));
+        surplus.iter().try_for_each(|segment| self.device.remove(segment.number))?;
+        self.prepare()?;
+        if let Some(large) = writer.lock().open.take_if(|open| !is_small(&open.segment)) {
+            self.close(large.segment);
+        }
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::{Actor, Blob, Border, Dot, Position, RING};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, Lsn, Note, Refusal};
+use cellmesh_replica::{Access, Config, Lsn, Note, Refusal, Store, Table};
 
 use crate::support::{Cell, NOW, tiny};
 
@@ -170,4 +170,24 @@ fn the_median_halves_a_ranges_bytes() {
     let median = cell.median(Position(0)..=Position(u64::MAX)).unwrap().unwrap();
     assert_eq!(keys.iter().filter(|key| Position::of(key.as_bytes()) < median).count(), 50);
     assert_eq!(cell.median(Position::of_tag(b"empty")).unwrap(), None);
+}
+
+#[test]
+fn an_ended_actor_is_stored_once_however_many_ranges_there_are() {
+    const RUNS: u64 = 1000;
+    let disk = MemoryDisk::default();
+    for run in 1..=RUNS + 1 {
+        let replica = disk.open(tiny(), Actor(run.wrapping_mul(0x9e37_79b9_7f4a_7c15))).unwrap();
+        // Each run has other borders, and is killed without having raised its own entry.
+        let width = u64::MAX / (run + 1);
+        let last_of = |index| if index == run { u64::MAX } else { (index + 1) * width - 1 };
+        replica.set_served((0..=run).map(|index| Position(index * width)..=Position(last_of(index))).collect());
+        if run <= RUNS {
+            let key = run.to_string();
+            replica.execute(&[key.as_bytes()], Access::Write, NOW, |keys, _| keys[0].clear()).unwrap();
+        }
+        replica.trim_log().unwrap();
+    }
+    let meta_bytes = disk.approximate_bytes(Table::Meta, &b"m"[..]..&b"n"[..]);
+    assert!((8 * RUNS..12 * RUNS).contains(&meta_bytes), "{meta_bytes} bytes");
 }

@@ -58,6 +58,7 @@ enum Step {
     Remember,
     WriteBack,
     Trim,
+    Shrink,
     Raise,
     Crash(u64),
 }
@@ -75,6 +76,7 @@ fn step() -> impl Strategy<Value = (usize, Step)> {
         1 => Just(Step::Remember),
         5 => Just(Step::WriteBack),
         1 => Just(Step::Trim),
+        1 => Just(Step::Shrink),
         1 => Just(Step::Raise),
         1 => any::<u64>().prop_map(Step::Crash),
     ];
@@ -200,6 +202,7 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
         Step::Remember => this.remembered = (this.model.clone(), this.knowledge()),
         Step::WriteBack => _ = this.cell.write_back().expect("the store takes it"),
         Step::Trim => this.cell.prepare_log().and_then(|()| this.cell.trim_log()).expect("the log is trimmed"),
+        Step::Shrink => this.cell.shrink_log().expect("the log shrinks"),
         Step::Raise => this.cell.raise_own_entry().expect("the rise is logged"),
         Step::Crash(seed) => {
             this.cell.write_log().expect("the log syncs");

@@ -1,0 +1,169 @@
+"""Measures what a cell's storage costs: memory, disk, restart time, and latency on data far larger than memory.
+
+Run it as `python3 scripts/bench_storage.py idle`, `... memory`, `... space`, `... restart` or `... large`.
+Each cell gets four cores and the load gets the rest. `restart` needs 15 GB of disk, and `large` 60 GB.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from bench_serving import CELLMESH, CPUS, answers, free_port, pinned
+
+CORES = 4
+MIB = 1 << 20
+
+
+class Cell:
+    def __init__(self, folder: Path, port: int, cpus: list[int], memory: str) -> None:
+        self.folder, self.port = folder, port
+        self.command = pinned(cpus, CELLMESH, "serve", "--dir", folder, "--memory", memory, "--log", "error")
+        self.start()
+
+    def start(self) -> None:
+        self.process = subprocess.Popen(self.command)
+
+    def wait_until_serving(self) -> None:
+        while not answers(self.port):
+            if self.process.poll() is not None:
+                raise SystemExit(f"{self.folder} did not start")
+            time.sleep(0.01)
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+    def memory_mib(self, field: str) -> int:
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith(field)) >> 10
+
+    def cpu_seconds(self) -> float:
+        threads = Path(f"/proc/{self.process.pid}/task").glob("*/schedstat")
+        return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+
+    def disk_mib(self, part: str = "") -> int:
+        usage = subprocess.run(["du", "-sk", self.folder / "data" / part], capture_output=True, text=True)
+        return int(usage.stdout.split()[0]) >> 10
+
+
+@contextlib.contextmanager
+def cluster(count: int, memory: str) -> Iterator[list[Cell]]:
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        ports = [free_port() for _ in range(count)]
+        entry = '[[cell]]\nname = "c{}"\ntier = "core"\npeer = "127.0.0.1:{}"\nclient = "127.0.0.1:{}"\n'
+        file = Path(folder, "cluster.toml")
+        file.write_text("".join(entry.format(index, free_port(), port) for index, port in enumerate(ports)))
+        subprocess.check_output([CELLMESH, "provision", file, "--out", folder])
+        cells = []
+        for index, port in enumerate(ports):
+            cells.append(Cell(Path(folder, f"c{index}"), port, CPUS[index * CORES :][:CORES], memory))
+            stack.callback(cells[-1].kill)
+        for cell in cells:
+            cell.wait_until_serving()
+        yield cells
+
+
+def load(cells: list[Cell], *options: object) -> list[str]:
+    addresses = [word for cell in cells for word in ("--address", f"127.0.0.1:{cell.port}")]
+    return pinned(CPUS[len(cells) * CORES :], CELLMESH, "bench", "--json", *addresses, *options)
+
+
+def send_all(cell: Cell, commands: Iterator[bytes]) -> None:
+    """Sends inline commands that each have a reply of one line."""
+    with socket.create_connection(("127.0.0.1", cell.port)) as link, link.makefile("rb") as replies:
+        while batch := list(itertools.islice(commands, 1000)):
+            link.sendall(b"\r\n".join([*batch, b""]))
+            if refusals := [reply for _ in batch if (reply := replies.readline()).startswith(b"-")]:
+                raise SystemExit(refusals[0])
+
+
+def idle(_: argparse.Namespace) -> None:
+    with cluster(3, "1GiB") as cells:
+        time.sleep(15)
+        before = [cell.cpu_seconds() for cell in cells]
+        time.sleep(20)
+        for cell, earlier in zip(cells, before, strict=True):
+            share = (cell.cpu_seconds() - earlier) / 20
+            print(
+                f"idle: {cell.memory_mib('VmRSS')} MiB of memory, {cell.disk_mib()} MiB of disk, {share:.2%} of a core"
+            )
+
+
+def memory(options: argparse.Namespace) -> None:
+    for budget in ["256MiB", "1GiB"]:
+        peaks = []
+        for test, size in [("set", "4KiB"), ("hset", "256B"), ("sadd", "256B"), ("mix", "256B")]:
+            with cluster(1, budget) as cells:
+                sizes = ["--pipeline", 16, "--value-size", size, "--duration", f"{options.seconds or 15}s"]
+                subprocess.check_output(load(cells, "--tests", test, *sizes))
+                peaks.append(f"{test} {cells[0].memory_mib('VmHWM')}")
+        print(f"peak MiB with --memory {budget}:", ", ".join(peaks))
+
+
+def space(_: argparse.Namespace) -> None:
+    cases = [("keys", b"SET k%d %s", b"DEL k%d", 10**6, 100), ("members", b"HSET h %d %s", b"HDEL h %d", 10**6, 100)]
+    for name, write, remove, count, size in [*cases, ("large values", *cases[0][1:3], 200_000, 5000)]:
+        with cluster(1, "1GiB") as [cell]:
+            send_all(cell, (write % (index, os.urandom(size // 2).hex().encode()) for index in range(count)))
+            time.sleep(15)
+            full = cell.disk_mib("store")
+            send_all(cell, (remove % index for index in range(count)))
+            time.sleep(15)
+            print(
+                f"{count} {name}: store {full} MiB, after removal {cell.disk_mib('store')}, log {cell.disk_mib('log')}"
+            )
+
+
+def restart(options: argparse.Namespace) -> None:
+    with cluster(1, "1GiB") as cells:
+        [cell] = cells
+        while cell.disk_mib("store") < options.gib << 10:
+            for size in ["4KiB", "256B"]:
+                sizes = ["--value-size", size, "--keys", 10**7, "--skew", 0, "--pipeline", 16]
+                subprocess.check_output(load(cells, "--tests", "set", *sizes))
+        for test in ["set", "incr", "sadd", "mix"]:
+            sizes = ["--pipeline", 16, "--duration", "60s", *(["--keys", 10**7, "--skew", 0] if test != "mix" else [])]
+            writer = subprocess.Popen(
+                load(cells, "--tests", test, *sizes), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            )
+            time.sleep(12)
+            cell.kill()
+            writer.kill()
+            writer.wait()
+            stored, started = cell.disk_mib("store"), time.monotonic()
+            cell.start()
+            cell.wait_until_serving()
+            print(f"killed under {test} with {stored} MiB stored: serving after {time.monotonic() - started:.2f} s")
+
+
+def large(options: argparse.Namespace) -> None:
+    """Three homes, each with the clients of one core cell at peak, and so with twice as many replicated writes."""
+    with cluster(3, f"{options.gib * 1024 // 10}MiB") as cells:
+        sizes = ["--preload", f"{options.gib}GiB", "--rate", 3 * 37_500, "--duration", f"{options.seconds or 600}s"]
+        report = json.loads(subprocess.run(load(cells, "--tests", "mix", *sizes), stdout=subprocess.PIPE).stdout)
+        print(json.dumps(report))
+        for cell in cells:
+            print(f"peak memory {cell.memory_mib('VmHWM')} MiB, store {cell.disk_mib('store')} MiB")
+
+
+def main() -> None:
+    cases = {case.__name__: case for case in [idle, memory, space, restart, large]}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=cases)
+    parser.add_argument("--gib", type=int, default=10, help="how much data `restart` and `large` store")
+    parser.add_argument("--seconds", type=int, help="how long `memory` and `large` run each load")
+    options = parser.parse_args()
+    for case in options.cases:
+        cases[case](options)
+
+
+if __name__ == "__main__":
+    main()
