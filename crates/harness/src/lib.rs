@@ -15,7 +15,7 @@ mod wait;
 
 pub use cellmesh_resp::Reply;
 pub use client::{Client, Replies, Requests};
-pub use cluster::{CellPlan, Cluster, ClusterPlan, Remote, Tier};
+pub use cluster::{CellPlan, Cluster, ClusterPlan, Remote, Tier, unused_loopback};
 pub use command::Command;
 pub use findings::Findings;
 pub use mesh::{Location, Slot, Status};

@@ -1,18 +1,22 @@
 //! Disks that are old, cloned, empty, full or damaged.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_harness::{Cluster, Cut, Reply, ReplyExt, command, render};
+use cellmesh_harness::{Client, Cluster, Cut, Reply, ReplyExt, Shape, command, render, unused_loopback};
 use futures_util::FutureExt;
+use futures_util::future::join_all;
+use itertools::Itertools;
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 
 use crate::data::{Crates, noise, run_when_ready};
-use crate::{plan, start};
+use crate::{cellmesh, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restored_or_cloned_disk_loses_and_doubles_no_write() -> Result<()> {
@@ -58,6 +62,95 @@ async fn an_old_disk_catches_up_before_it_answers() -> Result<()> {
         assert_eq!(run_when_ready(&cluster, cell, "GET last").await?, cell);
     }
     Ok(())
+}
+
+/// Puts an old disk into `cell` while it can reach only `peer`, over a line of this shape, and checks its first answer.
+async fn restore_beside(cell: &str, peer: &str, shape: Shape) -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let old = cluster.back_up(cell).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.run(peer, "SET last new").await?;
+    cluster.wait_for_reply_everywhere("GET last", "new").await?;
+    cluster.wait_until_caught_up().await?;
+    for other in cluster.names().iter().filter(|other| *other != peer) {
+        cluster.relay.separate(cell, other, Cut::BlackHole);
+    }
+    cluster.relay.shape(cell, shape);
+    cluster.restore(cell, &old).await?;
+    let first_answer = run_when_ready(&cluster, cell, "GET last").await?;
+    ensure!(first_answer == "new", "{cell}, reaching only {peer}, answered {first_answer}");
+    Ok(())
+}
+
+async fn restore_beside_each(pairs: &[(&str, &str)], shape: Shape) -> Result<()> {
+    let results = join_all(pairs.iter().map(|(cell, peer)| restore_beside(cell, peer, shape))).await;
+    let failures: Vec<_> = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
+    ensure!(failures.is_empty(), "{}", failures.join("\n"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_catches_up_from_whichever_home_it_reaches() -> Result<()> {
+    let cores = ["core-1", "core-2", "core-3"];
+    let mut pairs: Vec<_> = cores.into_iter().chain(["field-1"]).cartesian_product(cores).collect();
+    pairs.retain(|(cell, peer)| cell != peer);
+    restore_beside_each(&pairs, Shape::default()).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_catches_up_over_the_slowest_link() -> Result<()> {
+    let shape = Shape { bytes_per_second: Some(50e3), round_trip: Duration::from_millis(800) };
+    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], shape).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clones_that_run_side_by_side_both_deliver_their_writes() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.run("field-1", "INCRBY stock 1").await?;
+    let copy = cluster.back_up("field-1").await?;
+    let twin = tempfile::tempdir()?;
+    let mut settings = fs::read_to_string(cluster.folder("field-1").join("cell.toml"))?;
+    let address = cluster.address("field-1")?;
+    let twin_address = SocketAddr::new(unused_loopback(), address.port());
+    settings = settings.replace(&address.ip().to_string(), &twin_address.ip().to_string());
+    for file in fs::read_dir(cluster.folder("field-1"))?.flatten().filter(|file| file.path().is_file()) {
+        fs::copy(file.path(), twin.path().join(file.file_name()))?;
+    }
+    fs::write(twin.path().join("cell.toml"), settings)?;
+    fs::rename(copy, twin.path().join("data"))?;
+    let mut serve = cellmesh();
+    serve.args(["serve", "--threads=2", "--stop-with-stdin", "--dir"]).arg(twin.path());
+    let _twin = serve.stdin(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+
+    for _ in 0..10 {
+        let at_twin = || async { Client::connect(twin_address, None).await?.run("INCRBY stock 100").await };
+        cluster.wait_for("the clone to take a write", at_twin).await?;
+        run_when_ready(&cluster, "field-1", "INCRBY stock 10").await?;
+    }
+    cluster.wait_for_reply("core-1", "GET stock", "1101").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_core_disk_but_one_is_lost_at_once() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let crates = Crates { count: 200, size_bytes: 100 };
+    crates.write(&cluster, "core-1").await?;
+    crates.wait_for_all(&cluster, "core-3").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "INCR stock").await?;
+    for cell in ["core-1", "core-2"] {
+        cluster.kill(cell).await?;
+        cluster.wipe(cell)?;
+    }
+    for cell in ["core-1", "core-2"] {
+        cluster.serve(cell).await?;
+        assert_eq!(run_when_ready(&cluster, cell, &format!("EXISTS {}", Crates::key(7))).await?, "1");
+    }
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    cluster.kill("core-3").await?;
+    crates.wait_for_all(&cluster, "core-1").await?;
+    cluster.wait_for_reply_everywhere("GET stock", "1").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

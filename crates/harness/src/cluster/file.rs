@@ -11,7 +11,7 @@ use crate::Relay;
 
 /// A random address of 127.0.0.0/8. With an address to itself, a cell finds its ports still free when it restarts,
 /// whatever else runs on the machine.
-pub(crate) fn unused_loopback() -> IpAddr {
+pub fn unused_loopback() -> IpAddr {
     IpAddr::from([127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)])
 }
 

@@ -18,7 +18,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use self::file::ClusterFile;
-pub(crate) use self::file::unused_loopback;
+pub use self::file::unused_loopback;
 pub use self::plan::{CellPlan, ClusterPlan, Tier};
 use self::processes::Processes;
 pub use self::remote::Remote;
