@@ -183,7 +183,7 @@ impl<'a> Entry<'a> {
     }
 
     fn shows(&mut self, kind: Kind) -> bool {
-        if kind.is_collection() { index::has_members(self.shown(), kind) } else { self.has_unit(&[kind.tag()]) }
+        if kind.is_collection() { index::count_up_to(self.shown(), kind, 1) > 0 } else { self.has_unit(&[kind.tag()]) }
     }
 
     fn finish(&mut self) {

@@ -45,8 +45,7 @@ pub(super) fn pop(entry: &mut Entry, args: Args) -> Outcome {
 /// Up to `count` different members or, if it is negative, exactly that many with repeats.
 fn draw(entry: &mut Entry, kind: Kind, count: i64) -> Outcome<Vec<Blob>> {
     entry.expect(kind)?;
-    let size = index::count(entry.shown(), kind);
-    if size == 0 {
+    if !entry.exists() {
         return Ok(Vec::new());
     }
     // Seeded from what the cell passes in, so that a simulation repeats.
@@ -54,10 +53,11 @@ fn draw(entry: &mut Entry, kind: Kind, count: i64) -> Outcome<Vec<Blob>> {
     let draws = &mut index::of(entry.shown()).draws;
     *draws += 1;
     let mut random = SmallRng::seed_from_u64(seed ^ *draws);
+    let order = index::by_hash(entry.shown(), kind);
+    let size = order.len();
     let ranks = match usize::try_from(count) {
         Ok(count) => seq::index::sample(&mut random, size, count.min(size)).into_vec(),
         Err(_) => (count..0).map(|_| random.random_range(0..size)).collect(),
     };
-    let order = index::by_hash(entry.shown(), kind);
     Ok(ranks.into_iter().flat_map(|rank| order.range(rank..rank + 1)).map(|item| item.member.clone()).collect())
 }

@@ -22,7 +22,7 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let cursor = str::from_utf8(args[0]).ok().and_then(|text| text.parse().ok());
     let cursor = cursor.ok_or(Failure::new("ERR invalid cursor"))?;
     entry.expect(kind)?;
-    let size = index::count(entry.shown(), kind);
+    let size = index::count_up_to(entry.shown(), kind, ONE_PAGE_MEMBERS_MAX + 1);
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
     let mut describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);

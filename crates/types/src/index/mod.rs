@@ -86,20 +86,17 @@ pub(crate) fn count(key: &mut dyn Key, kind: Kind) -> usize {
     })
 }
 
-/// Whether any member of this type shows. Unlike [`count`], it need not read a large collection.
-pub(crate) fn has_members(key: &mut dyn Key, kind: Kind) -> bool {
+/// How many members of this type show, up to a limit. Unlike [`count`], it need not read a large collection.
+pub(crate) fn count_up_to(key: &mut dyn Key, kind: Kind, limit: usize) -> usize {
     if let Some(count) = existing(key).and_then(|indexes| indexes.count(kind)) {
-        return count > 0;
+        return count.min(limit);
     }
-    let (closings, mut skipped) = (key.closings(), 0);
+    let (closings, mut found, mut skipped) = (key.closings(), 0, 0);
     let has_stopped = scan_prefix(key, &[kind.tag()], |unit| {
-        if value::is_visible(unit, &closings) {
-            return ControlFlow::Break(());
-        }
-        skipped += 1;
-        if skipped < SKIPPED_UNITS_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        *(if value::is_visible(unit, &closings) { &mut found } else { &mut skipped }) += 1;
+        if found < limit && skipped < SKIPPED_UNITS_MAX { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
-    if skipped < SKIPPED_UNITS_MAX { has_stopped } else { count(key, kind) > 0 }
+    if has_stopped && found == limit { limit } else { count(key, kind).min(limit) }
 }
 
 /// A ranked list in order of rank.
@@ -137,7 +134,8 @@ fn order<T: Placing>(
 impl Indexes {
     /// How many members of this type show, if they have been counted.
     pub(crate) fn count(&self, kind: Kind) -> Option<usize> {
-        self.counts[kind.ordinal()]
+        let in_order = || self.by_hash.as_ref().filter(|order| order.kind == kind).map(|order| order.tree.len());
+        self.counts[kind.ordinal()].or_else(in_order)
     }
 
     /// The count that this unit adds to, if it shows and that count is kept.

@@ -26,9 +26,9 @@ pub(super) struct Order<T> {
 
 impl<T: Placing> Order<T> {
     pub(super) fn read(key: &mut dyn Key, kind: Kind) -> Box<Self> {
-        let (closings, mut tree) = (key.closings(), RankTree::default());
-        for_each_unit(key, &[kind.tag()], |unit| T::of(unit, &closings).into_iter().for_each(|item| tree.insert(item)));
-        Box::new(Self { kind, tree, before: None })
+        let (closings, mut items) = (key.closings(), Vec::new());
+        for_each_unit(key, &[kind.tag()], |unit| items.extend(T::of(unit, &closings)));
+        Box::new(Self { kind, tree: RankTree::new(items), before: None })
     }
 
     pub(super) fn before_change(&mut self, unit: &Unit, closings: &[Closing]) {

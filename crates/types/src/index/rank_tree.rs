@@ -28,13 +28,19 @@ struct Branch<T> {
     children: Vec<Node<T>>,
 }
 
-impl<T> Default for RankTree<T> {
-    fn default() -> Self {
-        Self { root: Node::Leaf(Vec::new()), length: 0 }
-    }
-}
-
 impl<T: Ord + Clone> RankTree<T> {
+    /// Sorts items that all differ, and builds the tree from its leaves up with room left in every node.
+    pub(crate) fn new(mut items: Vec<T>) -> Self {
+        items.sort_unstable();
+        let length = items.len();
+        let mut level: Vec<(T, Node<T>)> =
+            groups(items, LEAF_ITEMS_MAX * 3 / 4).map(|leaf| (leaf[0].clone(), Node::Leaf(leaf))).collect();
+        while level.len() > 1 {
+            level = groups(level, BRANCH_CHILDREN_MAX * 3 / 4).map(Branch::over).collect();
+        }
+        Self { root: level.pop().map_or(Node::Leaf(Vec::new()), |(_, root)| root), length }
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.length
     }
@@ -173,6 +179,13 @@ impl<T: Ord + Clone> Node<T> {
 }
 
 impl<T: Ord + Clone> Branch<T> {
+    /// A branch over some nodes, each given with its least item, and its own least item.
+    fn over(nodes: Vec<(T, Node<T>)>) -> (T, Node<T>) {
+        let (mut borders, children): (Vec<_>, Vec<_>) = nodes.into_iter().unzip();
+        let counts = children.iter().map(Node::count).collect();
+        (borders.remove(0), Node::Branch(Box::new(Self { borders, counts, children })))
+    }
+
     /// Takes in the half that a child split off, if it did.
     fn adopt(&mut self, child: usize, upper_half: Option<(T, Node<T>)>) {
         let Some((border, upper)) = upper_half else { return };
@@ -201,6 +214,11 @@ impl<T: Ord + Clone> Branch<T> {
     }
 }
 
+fn groups<T>(items: Vec<T>, size: usize) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.into_iter();
+    std::iter::from_fn(move || Some(Vec::from_iter(items.by_ref().take(size))).filter(|group| !group.is_empty()))
+}
+
 /// How many items `is_before` holds for. Unlike a binary search's, these reads do not wait on one another, so in a
 /// large tree their cache misses overlap.
 fn search<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
@@ -221,7 +239,8 @@ mod tests {
     #[test]
     fn it_agrees_with_a_plain_sorted_set_while_it_grows_and_shrinks() {
         let mut random = StdRng::seed_from_u64(1);
-        let (mut tree, mut model) = (RankTree::default(), BTreeSet::new());
+        let mut model: BTreeSet<_> = (0..2_305).map(|item| item * 7).collect();
+        let mut tree = RankTree::new(model.iter().rev().copied().collect());
         for (step, share_of_inserts) in
             [0.9, 0.5, 0.0].into_iter().flat_map(|share| std::iter::repeat_n(share, 200_000)).enumerate()
         {
