@@ -1,0 +1,59 @@
+# What a deadline covers
+
+## Problem
+
+`EXPIRE` ‖ a write must end like `DEL` ‖ that write, but only later, and only if no longer life turns up. So at the
+deadline every cell must be able to tell, for each version, whether the setter had seen it or its writer knew of the
+deadline. The starting design says that writes under a deadline "name it", and does not say what happens to counters.
+The executable model leaves expiry out, so all of this was reasoned first and then tested with random histories.
+
+## What the setter saw
+
+Sizes are counted, not measured.
+
+| option | bytes in a deadline | work for `EXPIRE` |
+| --- | --- | --- |
+| the cell's whole knowledge | about 12 for each actor that ever wrote the range: over 3 KB with 280 cells | none |
+| rewrite every member with the deadline | none | the whole key, and it would beat concurrent removals |
+| the highest dot of each other actor found in the key (chosen) | none for a key that one actor wrote, then 12 each | one pass, then kept as an index |
+
+## Writes under the deadline
+
+1. **A tag in every payload**, as designed. Every type, JSON included, would have to carry and skip it.
+2. **One note for each writer, written once**: "my writes from this dot on are under that deadline". It costs nothing
+   more for later writes, but it is open-ended. Say B's key expires and B writes it afresh, which deletes the note. If a
+   frame is cut inside the key, a peer can hold B's new write beside the old note. It hides that write, and its own next
+   write deletes it for good. Rejected on that counterexample.
+3. **A closed stretch of dots for each writer, rewritten with each write** (chosen; the code calls it a claim). It never
+   covers a dot that was not really written under the deadline. No type knows about it. It costs one more small item on
+   each write to a key that has a deadline.
+
+## Counters
+
+Dots alone give wrong answers, because a run is rewritten in place.
+
+- The counter is 10, all from B. A sets a deadline while B adds 3. The run's new dot is not covered, so all 13 would
+  outlive the deadline, where `DEL` leaves 3. So `EXPIRE` leaves a *mark* on each other actor's run, which becomes a cut
+  at the deadline. An index of the runs that have passed their marks keeps a repeated `EXPIRE` from reading the key.
+- B then hears of the deadline and adds 500. Extending the run would put it under B's claim, and the 3 would be lost. So
+  a writer extends only a run that is already covered, and otherwise starts another.
+
+## Deadlines that cover nothing
+
+`DEL` ‖ `EXPIRE` leaves a deadline on a key that does not exist, and the next `SADD` would have fallen under it. A
+deadline that would take nothing that shows is therefore void, and the next write removes it. The first version of that
+rule had a hole: a deadline that arrives ahead of its key's members, in a frame that was cut, also covers nothing yet.
+The rule now applies only once the cell's knowledge of the whole key has the deadline's dot.
+
+## Deleting only when something is written
+
+The first write to an expired key deletes what is covered, and that deletion beats a longer life at a dark cell. So it
+is put off until a command really changes something. `SREM` of a missing member or a refused `SET XX` leaves the key
+alone. For the same reason `EXPIRE k 0` sets a deadline and does not delete.
+
+## Known limits
+
+- If a cell writes to an expired key while it holds only a part of it, in the middle of a catch-up, the members that
+  arrive afterwards were not seen by that deletion, and live on without a deadline.
+- A write made under a deadline in the dark is concurrent with another cell's deletion of the expired key, so it comes
+  back after the merge, as it would after a `DEL`.
