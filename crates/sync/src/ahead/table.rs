@@ -59,11 +59,13 @@ struct Source {
 
 impl Source {
     /// What a sender no longer has pending may still be on its way, so an announcement outlasts its successor.
+    /// Only its own spans do: those that it passed on would go round a cycle of links for a long time.
     fn forget_announcements(&mut self, replaced_before: Duration) {
         while self.announcements.get(1).is_some_and(|(arrived_at, _)| *arrived_at < replaced_before) {
             self.announcements.pop_front();
         }
-        self.pending = union(self.announcements.iter().flat_map(|(_, pending)| pending.clone()));
+        let own = self.announcements.iter().flat_map(|(_, pending)| pending.clone()).filter(|(_, hops)| *hops == 0);
+        self.pending = union(own.chain(self.announcements.back().into_iter().flat_map(|(_, latest)| latest.clone())));
     }
 }
 
