@@ -1,5 +1,6 @@
 //! A replica on real files.
 
 mod damage;
+mod formats;
 mod reopen;
 mod support;

@@ -1,0 +1,34 @@
+# Damage is a drop, followed by a join
+
+## Problem
+
+A checksum can fail in the middle of a command that has already changed its key, and commands cannot be undone. The
+knowledge over a damaged block also says that its dots were seen. If their rows simply vanished, every sweep would tell
+the other replicas that they were removed, and the damage would spread as deletions.
+
+## Options
+
+None of the first three was built.
+
+| option | why not |
+| --- | --- |
+| Refuse the damaged keys and go on | RocksDB stops taking writes once a compaction meets the block, so the cell stops anyway, at a random later time. |
+| Wipe the cell | It loses every unsent write, which on a dark ship is three days of work, for one flipped bit. |
+| Delete the damaged file in place | Older versions of its rows come back from lower levels, and a fresh file spans the whole ring. |
+| Copy what can be read, and drop the rest (chosen) | It needs room for a copy, and time. |
+
+## Decision
+
+The cell stops answering and starts again in place. The salvage finds the ends of each unreadable stretch by doubling and
+halving a seek. Those positions are dropped, knowledge and all, by the same log entry that ends a move. Their map ranges
+then wait for a home to vouch, like a join. No new protocol was needed. In the tests one flipped bit in a store of 5,500
+keys costs under 100 keys, or one key if it hits a blob.
+
+In the log, a bad block with a sound one after it cannot be a torn end, since each block is synced before the next is
+written. The state before it is exactly an old copy of the disk, which the design already handles.
+
+## Not done
+
+The entries after a damaged log block are given up. They could be replayed for all positions that the lost block did not
+touch, if each block listed the positions of the one before. That costs about 9 bytes on an 80-byte entry for every
+write, to help only when a crash and damage meet in the last seconds of log, so it was left out.
