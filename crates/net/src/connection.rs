@@ -72,9 +72,16 @@ impl Connection {
                 biased;
                 result = poll_fn(|context| self.poll_io(context)) => result.map_err(|error| self.explain(error))?,
                 () = link.changed() => {}
-                () = &mut timer => {}
+                () = &mut timer => self.release_buffers(),
                 Ok(()) = wants.changed() => {}
             }
+        }
+    }
+
+    /// A core cell has dozens of links, most of them idle. A busy one grows its buffers again at little cost.
+    fn release_buffers(&mut self) {
+        for buffer in [&mut self.input, &mut self.output].into_iter().filter(|buffer| buffer.is_empty()) {
+            *buffer = BytesMut::new();
         }
     }
 
