@@ -106,6 +106,18 @@ impl Reply {
         }
     }
 
+    /// About how long it is on the wire. Bulk strings share their memory, so that can be far more than it takes here.
+    #[inline]
+    pub fn wire_bytes(&self) -> usize {
+        const FRAMING_BYTES: usize = 8;
+        let content_bytes = match self {
+            Self::Array(elements) | Self::Set(elements) | Self::Push(elements) => elements.iter().map(Self::wire_bytes).sum(),
+            Self::Map(pairs) | Self::Pairs(pairs) => pairs.iter().map(|(first, second)| first.wire_bytes() + second.wire_bytes()).sum(),
+            other => other.as_bytes().map_or(0, <[u8]>::len),
+        };
+        content_bytes + FRAMING_BYTES
+    }
+
     /// Appends the reply's bytes to `out`.
     pub fn write(&self, protocol: Protocol, out: &mut Vec<u8>) {
         use Protocol::{Resp2, Resp3};

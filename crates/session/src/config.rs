@@ -11,6 +11,8 @@ pub struct Config {
     pub request: RequestLimits,
     /// The size of a request before `AUTH`, so that a stranger cannot make the cell buffer much.
     pub anonymous_request: RequestLimits,
+    /// The size of one reply.
+    pub reply_bytes_max: usize,
     /// The length of a key.
     pub key_bytes_max: usize,
     /// Connections at once.
@@ -23,6 +25,8 @@ pub struct Config {
     pub buffered_bytes_free: usize,
     /// Commands that one connection runs before the others get a turn.
     pub commands_per_poll_max: usize,
+    /// Answers that a home puts in one message. Short ones let both cells work at the same time.
+    pub answers_per_message_max: usize,
     /// Commands of one connection that wait for other cells. The rest of its pipeline waits in its buffer.
     pub awaited_replies_max: usize,
     /// Channels and patterns of one connection.
@@ -72,12 +76,14 @@ impl Default for Config {
         Self {
             request: RequestLimits::default(),
             anonymous_request,
+            reply_bytes_max: 256 << 20,
             key_bytes_max: 64 << 10,
             connections_max: 10_000,
             output_bytes_max: 256 << 10,
             buffered_bytes_max: 512 << 20,
             buffered_bytes_free: 64 << 10,
             commands_per_poll_max: 1024,
+            answers_per_message_max: 128,
             awaited_replies_max: 1024,
             subscriptions_max: 10_000,
             notification_bytes_max: 32 << 20,

@@ -11,7 +11,7 @@ use cellmesh_sync::ReadAhead;
 use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 
-use crate::forward::{Answers, Router};
+use crate::forward::{Answers, LockedRouter, Router};
 use crate::notify::Notifier;
 use crate::work::Executor;
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
@@ -38,7 +38,7 @@ pub struct Setup {
 pub struct Service {
     pub(crate) config: Config,
     pub(crate) executor: Arc<Executor>,
-    pub(crate) router: Mutex<Router>,
+    router: Mutex<Router>,
     pub(crate) notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
 }
@@ -65,9 +65,13 @@ impl Service {
         Ok(Arc::new(Self { config, executor, router, notifier: Mutex::default(), counts: Counts::default() }))
     }
 
+    pub(crate) fn router(&self) -> LockedRouter<'_> {
+        LockedRouter::new(&self.router)
+    }
+
     /// Follows a new map, or a change in what the replica serves.
     pub fn handle_view(&self, view: Arc<View>, now: Now) {
-        let mut router = self.router.lock();
+        let mut router = self.router();
         let old = self.executor.view.swap(view.clone());
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
@@ -77,28 +81,31 @@ impl Service {
 
     /// A link came up.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
-        self.router.lock().handle_link_up(link, now);
+        self.router().handle_link_up(link, now);
     }
 
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
-        self.router.lock().handle_link_down(peer, now);
+        self.router().handle_link_down(peer, now);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
-        self.router.lock().handle_link_stall(peer, is_stalled, now);
+        self.router().handle_link_stall(peer, is_stalled, now);
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
     pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
-        let answers = Answers::decode(message)?;
-        self.router.lock().handle_answers(peer, answers, now)
+        let mut answers = Answers::decode(message)?;
+        // The guard goes first, so the answered requests are freed outside the lock.
+        let result = self.router().handle_answers(peer, &mut answers, now);
+        drop(answers);
+        result
     }
 
     /// Runs the timers of forwarding, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        self.router.lock().poll(waker, now)
+        self.router().poll(waker, now)
     }
 
     /// Tells subscribers of new history. While it returns true, call it again whenever the replica has published.

@@ -143,11 +143,15 @@ impl EventLoop {
             self.wait(&mut events);
             self.gather(&events);
             std::mem::swap(&mut round, &mut self.due);
+            let mut synced = self.release_synced();
             for key in round.drain(..) {
                 let now = self.clock.now();
                 self.attend(key, |client| client.take_turn(&mut buffer, now));
+                // Clients that are answered now send their next writes in time for the next sync.
+                if self.replica.synced() > synced {
+                    synced = self.release_synced();
+                }
             }
-            self.release_synced();
         }
     }
 
@@ -218,10 +222,8 @@ impl EventLoop {
         }
     }
 
-    fn release_synced(&mut self) {
-        if self.unsynced.is_empty() {
-            return;
-        }
+    /// Sends the replies that no longer wait for the log, and returns how far that was synced.
+    fn release_synced(&mut self) -> Lsn {
         // In this order, nothing that was synced before the disk failed is held back.
         let (has_stopped, synced) = (has_stopped(&self.replica), self.replica.synced());
         let released: Vec<_> = self.unsynced.extract_if(.., |(_, lsn)| *lsn <= synced || has_stopped).collect();
@@ -230,6 +232,7 @@ impl EventLoop {
             // Whether the write was saved is unknown, which a broken connection says.
             self.attend(key, |_| if lsn <= synced { Ok(()) } else { Err(ErrorKind::Other.into()) });
         }
+        synced
     }
 
     /// Works on a client, sends what it has, and files it under what it waits for.

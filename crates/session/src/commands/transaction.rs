@@ -69,7 +69,8 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
-    if !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
+    let has_room = session.is_local(&transaction.positions) || session.replies.has_room_for_read();
+    if !has_room || !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
         session.transaction = Some(transaction);
         return Ok(Next::Later);
     }

@@ -80,7 +80,7 @@ fn by_range(port: &Port, unconfirmed: &Unconfirmed) -> Vec<Followed> {
         let span = written.hull.span();
         // The writer's entry rose only in the ranges that it wrote to, and no other cell can get further than it.
         let all_up_to_dot = vec![(span.clone(), Vector::from_iter([written.dot]))].into();
-        let writes = port.service.router.lock().answered_by(&written.writer, &span, &all_up_to_dot);
+        let writes = port.service.router().answered_by(&written.writer, &span, &all_up_to_dot);
         for range in view.map.iter().flat_map(|map| map.ranges_in(written.hull)) {
             let writes = writes.within(&range.span());
             if writes.iter().next().is_some() {

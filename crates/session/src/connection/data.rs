@@ -58,6 +58,9 @@ impl Session {
                 Err(refusal) => return Reply::from(Failure::from(refusal)).into(),
             }
         }
+        if !command.is_write && !self.replies.has_room_for_read() {
+            return Next::Later;
+        }
         if !self.is_one_range(&positions) {
             if let Some(split) = Split::of(command, args, &self.table) {
                 return self.run_split(split, command.is_write, now);
@@ -118,7 +121,8 @@ impl Session {
         let args: Vec<Blob> = args.iter().map(|&arg| arg.into()).collect();
         self.task(async move |port| {
             let copies: Vec<KeyCopy> = port.run_all(jobs).await.into_iter().map(Outcome::into_value).try_collect()?;
-            Ok(command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies).into())
+            let (reply, executor) = (command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies), &port.service.executor);
+            Ok(if reply.wire_bytes() > executor.config.reply_bytes_max { executor.oversized(false) } else { reply }.into())
         })
     }
 }

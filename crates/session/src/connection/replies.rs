@@ -11,6 +11,8 @@ use super::IDLE_BUFFER_BYTES_MAX;
 use super::split::Join;
 use crate::forward::Failure;
 
+const FIRST_READ_WINDOW: usize = 4;
+
 pub(super) type Part = Result<Blob, Failure>;
 
 pub(crate) struct Replies {
@@ -30,6 +32,9 @@ pub(crate) struct Replies {
     first_awaited: u64,
     /// The bytes inside `awaited`.
     held_bytes: usize,
+    /// How many replies may be awaited when a read is forwarded. A reply cannot be refused once it is asked for, so this
+    /// starts small, grows with each one that comes, and shrinks to suit a large one.
+    read_window: usize,
 }
 
 struct Awaited {
@@ -56,6 +61,7 @@ impl Replies {
             awaited,
             first_awaited: 0,
             held_bytes: 0,
+            read_window: FIRST_READ_WINDOW,
         }
     }
 
@@ -104,6 +110,7 @@ impl Replies {
     pub fn fill(&mut self, number: u64, index: usize, part: Part) {
         let awaited = &mut self.awaited[(number - self.first_awaited) as usize];
         let part_bytes = part.as_ref().map_or(0, |reply| reply.len());
+        self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (part_bytes + 1)).max(1);
         awaited.parts[index] = Some(part);
         awaited.missing_count -= 1;
         awaited.held_bytes += part_bytes;
@@ -150,6 +157,10 @@ impl Replies {
 
     pub fn awaited_lsn(&self) -> Option<Lsn> {
         self.gates.front().map(|(_, lsn)| *lsn)
+    }
+
+    pub fn has_room_for_read(&self) -> bool {
+        self.awaited.len() < self.read_window
     }
 
     pub fn awaited_count(&self) -> usize {

@@ -21,7 +21,7 @@ use super::writes::Writes;
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
-use crate::forward::{Failure, Goal, Job, Outcome, SessionId, Table, Ticket};
+use crate::forward::{Failure, Goal, Job, Mailbox, Outcome, SessionId, Table, Ticket};
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -65,10 +65,10 @@ pub(crate) struct Session {
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
-    outbox: Vec<(Ticket, Job)>,
-    outcomes: Vec<(Ticket, Outcome)>,
+    outbox: Vec<(Ticket, Box<Job>)>,
+    /// It exists once the router knows the session.
+    mailbox: Option<Arc<Mailbox>>,
     outstanding_count: usize,
-    is_known_to_router: bool,
     is_closing: bool,
 }
 
@@ -94,9 +94,8 @@ impl Session {
             task: None,
             task_step: 0,
             outbox: Vec::new(),
-            outcomes: Vec::new(),
+            mailbox: None,
             outstanding_count: 0,
-            is_known_to_router: false,
             is_closing: false,
             service,
         }
@@ -148,12 +147,10 @@ impl Session {
     pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
         self.wake_at = None;
         self.ahead.waker = self.service.executor.ahead.is_active().then(|| waker.clone());
-        if !self.is_settled() {
-            let mut outcomes = std::mem::take(&mut self.outcomes);
-            self.service.router.lock().collect(self.id, &mut outcomes);
+        if let Some(mailbox) = self.mailbox.as_ref().filter(|_| !self.is_settled()) {
+            let outcomes = mailbox.collect(waker);
             self.outstanding_count -= outcomes.len();
-            outcomes.drain(..).for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
-            self.outcomes = outcomes;
+            outcomes.into_iter().for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
         }
         let latest = self.service.executor.table.load();
         self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
@@ -174,12 +171,16 @@ impl Session {
         }
         self.collect_messages(waker);
         if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
-            self.service.router.lock().handle_late_answers(&self.table, now);
+            self.service.router().handle_late_answers(&self.table, now);
         }
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
-            self.is_known_to_router = true;
+            let mailbox = self.mailbox.get_or_insert_default();
+            if self.outstanding_count == self.outbox.len() {
+                // Nothing can have come yet. This only leaves the waker.
+                mailbox.collect(waker);
+            }
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
-            self.service.router.lock().submit((self.id, user, self.protocol), self.outbox.drain(..), waker, now);
+            self.service.router().submit((self.id, user, self.protocol), self.outbox.drain(..), mailbox, now);
         }
         self.replies.end_batch();
         self.wake_at
@@ -287,7 +288,7 @@ impl Session {
             _ => {}
         }
         self.outstanding_count += 1;
-        self.outbox.push((ticket, job));
+        self.outbox.push((ticket, Box::new(job)));
     }
 
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
@@ -308,8 +309,8 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         self.drop_subscriptions();
-        if self.is_known_to_router {
-            self.service.router.lock().close(self.id);
+        if self.mailbox.is_some() {
+            self.service.router().close(self.id);
         }
     }
 }

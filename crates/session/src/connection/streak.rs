@@ -61,7 +61,10 @@ impl Session {
             self.writes.note(&executor.cell, dot, Stretch { start: position, end: position }, &self.table);
         }
         self.replies.depend_on(executed.lsn);
-        executed.value.iter().for_each(|reply| self.replies.push(reply, self.protocol));
+        for reply in executed.value {
+            let is_oversized = reply.wire_bytes() > executor.config.reply_bytes_max;
+            self.replies.push(&if is_oversized { executor.oversized(true) } else { reply }, self.protocol);
+        }
         self.streak.is_likely = true;
         Some((calls.len(), used))
     }

@@ -71,7 +71,7 @@ impl Home {
         while self.outgoing_bytes < config.output_bytes_max * 4
             && let Some(ask) = self.asks.pop_front()
         {
-            if batch.reply_bytes >= config.output_bytes_max || batch.answers.len() >= config.commands_per_poll_max {
+            if batch.reply_bytes >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
                 wake_at = Some(now.uptime);
             } else if !self.run(&ask, &mut batch, now) {
                 wake_at = Some(now.uptime + config.tick);

@@ -30,11 +30,15 @@ pub struct Transmits {
 }
 
 /// The answers of one message, decoded before the router is locked.
-pub(crate) struct Answers(Vec<Item>);
+pub(crate) struct Answers {
+    items: Vec<Item>,
+    /// The requests that they ended, to be freed after it is unlocked.
+    ended: Vec<Request>,
+}
 
 impl Answers {
     pub fn decode(message: &[u8]) -> Result<Self, WireError> {
-        wire::read(message).map(Self)
+        wire::read(message).map(|items| Self { ended: Vec::with_capacity(items.len()), items })
     }
 }
 
@@ -107,10 +111,10 @@ impl Router {
         self.advance_all(now);
     }
 
-    pub fn handle_answers(&mut self, cell: &CellId, answers: Answers, now: Now) -> Result<(), WireError> {
+    pub fn handle_answers(&mut self, cell: &CellId, answers: &mut Answers, now: Now) -> Result<(), WireError> {
         let peer = self.peer_index(cell);
         let mut affected = BTreeSet::new();
-        for item in answers.0 {
+        for item in answers.items.drain(..) {
             let (number, answer) = match item {
                 Item::Answer(number, answer) => (number, answer),
                 Item::Report(report) => {
@@ -120,7 +124,7 @@ impl Router {
             };
             let Some(link) = self.peers[peer].link.as_mut().filter(|link| !link.is_abandoned(number)) else { continue };
             match (link.take(number).ok_or(WireError::Unasked)?, answer) {
-                (Sent::Request(request), answer) => self.handle_reply(request, answer, peer, &mut affected)?,
+                (Sent::Request(request), answer) => answers.ended.extend(self.handle_reply(request, answer, peer, &mut affected)?),
                 (Sent::Probe { start, epoch }, Answer::Probed(sight)) => {
                     let index = self.route_at(start);
                     let route = &mut self.routes[index];
@@ -141,13 +145,14 @@ impl Router {
         Ok(())
     }
 
+    /// Returns the request, unless it has to be sent again.
     fn handle_reply(
         &mut self,
         request: Request,
         answer: Answer,
         peer: PeerIndex,
         affected: &mut BTreeSet<usize>,
-    ) -> Result<(), WireError> {
+    ) -> Result<Option<Request>, WireError> {
         let is_direct = matches!(request.job.goal, Goal::Ask(_));
         for index in self.routes_of(&request.job) {
             let route = &mut self.routes[index];
@@ -172,6 +177,7 @@ impl Router {
             Answer::NotServed if !is_direct => {
                 probe!("session: a home refuses a forwarded request");
                 self.park(request);
+                return Ok(None);
             }
             Answer::NotServed => self.fail(&request, Failure::Loading),
             Answer::Probed(_) => {
@@ -179,7 +185,7 @@ impl Router {
                 return Err(WireError::Unasked);
             }
         }
-        Ok(())
+        Ok(Some(request))
     }
 
     /// Counts a request as no longer in flight.

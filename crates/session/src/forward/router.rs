@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::ledger::{Generation, Trail};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
-use super::{Failure, Goal, Job, Outcome, STREAMS, Table, Ticket};
+use super::{Failure, Goal, Job, Mailbox, Outcome, STREAMS, Table, Ticket};
 use crate::Config;
 use crate::access::User;
 use crate::work::{Executor, Stop, Work};
@@ -25,10 +25,12 @@ const REQUESTS_PER_STREAM_TURN: u64 = 256;
 /// Names a session. A connection gets a new one when it is reset.
 pub(crate) type SessionId = u64;
 
+type Delivery = (Arc<Mailbox>, Vec<(Ticket, Outcome)>);
+
 /// A job of one session.
 #[derive(Debug)]
 pub(super) struct Request {
-    pub job: Job,
+    pub job: Box<Job>,
     pub session: SessionId,
     pub ticket: Ticket,
     pub protocol: Protocol,
@@ -45,8 +47,9 @@ pub(super) struct Session {
     /// It keeps to one stream while it has requests that have no outcome, so that they stay in order.
     stream: usize,
     unfinished_count: usize,
+    /// Outcomes that go to the mailbox when the router is unlocked.
     outcomes: Vec<(Ticket, Outcome)>,
-    waker: Waker,
+    mailbox: Arc<Mailbox>,
 }
 
 /// One per cell, shared by all its connections.
@@ -72,6 +75,8 @@ pub(crate) struct Router {
     pub(super) wants_changed: bool,
     /// Wakes the driver when there is something to send or a timer to set.
     pub(super) driver: Option<Waker>,
+    pub(super) due_driver: Option<Waker>,
+    answered_sessions: Vec<SessionId>,
     pub(super) next_tick: Duration,
     counter: u64,
 }
@@ -93,17 +98,19 @@ impl Router {
             sessions: HashMap::default(),
             wants_changed: false,
             driver: None,
+            due_driver: None,
+            answered_sessions: Vec::new(),
             next_tick: Duration::ZERO,
             counter: 0,
         }
     }
 
-    /// Starts a session's jobs, in order. `waker` is woken when they have outcomes.
+    /// Starts a session's jobs, in order. Their outcomes go to `mailbox`.
     pub fn submit(
         &mut self,
         (id, user, protocol): (SessionId, &Arc<User>, Protocol),
-        jobs: impl ExactSizeIterator<Item = (Ticket, Job)>,
-        waker: &Waker,
+        jobs: impl ExactSizeIterator<Item = (Ticket, Box<Job>)>,
+        mailbox: &Arc<Mailbox>,
         now: Now,
     ) {
         let session = self.sessions.entry(id).or_insert_with(|| Session {
@@ -112,9 +119,8 @@ impl Router {
             stream: 0,
             unfinished_count: 0,
             outcomes: Vec::new(),
-            waker: waker.clone(),
+            mailbox: mailbox.clone(),
         });
-        session.waker.clone_from(waker);
         if session.unfinished_count == 0 {
             session.stream = (self.counter / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
         }
@@ -130,11 +136,12 @@ impl Router {
         self.wake_driver();
     }
 
-    /// Moves a session's outcomes into `outcomes`, which must be empty.
-    pub fn collect(&mut self, id: SessionId, outcomes: &mut Vec<(Ticket, Outcome)>) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            std::mem::swap(&mut session.outcomes, outcomes);
-        }
+    pub(super) fn take_deliveries(&mut self) -> Vec<Delivery> {
+        let deliveries = self.answered_sessions.drain(..).filter_map(|id| {
+            let session = self.sessions.get_mut(&id)?;
+            Some((session.mailbox.clone(), std::mem::take(&mut session.outcomes)))
+        });
+        deliveries.collect()
     }
 
     /// A connection ran commands by a table that has since been replaced. They may be news to the new servers.
@@ -224,6 +231,9 @@ impl Router {
 
     /// The distinct routes of a job's keys.
     pub(super) fn routes_of(&self, job: &Job) -> SmallVec<[usize; 2]> {
+        if let [position] = job.positions[..] {
+            return SmallVec::from_buf_and_len([self.table.index_of(position), 0], 1);
+        }
         let mut indexes: SmallVec<_> = job.positions.iter().map(|position| self.table.index_of(*position)).collect();
         indexes.sort_unstable();
         indexes.dedup();
@@ -263,7 +273,7 @@ impl Router {
     /// Runs or sends a request whose routes are open on `server`. Returns false if it had to be parked again.
     pub(super) fn dispatch(&mut self, mut request: Request, server: Server, now: Now) -> bool {
         let name = self.name_of(server);
-        if matches!(&request.job.goal, Goal::RunAt(cell) if cell != name) || request.job.goal == Goal::Choose {
+        if matches!(&request.job.goal, Goal::RunAt(cell) if cell != name) || matches!(request.job.goal, Goal::Choose) {
             self.finish(&request, Outcome::Chosen(name.clone()));
             return true;
         }
@@ -309,7 +319,8 @@ impl Router {
     pub(super) fn finish(&mut self, request: &Request, outcome: Outcome) {
         if let Some(session) = self.sessions.get_mut(&request.session) {
             if session.outcomes.is_empty() {
-                session.waker.wake_by_ref();
+                session.outcomes.reserve(session.unfinished_count);
+                self.answered_sessions.push(request.session);
             }
             session.unfinished_count -= 1;
             session.outcomes.push((request.ticket, outcome));
@@ -344,8 +355,6 @@ impl Router {
     }
 
     pub(super) fn wake_driver(&mut self) {
-        if let Some(driver) = self.driver.take() {
-            driver.wake();
-        }
+        self.due_driver = self.driver.take().or(self.due_driver.take());
     }
 }

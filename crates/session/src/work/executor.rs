@@ -150,7 +150,18 @@ impl Executor {
         sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))
+        let mut executed = self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))?;
+        if executed.value.wire_bytes() > self.config.reply_bytes_max {
+            executed.value = self.oversized(executed.dot.is_some());
+        }
+        Ok(executed)
+    }
+
+    /// What stands in for a reply that is too large. Any other error would say that nothing was written.
+    #[cold]
+    pub fn oversized(&self, has_written: bool) -> Reply {
+        let start = if has_written { "UNCERTAIN the command ran, but its" } else { "ERR the" };
+        Reply::error(format!("{start} reply is larger than the limit of {} bytes", self.config.reply_bytes_max))
     }
 
     /// Runs the job of one of this cell's own sessions. It fails only with [`Stop::NotServed`] or [`Stop::Busy`].
@@ -253,9 +264,18 @@ impl Executor {
             }
             let mut locked: BTreeMap<&[u8], &mut dyn Key> =
                 keys.iter().copied().zip(locked.iter_mut().map(|key| &mut **key as &mut dyn Key)).collect();
-            let mut replies =
-                steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
-            let reply = if script.is_transaction { Reply::Array(replies.collect()) } else { replies.next().into() };
+            let mut reply_bytes = 0;
+            let replies = steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
+            // Every step runs, but replies past the limit are not kept.
+            let mut replies: Vec<_> = replies.filter(|reply| {
+                reply_bytes += reply.wire_bytes();
+                reply_bytes <= self.config.reply_bytes_max
+            }).collect();
+            let reply = match script.is_transaction {
+                _ if reply_bytes > self.config.reply_bytes_max => self.oversized(is_write),
+                true => Reply::Array(replies),
+                false => replies.pop().into(),
+            };
             if let Some(token) = token {
                 self.tokens.save_reply(notes, caller.cell, token, &reply, now);
             }
@@ -307,7 +327,7 @@ fn access(is_write: bool) -> Access {
 }
 
 pub(crate) fn encode_reply(reply: &Reply, protocol: Protocol) -> Blob {
-    let mut bytes = Vec::with_capacity(reply.as_bytes().map_or(0, <[u8]>::len) + 32);
+    let mut bytes = Vec::with_capacity(reply.wire_bytes() + 16);
     reply.write(protocol, &mut bytes);
     bytes.into()
 }

@@ -76,3 +76,24 @@ fn a_malformed_request_ends_the_connection_after_the_earlier_replies() {
     world.pass(STEP * 50);
     assert_eq!((&*world.take(client), world.is_closed(client)), ("1; 2; -ERR", true));
 }
+
+#[test]
+fn an_oversized_reply_is_refused_and_says_whether_anything_was_written() {
+    let mut world = World::with(Config { reply_bytes_max: 250, ..Config::default() }, &[]);
+    for key in ["{own}k", "k"] {
+        let commands = format!("SET # {}; MGET # # #; MULTI; GET #; GET #; GET #; DEL #; EXEC; EXISTS #", "x".repeat(100));
+        assert_eq!(world.run_at(FIELD, &commands.replace('#', key)).replace("QUEUED; ", ""), "OK; -ERR; OK; -UNCERTAIN; 0");
+    }
+}
+
+#[test]
+fn a_client_that_never_reads_gets_few_large_values_fetched_for_it() {
+    let mut world = World::with(Config { output_bytes_max: 1000, ..Config::default() }, &[]);
+    world.run_at(FIELD, &format!("SET k {}", "x".repeat(10_000)));
+    let mut connection = world.connection(FIELD);
+    for _ in 0..20 {
+        connection.poll("GET k\n".repeat(100).as_bytes(), Waker::noop(), world.now);
+        world.step();
+    }
+    assert_eq!(connection.output().len(), 4 * "$10000\r\n\r\n".len() + 4 * 10_000);
+}
