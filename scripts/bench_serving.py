@@ -1,7 +1,7 @@
 """Times a cell beside Valkey and Kvrocks on the same cores, with a sync before every reply, and prints a table.
 
-Needs valkey-server, valkey-benchmark and kvrocks on the path, and about three times as many cores as a server gets.
-Run it as `python3 scripts/bench_serving.py peers`, `... json`, `... forwarded` or `... cores`.
+Needs valkey-server, valkey-benchmark and kvrocks on the path, redis-py, and spare cores for the load.
+Run it as `PYTHONPATH=examples python3 scripts/bench_serving.py peers`, or with `json`, `forwarded` or `cores`.
 """
 
 import argparse
@@ -16,9 +16,9 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-CELLMESH = os.environ.get("CELLMESH", "target/release/cellmesh")
+from local_cluster import PROGRAM, free_ports
+
 CPUS = sorted(os.sched_getaffinity(0))
-CONNECTIONS = 256
 # A row's name, and its test and value size for `cellmesh bench`.
 ROWS = {
     "SET 256 B": ("set", 256),
@@ -30,11 +30,6 @@ ROWS = {
     "GET": ("get", 256),
 }
 JSON_ROWS = {"JSON.SET": ("json-set", 256), "JSON.GET": ("json-get", 256)}
-
-
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
 
 
 def pinned(cpus: list[int], *command: object) -> list[str]:
@@ -65,23 +60,23 @@ def answers(port: int) -> bool:
 @contextlib.contextmanager
 def server(kind: str, cores: int) -> Iterator[int]:
     """A fresh server on the first cores. A forwarding cell gets as many again."""
-    port, own = free_port(), CPUS[:cores]
+    (port, spare_port, peer_port), own = free_ports(3), CPUS[:cores]
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
         if kind.startswith("valkey"):
             durable = ["--appendonly", "yes", "--appendfsync", "always", "--save", "", "--io-threads", kind[-1]]
             command = pinned(own, "valkey-server", "--port", port, "--dir", folder, *durable)
         elif kind == "kvrocks":
-            durable = ["--rocksdb.write_options.sync", "yes", "--workers", cores]
+            durable = ["--rocksdb.write_options.sync", "yes", "--workers", str(cores)]
             command = pinned(own, "kvrocks", "--port", port, "--dir", folder, *durable)
         else:
-            home_port = free_port() if kind == "forwarded" else port
-            cells = f'[[cell]]\nname = "home"\ntier = "core"\npeer = "127.0.0.1:{free_port()}"\n'
+            home_port = spare_port if kind == "forwarded" else port
+            cells = f'[[cell]]\nname = "home"\ntier = "core"\npeer = "127.0.0.1:{peer_port}"\n'
             cells += f'client = "127.0.0.1:{home_port}"\n'
             if kind == "forwarded":
                 cells += f'[[cell]]\nname = "front"\ntier = "field"\nclient = "127.0.0.1:{port}"\n'
             Path(folder, "cluster.toml").write_text(cells)
-            subprocess.check_output([CELLMESH, "provision", f"{folder}/cluster.toml", "--out", folder])
-            serve = [CELLMESH, "serve", "--memory", "4GiB", "--threads", cores, "--dir"]
+            subprocess.check_output([PROGRAM, "provision", f"{folder}/cluster.toml", "--out", folder])
+            serve = [PROGRAM, "serve", "--memory", "4GiB", "--threads", str(cores), "--dir"]
             command = pinned(own, *serve, f"{folder}/home")
             if kind == "forwarded":
                 stack.enter_context(running(command, home_port))
@@ -93,35 +88,48 @@ def load(options: argparse.Namespace, port: int, cpus: list[int], row: tuple[str
     """Thousands of requests a second."""
     test, value_bytes = row
     if options.client == "valkey-benchmark":
-        sizes = ["-c", CONNECTIONS, "-P", depth, "-d", value_bytes, "-r", 100_000, "--threads", min(len(cpus), 12)]
+        sizes = [
+            "-c",
+            options.connections,
+            "-P",
+            depth,
+            "-d",
+            value_bytes,
+            "-r",
+            100_000,
+            "--threads",
+            min(len(cpus), 12),
+        ]
         command = pinned(cpus, "valkey-benchmark", "-p", port, "--csv", *sizes)
         if test == "get":
             subprocess.check_output([*command, "-t", "set", "-n", "100000", "--sequential"], stderr=subprocess.DEVNULL)
         timed = [*command, "-t", test, "--duration", str(options.seconds)]
         output = subprocess.check_output(timed, text=True, stderr=subprocess.DEVNULL)
         return float(output.splitlines()[-1].split('","')[1]) / 1000
-    sizes = ["--connections", CONNECTIONS, "--pipeline", depth, "--value-size", f"{value_bytes}B"]
+    sizes = ["--connections", options.connections, "--pipeline", depth, "--value-size", f"{value_bytes}B"]
     sizes += ["--keys", 5000 if test.startswith("json") else 100_000, "--duration", f"{options.seconds}s"]
-    command = pinned(cpus, CELLMESH, "bench", "--address", f"127.0.0.1:{port}", "--json", "--tests", test, *sizes)
-    return json.loads(subprocess.check_output(command))["tests"][0]["requests_per_second"] / 1000
+    command = pinned(cpus, PROGRAM, "bench", "--address", f"127.0.0.1:{port}", "--json", "--tests", test, *sizes)
+    return float(json.loads(subprocess.check_output(command))["tests"][0]["requests_per_second"]) / 1000
 
 
-def compare(options: argparse.Namespace, rows: dict, servers: list[tuple[str, int]]) -> None:
+def compare(options: argparse.Namespace, rows: dict[str, tuple[str, int]], servers: list[tuple[str, int]]) -> None:
     """Prints each server's median rate, and the first one's over the best of the others."""
     first_free = max(cores * (2 if kind == "forwarded" else 1) for kind, cores in servers)
     print("| command | depth |", " | ".join(f"{kind} on {cores}" for kind, cores in servers), "| ratio |")
     write_ratios = []
     for name, row in rows.items():
         for depth in options.depths if options.only is None or row[0] in options.only else []:
-            rates = [[] for _ in servers]
+            rates: list[list[float]] = [[] for _ in servers]
             for _ in range(options.repeats):
-                for (kind, cores), its_rates in zip(servers, rates):
+                for (kind, cores), its_rates in zip(servers, rates, strict=True):
                     with server(kind, cores) as port:
                         its_rates.append(load(options, port, CPUS[first_free:], row, depth))
             medians = [statistics.median(its_rates) for its_rates in rates]
             ratio = medians[0] / max(medians[1:] or medians)
             write_ratios += [] if row[0].endswith("get") else [ratio]
-            print(f"| {name} | {depth} |", " | ".join(f"{rate:.0f}" for rate in medians), f"| {ratio:.2f} |", flush=True)
+            print(
+                f"| {name} | {depth} |", " | ".join(f"{rate:.0f}" for rate in medians), f"| {ratio:.2f} |", flush=True
+            )
     if write_ratios:
         print(f"writes: geometric mean {statistics.geometric_mean(write_ratios):.2f}, least {min(write_ratios):.2f}")
 
@@ -131,6 +139,7 @@ def main() -> None:
     parser.add_argument("comparison", choices=["peers", "json", "forwarded", "cores", "alone"])
     parser.add_argument("--client", choices=["cellmesh", "valkey-benchmark"], default="cellmesh")
     parser.add_argument("--cores", type=int, default=4)
+    parser.add_argument("--connections", type=int, default=256)
     parser.add_argument("--depths", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--only", nargs="+", metavar="TEST")
     parser.add_argument("--repeats", type=int, default=3)

@@ -111,8 +111,12 @@ impl Reply {
     pub fn wire_bytes(&self) -> usize {
         const FRAMING_BYTES: usize = 8;
         let content_bytes = match self {
-            Self::Array(elements) | Self::Set(elements) | Self::Push(elements) => elements.iter().map(Self::wire_bytes).sum(),
-            Self::Map(pairs) | Self::Pairs(pairs) => pairs.iter().map(|(first, second)| first.wire_bytes() + second.wire_bytes()).sum(),
+            Self::Array(elements) | Self::Set(elements) | Self::Push(elements) => {
+                elements.iter().map(Self::wire_bytes).sum()
+            }
+            Self::Map(pairs) | Self::Pairs(pairs) => {
+                pairs.iter().map(|(first, second)| first.wire_bytes() + second.wire_bytes()).sum()
+            }
             other => other.as_bytes().map_or(0, <[u8]>::len),
         };
         content_bytes + FRAMING_BYTES

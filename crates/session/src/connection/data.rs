@@ -121,8 +121,10 @@ impl Session {
         let args: Vec<Blob> = args.iter().map(|&arg| arg.into()).collect();
         self.task(async move |port| {
             let copies: Vec<KeyCopy> = port.run_all(jobs).await.into_iter().map(Outcome::into_value).try_collect()?;
-            let (reply, executor) = (command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies), &port.service.executor);
-            Ok(if reply.wire_bytes() > executor.config.reply_bytes_max { executor.oversized(false) } else { reply }.into())
+            let (reply, executor) =
+                (command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies), &port.service.executor);
+            Ok(if reply.wire_bytes() > executor.config.reply_bytes_max { executor.oversized(false) } else { reply }
+                .into())
         })
     }
 }

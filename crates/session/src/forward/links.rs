@@ -124,7 +124,9 @@ impl Router {
             };
             let Some(link) = self.peers[peer].link.as_mut().filter(|link| !link.is_abandoned(number)) else { continue };
             match (link.take(number).ok_or(WireError::Unasked)?, answer) {
-                (Sent::Request(request), answer) => answers.ended.extend(self.handle_reply(request, answer, peer, &mut affected)?),
+                (Sent::Request(request), answer) => {
+                    answers.ended.extend(self.handle_reply(request, answer, peer, &mut affected)?)
+                }
                 (Sent::Probe { start, epoch }, Answer::Probed(sight)) => {
                     let index = self.route_at(start);
                     let route = &mut self.routes[index];

@@ -150,7 +150,8 @@ impl Executor {
         sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        let mut executed = self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))?;
+        let mut executed =
+            self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))?;
         if executed.value.wire_bytes() > self.config.reply_bytes_max {
             executed.value = self.oversized(executed.dot.is_some());
         }
@@ -267,10 +268,12 @@ impl Executor {
             let mut reply_bytes = 0;
             let replies = steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
             // Every step runs, but replies past the limit are not kept.
-            let mut replies: Vec<_> = replies.filter(|reply| {
-                reply_bytes += reply.wire_bytes();
-                reply_bytes <= self.config.reply_bytes_max
-            }).collect();
+            let mut replies: Vec<_> = replies
+                .filter(|reply| {
+                    reply_bytes += reply.wire_bytes();
+                    reply_bytes <= self.config.reply_bytes_max
+                })
+                .collect();
             let reply = match script.is_transaction {
                 _ if reply_bytes > self.config.reply_bytes_max => self.oversized(is_write),
                 true => Reply::Array(replies),

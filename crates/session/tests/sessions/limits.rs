@@ -81,8 +81,12 @@ fn a_malformed_request_ends_the_connection_after_the_earlier_replies() {
 fn an_oversized_reply_is_refused_and_says_whether_anything_was_written() {
     let mut world = World::with(Config { reply_bytes_max: 250, ..Config::default() }, &[]);
     for key in ["{own}k", "k"] {
-        let commands = format!("SET # {}; MGET # # #; MULTI; GET #; GET #; GET #; DEL #; EXEC; EXISTS #", "x".repeat(100));
-        assert_eq!(world.run_at(FIELD, &commands.replace('#', key)).replace("QUEUED; ", ""), "OK; -ERR; OK; -UNCERTAIN; 0");
+        let commands =
+            format!("SET # {}; MGET # # #; MULTI; GET #; GET #; GET #; DEL #; EXEC; EXISTS #", "x".repeat(100));
+        assert_eq!(
+            world.run_at(FIELD, &commands.replace('#', key)).replace("QUEUED; ", ""),
+            "OK; -ERR; OK; -UNCERTAIN; 0"
+        );
     }
 }
 
