@@ -1,6 +1,6 @@
 """Measures what a cell's storage costs: memory, disk, restart time, and latency on data far larger than memory.
 
-Run it as `python3 scripts/bench_storage.py idle`, `... memory`, `... space`, `... restart` or `... large`.
+Run it as `PYTHONPATH=examples python3 scripts/bench_storage.py idle`, `... memory`, `... space`, `... restart` or `... large`.
 Each cell gets four cores and the load gets the rest. `restart` needs 15 GB of disk, and `large` 60 GB.
 """
 
@@ -16,7 +16,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from bench_serving import CELLMESH, CPUS, answers, free_port, pinned
+from bench_serving import CPUS, answers, pinned
+from local_cluster import PROGRAM, free_ports
 
 CORES = 4
 MIB = 1 << 20
@@ -25,7 +26,7 @@ MIB = 1 << 20
 class Cell:
     def __init__(self, folder: Path, port: int, cpus: list[int], memory: str) -> None:
         self.folder, self.port = folder, port
-        self.command = pinned(cpus, CELLMESH, "serve", "--dir", folder, "--memory", memory, "--log", "error")
+        self.command = pinned(cpus, PROGRAM, "serve", "--dir", folder, "--memory", memory, "--log", "error")
         self.start()
 
     def start(self) -> None:
@@ -57,11 +58,11 @@ class Cell:
 @contextlib.contextmanager
 def cluster(count: int, memory: str) -> Iterator[list[Cell]]:
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
-        ports = [free_port() for _ in range(count)]
+        ports = [free_ports(1)[0] for _ in range(count)]
         entry = '[[cell]]\nname = "c{}"\ntier = "core"\npeer = "127.0.0.1:{}"\nclient = "127.0.0.1:{}"\n'
         file = Path(folder, "cluster.toml")
-        file.write_text("".join(entry.format(index, free_port(), port) for index, port in enumerate(ports)))
-        subprocess.check_output([CELLMESH, "provision", file, "--out", folder])
+        file.write_text("".join(entry.format(index, free_ports(1)[0], port) for index, port in enumerate(ports)))
+        subprocess.check_output([PROGRAM, "provision", file, "--out", folder])
         cells = []
         for index, port in enumerate(ports):
             cells.append(Cell(Path(folder, f"c{index}"), port, CPUS[index * CORES :][:CORES], memory))
@@ -73,7 +74,7 @@ def cluster(count: int, memory: str) -> Iterator[list[Cell]]:
 
 def load(cells: list[Cell], *options: object) -> list[str]:
     addresses = [word for cell in cells for word in ("--address", f"127.0.0.1:{cell.port}")]
-    return pinned(CPUS[len(cells) * CORES :], CELLMESH, "bench", "--json", *addresses, *options)
+    return pinned(CPUS[len(cells) * CORES :], PROGRAM, "bench", "--json", *addresses, *options)
 
 
 def send_all(cell: Cell, commands: Iterator[bytes]) -> None:
