@@ -35,7 +35,7 @@ pub enum Outcome {
         is_copied: bool,
     },
     Read(Shown),
-    /// `NOREPLICA`, `TRYAGAIN` or `LOADING`: it was not applied.
+    /// `NOREPLICA`, `TRYAGAIN`, `LOADING` or `CROSSSLOT`: it was not applied.
     Refused(Box<str>),
     /// An edit that found no document, and was not applied.
     NoDocument,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
 use itertools::Itertools;
+use rand::distr::{Alphanumeric, SampleString};
 
 /// A write's own mark in its key: a member, an increment of 4 to that power, or a value.
 pub type Element = u8;
@@ -17,7 +18,7 @@ pub const ELEMENTS_MAX: Element = 24;
 const LIFE: Duration = Duration::from_millis(300);
 /// By then a life has ended at every cell, whose corrected clocks differ a little.
 pub const LIFE_MAX: Duration = LIFE.saturating_add(Duration::from_secs(1));
-/// Makes a document large enough to be stored apart from its key.
+/// Makes a document large enough to be stored apart from its key, and a few seconds of darkness enough for a backlog.
 const DOCUMENT_PADDING_BYTES: usize = 5000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -163,7 +164,8 @@ impl Key {
             (Action::Add(element), Model::ScoreCounter) => command!["ZINCRBY", self, amount(element), "count"],
             (Action::Add(element), Model::Text) => command!["SET", self, element],
             (Action::Add(element), Model::Document) => {
-                command!["JSON.SET", self, "$", format!(r#"[{element},"{}"]"#, "x".repeat(DOCUMENT_PADDING_BYTES))]
+                let padding = Alphanumeric.sample_string(&mut rand::rng(), DOCUMENT_PADDING_BYTES);
+                command!["JSON.SET", self, "$", format!(r#"[{element},"{padding}"]"#)]
             }
             (Action::Remove(element), Model::Hash) => command!["HDEL", self, element],
             (Action::Remove(element), Model::Ranking) => command!["ZREM", self, element],

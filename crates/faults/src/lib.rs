@@ -15,6 +15,7 @@ mod report;
 mod rounds;
 mod session;
 mod settle;
+mod workload;
 
 pub use options::Options;
 pub use report::Report;

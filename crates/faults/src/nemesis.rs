@@ -27,6 +27,7 @@ const START_GRACE: Duration = Duration::from_secs(10);
 /// Without a majority the map cannot change, and that is no failure.
 const MAP_PATIENCE: Duration = Duration::from_secs(2);
 const SLOW_LINK: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(300) };
+const CRAWLING_LINK: Shape = Shape { bytes_per_second: Some(50e3), round_trip: Duration::from_millis(40) };
 
 /// A kind of fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize)]
@@ -46,6 +47,8 @@ pub enum Fault {
     Partition,
     /// Cap and delay one cell's links
     Slow,
+    /// Cut one cell off, and bring it back on a link so slow that reads run ahead of its backlog
+    Crawl,
     /// Cut a core cell from the other core cells, move a slot away from it, then cut it off wholly
     Strand,
     /// Split a busy slot
@@ -64,7 +67,8 @@ pub enum Fault {
 
 const PROCESS_FAULTS: [Fault; 6] =
     [Fault::Kill, Fault::Kill, Fault::Pause, Fault::Pause, Fault::Restart, Fault::KillAll];
-const LINK_FAULTS: [Fault; 5] = [Fault::Isolate, Fault::Isolate, Fault::Partition, Fault::Slow, Fault::Strand];
+const LINK_FAULTS: [Fault; 6] =
+    [Fault::Isolate, Fault::Isolate, Fault::Crawl, Fault::Partition, Fault::Slow, Fault::Strand];
 const MAP_FAULTS: [Fault; 7] =
     [Fault::Split, Fault::Split, Fault::Move, Fault::Move, Fault::Move, Fault::Hold, Fault::Drain];
 
@@ -210,10 +214,15 @@ impl<'a> Nemesis<'a> {
         }
         match fault {
             Fault::Slow => relay.shape(name, SLOW_LINK),
-            Fault::Isolate | Fault::Strand => relay.isolate(name, cut),
+            Fault::Isolate | Fault::Crawl | Fault::Strand => relay.isolate(name, cut),
             _ => {}
         }
         self.linger(FAULT_MS_MAX).await;
+        if fault == Fault::Crawl {
+            relay.shape(name, CRAWLING_LINK);
+            relay.rejoin(name);
+            sleep(Duration::from_millis(FAULT_MS_MAX)).await;
+        }
         relay.shape(name, Shape::default());
         relay.rejoin(name);
         pairs().for_each(|(one, other)| relay.reunite(one, other));

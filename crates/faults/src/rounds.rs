@@ -22,8 +22,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::history::{Cell, Conditions, Event, Time};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, Tag};
 use crate::nemesis::{Nemesis, Weather};
-use crate::session::{PIPELINE_MAX, Session};
+use crate::session::Session;
 use crate::settle::Breach;
+use crate::workload::TURN_REQUESTS_MAX;
 use crate::{Options, Report};
 
 const SESSIONS_PER_CELL: usize = 16;
@@ -126,7 +127,7 @@ impl Suite {
         self.is_loading.store(true, Relaxed);
         let start = self.now();
         let session_count = self.cells.len() * SESSIONS_PER_CELL;
-        let requests_per_turn = session_count as f64 * f64::from(PIPELINE_MAX + 1) / 2.0;
+        let requests_per_turn = (session_count * (TURN_REQUESTS_MAX + 1)) as f64 / 2.0;
         let pause = Duration::from_secs_f64(requests_per_turn / f64::from(self.options.rate));
         let session = |index: usize| {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
@@ -181,9 +182,9 @@ impl Suite {
         (*key, *next - 1)
     }
 
-    /// Any key of the run so far with one of these tags, if a few draws find one.
-    pub fn any_key(&self, tags: &[Tag], random: &mut SmallRng) -> Option<Key> {
-        self.supply.lock().keys.sample(random, Tag::COMMON.len()).find(|key| tags.contains(&key.tag)).copied()
+    /// Any key of the run so far with this tag, if a few draws find one.
+    pub fn any_key(&self, tag: Tag, random: &mut SmallRng) -> Option<Key> {
+        self.supply.lock().keys.sample(random, Tag::COMMON.len()).find(|key| key.tag == tag).copied()
     }
 }
 
