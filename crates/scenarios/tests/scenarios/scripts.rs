@@ -61,9 +61,11 @@ macro_rules! scripts {
 scripts! {
     // Frames.
     a_frame_that_leaves_out_an_echo_is_no_use_to_a_third_cell: homes(3), [],
-        "dial 1 0; incr 0; sync 0 1; incr 1; push 1 0; stray 1 0 2";
+        "dial 1 0; incr 0; back 0 1; incr 1; push 1 0; stray 1 0 2";
+    nor_is_one_whose_echo_came_last: homes(3), [],
+        "dial 1 0; incr 1; incr 0; back 0 1; push 1 0; stray 1 0 2";
     an_echo_of_a_sweep_does_not_remove_what_it_brought: homes(2), [],
-        "dial 1 0; incr 0; sweep 0 1; incr 1; flow 1 0";
+        "dial 1 0; incr 0; forget 0; back 0 1; incr 1; flow 1 0";
     a_cell_that_dropped_a_range_is_sent_its_own_writes: homes(2).holders(1), [],
         "incr 2; leave 2 0 1; hear 2; refuses 2; hold 2; join 2 0; serves 2";
     a_leaver_that_heard_of_a_split_first_hands_over_both_halves: homes(2).holders(1), [],

@@ -7,6 +7,7 @@
 //! | `half a b` | the same, but only up to the second number |
 //! | `hail a b`, `push a b`, `land a b` | `b` asks on a lasting link; `a` sends; that arrives |
 //! | `dial a b`, `flow a b` | all three; the last two until the link is quiet |
+//! | `back a b` | `a` sends on the link that `b` sends on |
 //! | `stray a b c` | all that was sent on that link reaches `c` too |
 //! | `forget a` | `a` loses its history |
 //! | `hear a…`, `talk a b`, `dark a` | the map arrives; control messages pass both ways; `a`'s links end |
@@ -27,6 +28,7 @@ use cellmesh_replica::Note;
 
 use crate::cell::PASS_PAUSE;
 use crate::oracle::Action;
+use crate::wire::Wire;
 use crate::world::{LONG_HORIZON, MOMENT, World, everything};
 
 /// More than the units in the range under test.
@@ -74,6 +76,12 @@ impl World {
                     _ => self.drain(&mut wire),
                 }
                 self.wires.insert((from, to), wire);
+            }
+            ("back", &[from, to]) => {
+                let ends = self.wires.get(&(to, from)).map(|wire| (wire.receiver.clone(), wire.sender.clone()))?;
+                let wire = Wire::new(ends.0, ends.1, self.now());
+                self.wires.insert((from, to), wire);
+                self.attempt("flow", cells)?;
             }
             ("stray", &[from, to, other]) => {
                 let (end, now) = (self.end(other, from, &everything()), self.now());

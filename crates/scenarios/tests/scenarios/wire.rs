@@ -10,14 +10,15 @@ use cellmesh_sync::{Budget, Config, Link, Path};
 /// Enough polls for a half to do all that it can with a few small keys.
 const POLLS: usize = 3;
 
+#[derive(Clone)]
 pub struct End {
-    pub link: Link,
+    pub link: Arc<Link>,
     replica: Arc<Replica>,
 }
 
 impl End {
     pub fn new(replica: &Arc<Replica>, peer: &CellId, spans: &Spans) -> Self {
-        let link = Link::new(peer, Config::default(), &Budget::new(64 << 20));
+        let link = Arc::new(Link::new(peer, Config::default(), &Budget::new(64 << 20)));
         link.set_spans(spans.clone());
         Self { link, replica: replica.clone() }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Now, Position, RING, Spans, Tier, Vector};
-use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, Map, Range, RoundStep, Stretch};
+use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
 use cellmesh_mesh::{Effect, ProposalError};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::parse_integer;
@@ -44,6 +44,8 @@ pub struct World {
     pub wires: BTreeMap<(usize, usize), Wire>,
     /// What the mesh last said that each link syncs, by sender and receiver.
     synced: BTreeMap<(usize, usize), Spans>,
+    /// What each leaver knew when every home had all of it. It may drop that, though the homes then lose their disks.
+    handed: BTreeMap<usize, Vector>,
     /// Each copy of a disk, with the time at which it was made.
     pub backups: BTreeMap<usize, (MemoryDisk, Duration)>,
     /// When the oldest copy that has been restored was made.
@@ -77,7 +79,8 @@ impl World {
         let keys = ["a", "b", "c"].map(|key| format!("{tag}{key}")).into_iter();
         let [decoy, numbers @ ..]: [String; 3] =
             keys.sorted_by_key(|key| Position::of(key.as_bytes())).collect_array().expect("there are three");
-        let (cells, control, wires, synced, backups, restored_from, is_past_horizon, uptime, runs) = Default::default();
+        let (cells, control, wires, synced, handed, backups, restored_from, is_past_horizon, uptime, runs) =
+            Default::default();
         let numbers = numbers.map(|key| (key, Oracle::default()));
         let mut world = Self {
             shape,
@@ -89,6 +92,7 @@ impl World {
             control,
             wires,
             synced,
+            handed,
             backups,
             restored_from,
             is_past_horizon,
@@ -158,6 +162,7 @@ impl World {
 
     /// Two cells exchange control messages until they have no more, on a new link if they have none.
     pub fn talk(&mut self, one: usize, other: usize) {
+        self.note_handovers();
         let ways = [(one, other), (other, one)];
         if !self.control.contains_key(&ways[0]) {
             for (from, to) in ways {
@@ -181,6 +186,17 @@ impl World {
                 }
             }
         }
+    }
+
+    fn note_handovers(&mut self) {
+        let known = |member: &Member| self.cells[Self::index(&member.cell)].known(&self.numbers[0].0);
+        let members = self.range().members();
+        let is_handed = |leaver: &&Member| {
+            let mut homes = members.iter().filter(|member| member.is_staying_home());
+            leaver.status == Status::Leaving && homes.all(|home| known(home).covers(&known(leaver)))
+        };
+        let handed = members.iter().filter(is_handed).map(|leaver| (Self::index(&leaver.cell), known(leaver)));
+        self.handed.extend(handed.collect_vec());
     }
 
     /// Ends a cell's links, and both ends notice.
@@ -258,6 +274,7 @@ impl World {
             self.cells.push(started)
         }
         self.control.retain(|(from, to), _| *from != cell && *to != cell);
+        self.synced.retain(|(_, to), _| *to != cell);
         let is_watched = |way| self.synced.get(way).is_some_and(|spans| !spans.is_empty());
         let unwatched = self.wires.keys().filter(|way| way.1 == cell || way.0 == cell && !is_watched(*way));
         for way in unwatched.copied().collect_vec() {
@@ -265,8 +282,9 @@ impl World {
         }
         self.poll(cell);
         for (key, oracle) in &mut self.numbers {
-            let disks = self.cells.iter();
-            oracle.note_losses(&disks.fold(Vector::default(), |known, cell| known.join(&cell.known(key))));
+            let disks =
+                self.cells.iter().enumerate().filter(|(index, cell)| self.handed.get(index) != Some(&cell.known(key)));
+            oracle.note_losses(&disks.fold(Vector::default(), |known, (_, cell)| known.join(&cell.known(key))));
         }
     }
 
