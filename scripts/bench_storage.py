@@ -1,6 +1,6 @@
 """Measures what a cell's storage costs: memory, disk, restart time, and latency on data far larger than memory.
 
-Run it as `PYTHONPATH=examples python3 scripts/bench_storage.py idle`, `... memory`, `... space`, `... restart` or `... large`.
+Run it as `PYTHONPATH=examples python3 scripts/bench_storage.py idle`, or with `memory`, `space`, `restart` or `large`.
 Each cell gets four cores and the load gets the rest. `restart` needs 15 GB of disk, and `large` 60 GB.
 """
 

@@ -46,8 +46,6 @@ pub struct Service {
 #[derive(Debug, Default)]
 pub(crate) struct Counts {
     pub connections: AtomicUsize,
-    /// Also the last session id.
-    pub sessions_opened: AtomicU64,
     /// What connections buffer beyond their free share.
     pub buffered_bytes: AtomicUsize,
     pub commands: AtomicU64,

@@ -30,7 +30,7 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     );
     let stats = format!(
         "total_connections_received:{} total_commands_processed:{}",
-        counts.sessions_opened.load(Ordering::Relaxed),
+        executor.last_session.load(Ordering::Relaxed),
         counts.commands.load(Ordering::Relaxed)
     );
     let sections = [

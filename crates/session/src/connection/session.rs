@@ -75,7 +75,7 @@ pub(crate) struct Session {
 impl Session {
     pub fn new(service: Arc<Service>, address: String) -> Self {
         Self {
-            id: service.counts.sessions_opened.fetch_add(1, Ordering::Relaxed) + 1,
+            id: service.executor.last_session.fetch_add(1, Ordering::Relaxed) + 1,
             address,
             user: service.executor.users.anonymous(),
             protocol: Protocol::default(),

@@ -114,6 +114,8 @@ impl Home {
                 return true;
             }
             Ask::Probe { number, stretch } => {
+                // Requests wait until the replicas agree.
+                executor.host.hurry();
                 let (span, view) = (stretch.span(), executor.view.load());
                 let (known, lsn) = executor.replica.latest(&span);
                 batch.lsn = batch.lsn.max(lsn);

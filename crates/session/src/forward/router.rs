@@ -69,9 +69,10 @@ pub(crate) struct Router {
     pub(super) direct: Vec<Request>,
     /// Only ever looked up, so its order reaches no output.
     pub(super) sessions: HashMap<SessionId, Session, foldhash::fast::FixedState>,
-    /// What this cell knew of each range when it last stopped answering for it. It is always in reach of itself, so
-    /// every later server must cover this.
+    /// What this cell knew of each range when it last stopped answering for it.
     pub(super) answered_here: Knowledge,
+    /// The last session that may have seen any of that. Sessions keep no trail of what ran here.
+    pub(super) last_session_answered_here: SessionId,
     pub(super) wants_changed: bool,
     /// Wakes the driver when there is something to send or a timer to set.
     pub(super) driver: Option<Waker>,
@@ -87,6 +88,7 @@ impl Router {
             config,
             // Before a restart, clients may have been answered anything that is on the disk.
             answered_here: executor.replica.latest(&RING).0,
+            last_session_answered_here: 0,
             table: executor.table.load_full(),
             executor,
             peers: Vec::new(),

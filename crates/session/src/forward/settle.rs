@@ -6,6 +6,7 @@
 //! 4. If that leaves a [`Gap`], hold back only the sessions that may have seen into it, and keep asking.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
@@ -71,6 +72,7 @@ impl Router {
 
     pub(super) fn note_answered_here(&mut self, index: usize) {
         self.answered_here.join(&self.own_knowledge(index));
+        self.last_session_answered_here = self.executor.last_session.load(Ordering::Relaxed);
     }
 
     fn settle(&mut self, index: usize, now: Now) {
@@ -155,6 +157,9 @@ impl Router {
     /// Probes each linked holder that has no probe outstanding, if the last round is `interval` old.
     fn ask_holders(&mut self, index: usize, interval: Duration, now: Now) {
         let survey = &mut self.routes[index].survey;
+        if survey.last_round.is_none() {
+            self.executor.host.hurry();
+        }
         let is_due = survey.last_round.is_none_or(|last| now.uptime >= last + interval);
         if is_due {
             survey.last_round = Some(now.uptime);
@@ -265,12 +270,12 @@ impl Router {
         let route = &self.routes[index];
         let Some((gap, session)) = route.gap().zip(self.sessions.get(&request.session)) else { return true };
         let is_covered = |position, span: Span| {
-            session.trails.iter().all(|((peer, generation), trail)| {
-                let Some(stamp) = trail.stamp(position) else { return true };
-                let seen = self.peers[*peer].ledgers.as_of(*generation, stamp).within(&span);
-                // What lies beyond `answered` came from the present server.
-                gap.known.covers_all(&meet(&seen, &gap.answered))
-            })
+            let here = (request.session <= self.last_session_answered_here).then_some(&self.answered_here);
+            let elsewhere = session.trails.iter().filter_map(|((peer, generation), trail)| {
+                Some(self.peers[*peer].ledgers.as_of(*generation, trail.stamp(position)?))
+            });
+            // What lies beyond `answered` came from the present server.
+            elsewhere.chain(here).all(|seen| gap.known.covers_all(&meet(&seen.within(&span), &gap.answered)))
         };
         match request.job.work {
             Work::Scan(_) => is_covered(None, route.stretch.span()),
@@ -289,8 +294,7 @@ impl Router {
     /// The part of `answered` that some cell in reach has.
     fn needed(&self, index: usize, answered: &Knowledge) -> Knowledge {
         let route = &self.routes[index];
-        let mut in_reach = self.answered_here.within(&route.stretch.span());
-        in_reach.join(&self.own_knowledge(index));
+        let mut in_reach = self.own_knowledge(index);
         route.survey.sights.values().for_each(|sight| in_reach.join(&sight.known));
         meet(answered, &in_reach)
     }

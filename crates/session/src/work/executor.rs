@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, hash_tag};
@@ -34,6 +35,8 @@ pub(crate) struct Executor {
     pub tokens: Tokens,
     pub view: ArcSwap<View>,
     pub table: ArcSwap<Table>,
+    /// The id of the newest session.
+    pub last_session: AtomicU64,
 }
 
 /// The cell that asks for work.
@@ -105,7 +108,19 @@ impl Executor {
     pub fn new(Setup { cell, tier, config, replica, ahead, users, host }: Setup) -> Result<Self, Refusal> {
         let (view, table) = (ArcSwap::from_pointee(View::empty(cell.clone())), ArcSwap::from_pointee(Table::empty()));
         let tokens = Tokens::open(replica.clone(), config.token_life)?;
-        Ok(Self { cell, tier, config, replica, ahead, users, host, tokens, view, table })
+        Ok(Self {
+            cell,
+            tier,
+            config,
+            replica,
+            ahead,
+            users,
+            host,
+            tokens,
+            view,
+            table,
+            last_session: AtomicU64::new(0),
+        })
     }
 
     pub fn is_own(&self, caller: Caller) -> bool {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Position;
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_map::Change;
 
@@ -146,6 +147,17 @@ fn a_cell_that_stops_serving_forwards_only_to_a_home_with_its_writes() {
     assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-TRYAGAIN"; 2]);
     world.restart(FIELD);
     assert_eq!(world.run_at(FIELD, "GET {own}k"), "-TRYAGAIN");
+}
+
+#[test]
+fn writes_that_were_handed_over_and_then_lost_hold_up_only_the_sessions_of_their_time() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET {own}k 1"), "OK");
+    world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
+    world.tell_map(FIELD);
+    world.cells[FIELD].replica.drop_range(Position::of_tag(b"own"), Vec::new()).unwrap();
+    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-TRYAGAIN", "nil"]);
 }
 
 #[test]
