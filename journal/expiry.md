@@ -51,9 +51,27 @@ The first write to an expired key deletes what is covered, and that deletion bea
 is put off until a command really changes something. `SREM` of a missing member or a refused `SET XX` leaves the key
 alone. For the same reason `EXPIRE k 0` sets a deadline and does not delete.
 
+## A wrong answer that the fault suite found
+
+A ship adds `doomed` to a set under a deadline, in the dark. The set expires. The core adds `fresh`, which first deletes
+the deadline. After the merge the ship's claim named a deadline that was gone, so `doomed` came back for ever. We had
+seen this case and written it off as `DEL` ‖ a write. It breaks a plain promise, though: expired data stays expired.
+
+A claim must tell a deadline that was *deleted* (its writes still end) from one that was *replaced* by `EXPIRE` or
+`PERSIST` (its writes were concurrent with that, and outlive it).
+
+| option | cost |
+| --- | --- |
+| the deletion leaves a tombstone that names the deadline | a rate-limit key that restarts every 10 s gathers 26,000 of them while one cell is dark for 72 hours |
+| the claim carries the time, and each deadline names the first of its line (chosen) | about 12 bytes more in a deadline that replaces another, and 20 in a claim |
+
+A claim whose line has no live deadline now ends at its own time. Dots alone could not say whether a new deadline had
+replaced the old one or merely followed its deletion, since one actor may have written all three.
+
 ## Known limits
 
 - If a cell writes to an expired key while it holds only a part of it, in the middle of a catch-up, the members that
   arrive afterwards were not seen by that deletion, and live on without a deadline.
-- A write made under a deadline in the dark is concurrent with another cell's deletion of the expired key, so it comes
-  back after the merge, as it would after a `DEL`.
+- A write under one deadline that is concurrent with a second normally outlives both. But if another cell deletes the
+  key, or starts it anew, before hearing of that write, nothing is left of the second deadline, and the write ends at the
+  first.

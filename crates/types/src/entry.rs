@@ -3,24 +3,24 @@
 //! Commands read and write through an [`Entry`], so none of them needs to know about deadlines or mixed types.
 
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
-use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version, probe};
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
-use crate::expiry::{self, Coverage, EXPIRY_UNIT};
+use crate::expiry::{self, EXPIRY_UNIT, Expiry, Survivors};
 use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
-use crate::memory_key::MemoryKey;
 use crate::{index, removal, value};
 
 /// A locked key behind the rules of type and expiry. Its [`Key::memo`] is a slot for a decoded document.
 pub(crate) struct Entry<'a> {
     stored: &'a mut dyn Key,
     /// What reads see in place of an expired key. The first write makes the stored key the same.
-    survivors: Option<Box<MemoryKey>>,
+    survivors: Option<Box<Survivors>>,
     tags: Tags,
     closings: Closings,
     /// The deadlines that this command's writes fall under. Known once it has begun to write.
-    coverage: Option<Coverage>,
+    expiry: Option<Rc<Expiry>>,
     /// The type that the command asked for.
     expected: Option<Kind>,
     is_writing: bool,
@@ -32,18 +32,16 @@ impl<'a> Entry<'a> {
     /// Runs one command's work on a key.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
-        let deadline_ms = tags.has_expiry().then(|| stored.unit(EXPIRY_UNIT).and_then(expiry::deadline_ms)).flatten();
-        let has_expired = deadline_ms.is_some_and(|deadline| expiry::has_passed(deadline, stored.clock_ms()));
-        let mut survivors = has_expired.then(|| Box::new(expiry::survivors(stored)));
+        let mut survivors = tags.has_expiry().then(|| expiry::survivors(stored)).flatten();
         if let Some(survivors) = &mut survivors {
-            tags = Tags::read(&mut **survivors);
+            tags = Tags::read(&mut survivors.key);
         }
         let mut entry = Self {
             stored,
             survivors,
             tags,
             closings,
-            coverage: None,
+            expiry: None,
             expected: None,
             is_writing: false,
             has_added: false,
@@ -73,7 +71,7 @@ impl<'a> Entry<'a> {
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
         let key = match &mut self.survivors {
-            Some(survivors) => &mut **survivors,
+            Some(survivors) => &mut survivors.key,
             None => &mut *self.stored,
         };
         read(key.unit(name)?, &self.closings)
@@ -106,7 +104,7 @@ impl<'a> Entry<'a> {
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
     pub(crate) fn shown(&mut self) -> &mut dyn Key {
         match &mut self.survivors {
-            Some(survivors) => &mut **survivors,
+            Some(survivors) => &mut survivors.key,
             None => self.stored,
         }
     }
@@ -117,7 +115,7 @@ impl<'a> Entry<'a> {
         if existed || self.tags.has_expiry() || self.survivors.is_some() {
             self.begin_write();
             removal::remove_key(self.stored, self.tags);
-            (self.tags, self.coverage, self.has_removed) = (index::tags(self.stored), None, false);
+            (self.tags, self.expiry, self.has_removed) = (index::tags(self.stored), None, false);
         }
         existed
     }
@@ -136,15 +134,14 @@ impl<'a> Entry<'a> {
             }
         } else if !keeps_deadline {
             removal::remove_unit(self.stored, EXPIRY_UNIT);
-            self.coverage = None;
+            self.expiry = None;
         }
     }
 
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
-        let expiry = self.tags.has_expiry().then(|| self.shown().unit(EXPIRY_UNIT))??;
-        let (deadline_ms, coverage) = (expiry::deadline_ms(expiry)?, Coverage::read(expiry)?);
-        expiry::covers_anything(self.stored, &coverage).then_some(deadline_ms)
+        let expiry = self.tags.has_expiry().then(|| expiry::read(self.shown()))?;
+        expiry.deadline_ms().filter(|_| expiry::covers_anything(self.shown(), &expiry))
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
@@ -154,7 +151,7 @@ impl<'a> Entry<'a> {
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
         expiry::set_deadline(self.stored, self.tags, deadline_ms);
         self.tags.add(EXPIRY_UNIT);
-        self.coverage = None;
+        self.expiry = None;
     }
 
     /// Settles the key's expiry before its first change, so that a refused or idle command writes nothing.
@@ -163,23 +160,16 @@ impl<'a> Entry<'a> {
             return;
         }
         if self.survivors.take().is_some() {
-            expiry::delete_covered(self.stored);
+            let clock_ms = self.clock_ms();
+            expiry::delete_ended(self.stored, clock_ms);
             self.tags = index::tags(self.stored);
-        } else if self.tags.has_expiry() {
-            self.coverage = self.stored.unit(EXPIRY_UNIT).and_then(Coverage::read);
-            let stored = &mut *self.stored;
-            let is_idle = self.coverage.as_ref().is_some_and(|coverage| !expiry::covers_anything(stored, coverage));
-            if is_idle && stored.unit(EXPIRY_UNIT).and_then(expiry::deadline_ms).is_some() {
-                probe!("a deadline that covers nothing removed");
-                removal::remove_unit(stored, EXPIRY_UNIT);
-                self.coverage = None;
-            }
         }
+        self.expiry = self.tags.has_expiry().then(|| Rc::new(expiry::read_for_write(self.stored)));
     }
 
     /// The deadlines that a write falls under, after [`Self::begin_write`].
-    pub(crate) fn coverage(&self) -> Option<Coverage> {
-        self.coverage.clone()
+    pub(crate) fn expiry(&self) -> Option<Rc<Expiry>> {
+        self.expiry.clone()
     }
 
     fn shows(&mut self, kind: Kind) -> bool {
@@ -192,8 +182,11 @@ impl<'a> Entry<'a> {
         if emptied.is_some_and(|kind| !self.shows(kind)) {
             self.delete();
         }
-        if let Some(coverage) = self.coverage.as_ref().filter(|_| self.has_added) {
-            expiry::claim(self.stored, coverage);
+        if let Some(expiry) = self.expiry.as_ref().filter(|_| self.has_added) {
+            expiry::claim(self.stored, expiry);
+        }
+        if self.survivors.is_some() {
+            index::of(self.stored).survivors = self.survivors.take();
         }
     }
 }

@@ -3,7 +3,7 @@
 use cellmesh_crdt::{KeyDelta, Unit};
 use itertools::Itertools;
 
-use crate::expiry::EXPIRY_UNIT;
+use crate::expiry::{DEADLINES, EXPIRY_UNIT};
 use crate::kind::Kind;
 use crate::number::{Item, Role, is_number_part, number_parts};
 
@@ -27,7 +27,8 @@ pub fn events(delta: &KeyDelta, exists: impl FnOnce() -> bool) -> Vec<&'static s
 fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     let is_assigned = unit.parts.iter().any(|part| !is_number_part(part) && !part.versions.is_empty());
     if *unit.name == *EXPIRY_UNIT {
-        return is_assigned.then_some(("expire", false));
+        // A write under a deadline adds a claim to this unit, which is no event.
+        return (!unit.versions(DEADLINES).is_empty()).then_some(("expire", false));
     }
     let [assigned, incremented, removed] = match Kind::of(unit)? {
         Kind::String => ["set", "incrby", DELETED],

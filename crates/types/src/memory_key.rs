@@ -44,7 +44,7 @@ impl MemoryKey {
         Self::new(Surroundings { actor, seen: Vector::default(), closings, clock_ms, hybrid_time_ms: 0, names_made: 0 })
     }
 
-    pub(crate) fn units(&self) -> impl Iterator<Item = &Unit> {
+    pub(crate) fn units(&self) -> impl ExactSizeIterator<Item = &Unit> {
         self.units.values()
     }
 

@@ -8,7 +8,7 @@ mod numbers;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Key, Part, Unit, Vector};
 
-use crate::expiry::{Coverage, EXPIRY_UNIT};
+use crate::expiry::{EXPIRY_UNIT, Expiry};
 use crate::kind::for_each_unit;
 use crate::number::{self, Item, Role};
 use crate::payload::Buffer;
@@ -61,7 +61,7 @@ pub fn concerns(part: &Part) -> bool {
 
 /// Whether this unit of deadlines keeps rounds away from its key.
 pub fn has_deadline(expiry: &Unit) -> bool {
-    Coverage::read(expiry).is_some()
+    Expiry::read(expiry).may_end()
 }
 
 /// From when on a new round would shrink the unit, by a clock in milliseconds, if it ever would.

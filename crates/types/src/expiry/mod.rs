@@ -3,14 +3,14 @@
 //! It covers what its setter saw and what was written under it. Once the longest life has ended, reads hide what is
 //! covered, and the first write deletes it. Writes that were concurrent with the deadline live on.
 
-mod coverage;
+mod stored;
 
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Closing, Key, Unit, Version, probe};
 
-pub(crate) use self::coverage::Coverage;
-pub use self::coverage::deadline_ms;
+pub use self::stored::deadline_ms;
+pub(crate) use self::stored::{DEADLINES, Expiry};
 use crate::index::{self, Writers};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
@@ -34,13 +34,14 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
     let settled_ms = settled_ms.min(key.clock_ms());
     let is_due = key.unit(EXPIRY_UNIT).and_then(deadline_ms).is_some_and(|deadline| has_passed(deadline, settled_ms));
     if is_due {
-        delete_covered(key);
+        delete_ended(key, settled_ms);
     }
     is_due
 }
 
 /// Replaces every deadline that this cell has seen. `None` is `PERSIST`.
 pub(crate) fn set_deadline(key: &mut dyn Key, tags: Tags, deadline_ms: Option<u64>) {
+    let replaced = read(key);
     removal::remove_unit(key, EXPIRY_UNIT);
     let (seen, unmarked) = match deadline_ms {
         None => Default::default(),
@@ -50,22 +51,37 @@ pub(crate) fn set_deadline(key: &mut dyn Key, tags: Tags, deadline_ms: Option<u6
     for unit_name in unmarked {
         number::mark(key, &unit_name);
     }
-    key.put(EXPIRY_UNIT, coverage::DEADLINES, 0, coverage::deadline_payload(deadline_ms, &seen));
+    let payload = replaced.replacement(key.actor(), deadline_ms, seen);
+    key.put(EXPIRY_UNIT, DEADLINES, 0, payload);
+}
+
+pub(crate) fn read(key: &mut dyn Key) -> Expiry {
+    key.unit(EXPIRY_UNIT).map(Expiry::read).unwrap_or_default()
+}
+
+/// What a write falls under. Deadlines that cover nothing are removed first.
+pub(crate) fn read_for_write(key: &mut dyn Key) -> Expiry {
+    let expiry = read(key);
+    if expiry.deadline_ms().is_none() || covers_anything(key, &expiry) {
+        return expiry;
+    }
+    probe!("a deadline that covers nothing removed");
+    expiry.spent_parts(key.clock_ms(), true).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    read(key)
 }
 
 /// Puts the present write under the deadlines.
-pub(crate) fn claim(key: &mut dyn Key, coverage: &Coverage) {
-    let actor = key.actor();
-    if let Some((name, payload)) = key.unit(EXPIRY_UNIT).and_then(|expiry| coverage.claim(expiry, actor)) {
+pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
+    if let Some((name, payload)) = expiry.claim(key.actor()) {
         key.put(EXPIRY_UNIT, &name, 0, payload);
     }
 }
 
 /// Whether the deadlines would take anything that shows. If not, concurrent writes have replaced all that they were
 /// set for, and the key has no time to live.
-pub(crate) fn covers_anything(key: &mut dyn Key, coverage: &Coverage) -> bool {
+pub(crate) fn covers_anything(key: &mut dyn Key, expiry: &Expiry) -> bool {
     let closings = key.closings();
-    let is_covered = |unit: &Unit| value::is_visible(unit, &closings) && covers_some_of(unit, coverage, &closings);
+    let is_covered = |unit: &Unit| value::is_visible(unit, &closings) && covers_some_of(unit, expiry, &closings);
     // Every write under a deadline asks this, and a scan of a large key reads the disk.
     let last_found = index::existing(key).and_then(|indexes| indexes.covered_unit.clone());
     if last_found.is_some_and(|name| key.unit(&name).is_some_and(is_covered)) {
@@ -80,58 +96,73 @@ pub(crate) fn covers_anything(key: &mut dyn Key, coverage: &Coverage) -> bool {
         indexes.covered_unit.clone_from(&found);
     }
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
-    found.is_some() || !coverage.is_set_within(&key.seen())
+    found.is_some() || !expiry.is_set_within(&key.seen())
 }
 
-fn covers_some_of(unit: &Unit, coverage: &Coverage, closings: &[Closing]) -> bool {
-    let is_covered = |version: &Version| coverage.has(version.dot);
+fn covers_some_of(unit: &Unit, expiry: &Expiry, closings: &[Closing]) -> bool {
+    let is_covered = |version: &Version| expiry.covers(version.dot);
     let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
     plain_parts.any(|part| value::winner(&part.versions).is_some_and(is_covered))
         || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_covered))
 }
 
-/// The key as it is once the deadlines have taken their share.
-pub(crate) fn survivors(key: &mut dyn Key) -> MemoryKey {
-    let mut survivors = MemoryKey::beside(key);
-    if let Some(units) = index::of(key).survivors.clone() {
-        units.into_iter().for_each(|unit| survivors.replace_unit(unit));
-        return survivors;
-    }
-    let coverage = key.unit(EXPIRY_UNIT).and_then(Coverage::read).unwrap_or_default();
-    for_each_unit(key, b"", |unit| {
-        if may_survive(unit, &coverage) {
-            survivors.replace_unit(unit.clone());
-            expire_unit(&mut survivors, &unit.name, &coverage);
-        }
-    });
-    index::of(key).survivors = Some(survivors.units().cloned().collect());
-    survivors
+/// A key as it is without what has expired.
+pub(crate) struct Survivors {
+    pub(crate) key: MemoryKey,
+    /// The latest time at which something ended, which tells whether this is still current.
+    last_end_ms: u64,
 }
 
-/// Deletes the deadlines and all that they cover.
-pub(crate) fn delete_covered(key: &mut dyn Key) {
-    let coverage = key.unit(EXPIRY_UNIT).and_then(Coverage::read).unwrap_or_default();
-    let survives =
-        |unit: &Unit| if may_survive(unit, &coverage) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    if !scan_prefix(key, b"", survives) {
+/// What is left of the key, if anything has expired. It is taken out of the key's indexes, if it was kept there.
+pub(crate) fn survivors(key: &mut dyn Key) -> Option<Box<Survivors>> {
+    let clock_ms = key.clock_ms();
+    let expiry = Expiry::read(key.unit(EXPIRY_UNIT).filter(|unit| stored::may_have_ended(unit, clock_ms))?);
+    let last_end_ms = expiry.ends_ms().filter(|end_ms| has_passed(*end_ms, clock_ms)).max()?;
+    let kept = index::of(key).survivors.take().filter(|kept| kept.last_end_ms == last_end_ms);
+    kept.or_else(|| {
+        let mut survivors = MemoryKey::beside(key);
+        for_each_unit(key, b"", |unit| {
+            if may_survive(unit, &expiry, clock_ms) || *unit.name == *EXPIRY_UNIT {
+                survivors.replace_unit(unit.clone());
+                expire_unit(&mut survivors, &unit.name, &expiry, clock_ms);
+            }
+        });
+        survivors.surroundings.seen = key.seen();
+        Some(Box::new(Survivors { key: survivors, last_end_ms }))
+    })
+}
+
+/// Deletes all that had expired by this time, and the deadlines and claims that said so.
+pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
+    let expiry = read(key);
+    let survives = |unit: &Unit| {
+        if may_survive(unit, &expiry, clock_ms) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    if expiry.ends_ms().all(|end_ms| has_passed(end_ms, clock_ms))
+        && expiry.has_deadline_passed(clock_ms)
+        && !scan_prefix(key, b"", survives)
+    {
         let tags = index::tags(key);
         return removal::remove_key(key, tags);
     }
     probe!("a write outlived a deadline");
-    removal::remove_unit(key, EXPIRY_UNIT);
     let mut unit_names = Vec::new();
     for_each_unit(key, b"", |unit| unit_names.push(unit.name.clone()));
     for unit_name in unit_names {
-        expire_unit(key, &unit_name, &coverage);
+        expire_unit(key, &unit_name, &expiry, clock_ms);
     }
 }
 
-fn may_survive(unit: &Unit, coverage: &Coverage) -> bool {
+fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {
     let mut versions = unit.parts.iter().flat_map(|part| &part.versions);
-    Kind::of(unit).is_some() && versions.any(|version| !coverage.has(version.dot))
+    Kind::of(unit).is_some() && versions.any(|version| !expiry.has_ended(version.dot, clock_ms))
 }
 
-fn expire_unit(key: &mut dyn Key, unit_name: &[u8], coverage: &Coverage) {
-    removal::remove_plain_versions(key, unit_name, |dot| coverage.has(dot));
-    number::expire(key, unit_name, |dot| coverage.has(dot));
+fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
+    let has_deadline_passed = expiry.has_deadline_passed(clock_ms);
+    if unit_name == EXPIRY_UNIT {
+        return expiry.spent_parts(clock_ms, has_deadline_passed).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    }
+    removal::remove_plain_versions(key, unit_name, |dot| expiry.has_ended(dot, clock_ms));
+    number::expire(key, unit_name, |dot| expiry.has_ended(dot, clock_ms), has_deadline_passed);
 }

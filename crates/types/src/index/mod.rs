@@ -16,6 +16,7 @@ pub(crate) use self::orders::{Hashed, Incoming, Scored};
 use self::orders::{Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::writers::Writers;
+use crate::expiry::Survivors;
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::number::Amount;
 use crate::value;
@@ -37,7 +38,7 @@ pub(crate) struct Indexes {
     /// The name of a unit that the deadlines covered when last asked.
     pub(crate) covered_unit: Option<Blob>,
     /// What an expired key still shows.
-    pub(crate) survivors: Option<Vec<Unit>>,
+    pub(crate) survivors: Option<Box<Survivors>>,
     /// The unit name and value of the counter with many runs that was used last.
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
     /// Whatever the document commands keep.
@@ -171,7 +172,7 @@ impl Memo for Indexes {
             + self.by_hash.as_ref().map_or(0, |order| order.memory_bytes())
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
-            + self.survivors.as_ref().map_or(0, |units| units.len() * size_of::<Unit>())
+            + self.survivors.as_ref().map_or(0, |survivors| survivors.key.units().len() * size_of::<Unit>())
             + self.document.as_ref().map_or(0, |document| document.memory_bytes())
     }
 }

@@ -16,14 +16,14 @@ pub(crate) fn increment(entry: &mut Entry, unit_name: &[u8], place: &[u8], amoun
     let amount = if planted::on(Bug::DoubledIncrement) { amount + amount } else { amount.clone() };
     entry.begin_write();
     let (actor, round) = (entry.actor(), entry.round());
-    let coverage = entry.coverage();
+    let expiry = entry.expiry();
     let no_unit = Unit::default();
     let unit = entry.unit(unit_name).unwrap_or(&no_unit);
     let own_items = || Item::at(unit, place, &actor.0.to_be_bytes());
     let own_runs = || own_items().filter_map(Run::decode);
 
     // What was added unseen by a deadline outlives it, so it must not share a run with what is added under it.
-    let shares_fate = |run: &Run| coverage.as_ref().is_none_or(|coverage| coverage.has(run.item.version.dot));
+    let shares_fate = |run: &Run| expiry.as_ref().is_none_or(|expiry| expiry.is_like_a_new_write(run.item.version.dot));
     let open_run = own_runs().find(|run| run.round == round && shares_fate(run));
     if let Some(run) = open_run {
         let (name, payload) = (run.item.part.clone(), Run::payload(round, run.first, &(&run.total + &amount)));
@@ -47,11 +47,13 @@ pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8
     edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
 }
 
-/// Takes away the increments that a deadline covers: whole runs, and the marked stretch of those that went on.
-pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], is_covered: impl Fn(Dot) -> bool) {
+/// Takes away the runs that have expired and, if the marks are due, the marked stretch of those that went on.
+pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], is_covered: impl Fn(Dot) -> bool, are_marks_due: bool) {
     edit(key, unit_name, |unit, actor| {
-        let mut edits = Edits::ending(unit, actor, |item| item.role == Role::Mark || is_covered(item.version.dot));
-        for run in runs(unit).filter(|run| !is_covered(run.item.version.dot)) {
+        let mut edits = Edits::ending(unit, actor, |item| {
+            if item.role == Role::Mark { are_marks_due } else { is_covered(item.version.dot) }
+        });
+        for run in runs(unit).filter(|run| are_marks_due && !is_covered(run.item.version.dot)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
             if let Some(mark) = run.highest(Role::Mark, unit).filter(|mark| mark.seen_sequence > seen_by_cut) {
                 probe!("a run outlived a deadline");

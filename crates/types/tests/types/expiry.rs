@@ -75,3 +75,38 @@ fn an_unwritten_key_is_deleted_only_once_its_deadline_is_settled() {
     assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
     assert_eq!(a.units("k"), []);
 }
+
+#[test]
+fn a_dark_write_under_a_deadline_stays_expired_when_the_key_has_been_started_anew() {
+    let set = "a: SADD k first; a: EXPIRE k 10; merge; b: SADD k doomed; wait 11";
+    play(&format!(
+        "{set}; a: SADD k fresh; all: SMEMBERS k = [fresh]; c: SADD k more; all: SMEMBERS k = [fresh, more]"
+    ));
+    play(&format!("{set}; a: DEL k = 0; all: EXISTS k = 0"));
+    let counter = "b: INCR k; a hears b; a: EXPIRE k 10; merge; b: INCRBY k 500; wait 11; a: INCRBY k 20";
+    play(&format!(
+        "{counter}; a: EXPIRE k 10; all: GET k = 20; all: TTL k = 10; b: INCR k = 21; wait 11; all: GET k = nil"
+    ));
+    play(&format!("{counter}; b: INCRBY k 3; all: GET k = 23"));
+}
+
+#[test]
+fn a_write_that_outlives_a_deletion_keeps_the_deadline_it_was_made_under() {
+    play(
+        "a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; all: GET k = 3; b: INCRBY k 40; wait 11; all: GET k = 40",
+    );
+    play(
+        "a: SADD k m; a: EXPIRE k 10; merge; a: DEL k; b: SADD k n; merge; a: PERSIST k; wait 11; all: SMEMBERS k = [n]",
+    );
+}
+
+#[test]
+fn a_write_under_a_deadline_follows_the_lives_that_its_cell_did_not_know_of() {
+    let start = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n";
+    play(&format!("{start}; a: EXPIRE k 20; a: EXPIRE k 30; wait 40; all: SMEMBERS k = [n]"));
+    play(&format!("{start}; c: PERSIST k; wait 11; a: SADD k fresh; all: SMEMBERS k = [fresh, n]"));
+    play(
+        "a: SADD k m; a: EXPIRE k 5; merge; c: EXPIRE k 50; a: EXPIRE k 10; b hears a; b: SADD k n; wait 11; a: DEL k; \
+         all: SMEMBERS k = [n]; wait 40; all: EXISTS k = 0",
+    );
+}

@@ -134,3 +134,46 @@ fn deleting_what_has_expired_changes_no_answer_and_cells_agree() {
         assert!(cells.iter_mut().map(answers).all_equal(), "seed {seed}");
     }
 }
+
+/// A member that no deadline reached must stay. One that was added under a deadline must go, unless an `EXPIRE` was
+/// concurrent with it.
+#[test]
+fn members_expire_if_and_only_if_a_deadline_reaches_them() {
+    for seed in 0..3_000 {
+        let (mut random, mut cells) = (StdRng::seed_from_u64(seed), cells::<3>());
+        let mut heard = [const { BTreeSet::new() }; 3];
+        // Each with its step and the steps that its cell had heard of.
+        let (mut additions, mut expiries, mut deletions) = (Vec::new(), Vec::new(), Vec::new());
+        for step in 0..25 {
+            cells.iter_mut().for_each(|cell| cell.clock_ms += 100);
+            let here = random.random_range(0..3);
+            let (cell, seen) = (&mut cells[here], heard[here].clone());
+            match random.random_range(0..16) {
+                0..6 => {
+                    cell.run(&format!("SADD k {step}"));
+                    additions.push((step, seen, cell.run("TTL k") != "-1"));
+                }
+                6..8 if cell.run(&format!("PEXPIRE k {}", random.random_range(0..900))) == "1" => {
+                    expiries.push((step, seen))
+                }
+                8 if cell.run("DEL k") == "1" => deletions.push((step, seen)),
+                _ => {
+                    let there = (here + random.random_range(1..3)) % 3;
+                    let [listener, speaker] = cells.get_disjoint_mut([here, there]).unwrap();
+                    listener.hear(speaker);
+                    heard[here] = &heard[here] | &heard[there];
+                }
+            }
+            heard[here].insert(step);
+        }
+        cells.iter_mut().for_each(|cell| cell.clock_ms += 1_000);
+        cellmesh_types::testing::merge_all(&mut cells);
+        for (step, seen, had_deadline) in additions {
+            let is_there = cells[0].run(&format!("SISMEMBER k {step}")) == "1";
+            let was_seen = expiries.iter().chain(&deletions).any(|(_, theirs)| theirs.contains(&step));
+            let has_rival = expiries.iter().any(|(other, theirs)| !seen.contains(other) && !theirs.contains(&step));
+            assert!(is_there || had_deadline || was_seen, "seed {seed}: {step} was lost");
+            assert!(!is_there || !had_deadline || has_rival, "seed {seed}: {step} did not expire");
+        }
+    }
+}
