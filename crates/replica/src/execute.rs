@@ -110,7 +110,7 @@ impl Replica {
         if access.is_load() {
             positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
         }
-        let taken = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).take(&self.cache, at, key, None));
+        let taken = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).take(&self.cache, at, key));
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 

@@ -25,6 +25,7 @@ pub(crate) struct OpenKey<'a> {
 
 impl<'a> OpenKey<'a> {
     pub fn new(replica: &'a Replica, entry: &'a mut Entry, served: Served, epoch: Epoch, now: Now) -> Self {
+        entry.usage.count_use();
         Self { replica, entry, served, epoch, clock_ms: now.unix_ms, touched: SmallVec::new(), cleared: false }
     }
 

@@ -151,6 +151,7 @@ impl Replay<'_> {
         let mut shard = cache.lock(delta.position);
         let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
         entry.apply(&cache.backing, ledger.epoch, span, delta)?;
+        entry.usage.count_use();
         ledger.account(entry);
         self.replica.tail.lock().dirty_bytes += take(&mut entry.dirtied_bytes);
         Ok(())

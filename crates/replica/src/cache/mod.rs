@@ -175,7 +175,7 @@ impl Cache {
     pub fn cut_is_stored(&self) {
         self.stored_epoch.fetch_add(1, Ordering::Release);
         for shard in &self.shards {
-            shard.lock().cut_is_stored();
+            shard.lock().cut_is_stored(self);
         }
         // Commands evict as they go. This is for when there are none.
         self.evict(self.shards.len() * HOLDS_PER_USE);

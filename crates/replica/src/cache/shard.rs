@@ -1,6 +1,6 @@
 //! The cached keys under one lock.
 
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, Now, Position, probe};
@@ -11,7 +11,7 @@ use super::hot::HotKey;
 use super::{Backing, Cache, Epoch};
 use crate::scope::Layout;
 use crate::store::Batch;
-use crate::{Positions, StorageError};
+use crate::{Lsn, Positions, StorageError};
 
 /// For how many seconds after its last use a very large key keeps its memo and what it knows of its units.
 const COSTLY_KEY_SECONDS: u32 = 60;
@@ -24,8 +24,30 @@ pub(crate) struct Usage {
     /// The epoch whose list of changed positions has it.
     listed_in: Epoch,
     used_at_second: u32,
-    /// Whether it was used again since the eviction hand last passed.
-    reused: bool,
+    recency: Recency,
+}
+
+/// How much a key has earned its place in the cache.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Recency {
+    /// Only a sweep has touched it. It goes once it is stored, so that a long merge does not push out the hot keys.
+    #[default]
+    Passing,
+    /// It goes when the eviction hand comes.
+    Used,
+    /// It was used again since the hand last passed.
+    Reused,
+}
+
+impl Usage {
+    pub fn count_use(&mut self) {
+        // A read of a hot key writes nothing, so that processors can share its memory.
+        match self.recency {
+            Recency::Passing => self.recency = Recency::Used,
+            Recency::Used => self.recency = Recency::Reused,
+            Recency::Reused => {}
+        }
+    }
 }
 
 /// What a shard keeps beside its entries.
@@ -44,6 +66,8 @@ pub(crate) struct Ledger {
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
     cut: Vec<Position>,
+    /// Those of them that only a sweep has touched.
+    passing: Vec<Position>,
     /// The rows of the epoch before, as far as they are encoded.
     batch: Batch,
 }
@@ -91,9 +115,20 @@ fn hash(position: Position) -> u64 {
 
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
-        let (heat, hot, changed, cut, batch) = Default::default();
-        let ledger =
-            Ledger { epoch: 1, layout, bytes: 0, reported_bytes: 0, use_count: 0, heat, hot, changed, cut, batch };
+        let (heat, hot, changed, cut, passing, batch) = Default::default();
+        let ledger = Ledger {
+            epoch: 1,
+            layout,
+            bytes: 0,
+            reported_bytes: 0,
+            use_count: 0,
+            heat,
+            hot,
+            changed,
+            cut,
+            passing,
+            batch,
+        };
         Self { entries: HashTable::new(), ledger, hand: 0 }
     }
 
@@ -116,10 +151,6 @@ impl Shard {
         let entry = match self.entries.entry(hash(position), |entry| is_it(entry), |entry| hash(entry.position)) {
             hash_table::Entry::Occupied(occupied) => {
                 let entry = occupied.into_mut();
-                // A read of a hot key writes nothing, so that processors can share its memory.
-                if !entry.usage.reused {
-                    entry.usage.reused = true;
-                }
                 self.ledger.write_if_cut(entry, &cache.backing);
                 entry
             }
@@ -139,16 +170,16 @@ impl Shard {
     }
 
     /// Takes a key out, so that it can be used beside others of this shard. It must be [`Shard::put_back`].
-    pub fn take(
-        &mut self,
-        cache: &Cache,
-        position: Position,
-        key: &[u8],
-        absent_in: Option<Epoch>,
-    ) -> Result<Box<Entry>, StorageError> {
-        let opened = std::ptr::from_ref(self.open(cache, position, key, absent_in)?.0);
+    pub fn take(&mut self, cache: &Cache, position: Position, key: &[u8]) -> Result<Box<Entry>, StorageError> {
+        let opened = std::ptr::from_ref(self.open(cache, position, key, None)?.0);
         let found = self.entries.find_entry(hash(position), |entry| std::ptr::eq(&**entry, opened));
         Ok(found.ok().expect("the key was just opened").remove().0)
+    }
+
+    /// Notes the place of a change that was made to an open key.
+    pub fn stamp(&mut self, position: Position, key: &[u8], lsn: Lsn) {
+        let found = self.entries.find_mut(hash(position), |entry| entry.position == position && *entry.key == *key);
+        found.expect("the shard has stayed locked").lsn = lsn;
     }
 
     pub fn put_back(&mut self, mut entry: Box<Entry>) {
@@ -174,7 +205,7 @@ impl Shard {
             let entry = bucket.get_mut();
             let idle_seconds = cache.second().saturating_sub(entry.usage.used_at_second);
             let costly = entry.is_costly() && idle_seconds < COSTLY_KEY_SECONDS && !cache.is_far_over_budget();
-            let reused = take(&mut entry.usage.reused);
+            let reused = replace(&mut entry.usage.recency, Recency::Used) == Recency::Reused;
             if !reused && !costly && entry.changed_in <= stored {
                 probe!("a key is evicted");
                 self.ledger.bytes -= bucket.remove().0.usage.charged_bytes;
@@ -206,14 +237,28 @@ impl Shard {
             let position = self.ledger.cut[index];
             for entry in self.entries.iter_hash_mut(hash(position)).filter(|entry| entry.position == position) {
                 self.ledger.write_if_cut(entry, backing);
+                self.ledger.passing.extend((entry.usage.recency == Recency::Passing).then_some(position));
             }
         }
         (keys.end >= self.ledger.cut.len()).then(|| take(&mut self.ledger.batch))
     }
 
     /// Notes that the store has the epoch before the cut.
-    pub fn cut_is_stored(&mut self) {
+    pub fn cut_is_stored(&mut self, cache: &Cache) {
         self.ledger.cut = Vec::new();
+        let stored = cache.stored_epoch();
+        for position in take(&mut self.ledger.passing) {
+            let can_go = |entry: &Entry| {
+                entry.position == position
+                    && entry.usage.recency == Recency::Passing
+                    && entry.changed_in <= stored
+                    && !entry.is_split()
+            };
+            if let Ok(found) = self.entries.find_entry(hash(position), |entry| can_go(entry)) {
+                self.ledger.bytes -= found.remove().0.usage.charged_bytes;
+            }
+        }
+        self.report(cache);
     }
 
     /// The keys in the range that the store may not have as they are now. Some may come twice.

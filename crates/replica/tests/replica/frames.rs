@@ -1,6 +1,6 @@
 //! What a replica does with a frame, apart from the merge that the model checks.
 
-use cellmesh_crdt::{Actor, Border, Knowledge, Position, RING, Spans};
+use cellmesh_crdt::{Actor, Border, Frame, Knowledge, Position, RING, Spans};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Config, Lsn, Origin, Refusal, Source, Verdict};
 
@@ -83,4 +83,15 @@ fn history_goes_on_from_a_snapshot() {
     cell.write_back().unwrap();
     let [record] = &cell.history(snapshot.history_position(), 10).unwrap()[..] else { panic!("not one record") };
     assert_eq!(snapshot.knowledge().least(&record.span), record.before);
+}
+
+#[test]
+fn swept_keys_leave_the_cache_once_they_are_stored() {
+    let (sender, receiver) =
+        (Cell::new(1), Cell::open(MemoryDisk::default(), Config { cache_bytes: 1 << 20, ..tiny() }, 2));
+    (0..1000).for_each(|index| _ = sender.put(&index.to_string(), "", "v"));
+    receiver.merge_all(&sender.frames().into_iter().map(|frame| Frame { swept: true, ..frame }).collect::<Vec<_>>());
+    assert!(receiver.cache_bytes() > 200_000);
+    receiver.write_back().unwrap();
+    assert_eq!((receiver.cache_bytes(), receiver.show("7")), (0, vec!["=v".into()]));
 }
