@@ -44,6 +44,7 @@ class LocalCluster:
         password: str = "",
         launcher: Sequence[str] = (),
         memory: str = "1GiB",
+        field_settings: str = "",
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
@@ -55,7 +56,7 @@ class LocalCluster:
         for cell, port in self.ports.items():
             self._settings += f'[[cell]]\nname = "{cell}"\nclient = "127.0.0.1:{port}"\n'
             if cell in field:
-                self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n'
+                self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n{field_settings}\n'
             else:
                 self._settings += f'tier = "core"\npeer = "127.0.0.1:{next(ports)}"\n'
 

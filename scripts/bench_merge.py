@@ -12,6 +12,7 @@ import os
 import random
 import re
 import socket
+import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
@@ -19,7 +20,7 @@ from typing import Any
 
 import redis
 from bench_commands import valkey
-from local_cluster import LocalCluster, wait_until
+from local_cluster import PROGRAM, LocalCluster, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
 LAUNCHERS = {
@@ -159,8 +160,41 @@ def merge_small_items(arguments: argparse.Namespace) -> dict[str, Any]:
     return first | {"items_per_second": round(count / first["seconds"]), "one_in_a_thousand": second}
 
 
+def p99_ms(port: int) -> dict[str, float]:
+    load = f"bench --address 127.0.0.1:{port} --tests set,get --keys 1000 --rate 2000 --connections 16 --duration 4s"
+    results = json.loads(subprocess.check_output([PROGRAM, *load.split(), "--json"], stderr=subprocess.DEVNULL))
+    return {result["test"]: result["latency"]["p99_ms"] for result in results["tests"]}
+
+
+def merge_beside_clients(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Six ships return at 50 Mbit/s each. The clients' keys stay at the depot, and nothing polls it."""
+    ships, make = [f"ship-{index}" for index in range(6)], documents(arguments.count or 50_000, DOCUMENT_BYTES)
+    holds, limit = {ship: [f"{{{ship}}}"] for ship in ships}, 'sync_limit = "6250kB"'
+
+    def cargo(ship: str) -> Iterator[Item]:
+        return ((b"{%b}%b" % (ship.encode(), key), value) for key, value in make())
+
+    with LocalCluster(core=["depot"], field=holds, memory=arguments.memory, field_settings=limit) as cluster:
+        cluster.stop("depot")
+        for ship in ships:
+            write(cluster.ports[ship], cargo(ship), as_json=True)
+            cluster.stop(ship)
+        cluster.start("depot", LAUNCHERS["depot"], ["--threads", "4"])
+        wait_until("the depot to serve", lambda: cluster.connect("depot").set("ready", 1))
+        calm = p99_ms(cluster.ports["depot"])
+        for ship in ships:
+            cluster.start(ship)
+        time.sleep(1)
+        merging = p99_ms(cluster.ports["depot"])
+        outlasted_the_load = not status(cluster.connect("depot"))["caught_up"]
+        cluster.wait_until_caught_up()
+        for ship in ships:
+            check(cluster.ports["depot"], cargo(ship), as_json=True)
+    return {"calm_p99_ms": calm, "merging_p99_ms": merging, "outlasted_the_load": outlasted_the_load}
+
+
 def main() -> None:
-    cases = {"documents": merge_documents, "small": merge_small_items}
+    cases = {"documents": merge_documents, "small": merge_small_items, "clients": merge_beside_clients}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("--count", type=int, help="how many keys [default: 200,000 documents or 5,000,000 items]")

@@ -8,14 +8,11 @@ use std::time::Duration;
 const PERIOD: Duration = Duration::from_millis(250);
 const BATCHES_MIN: u32 = 6;
 
-const STRONG: i32 = 7;
 const DEFAULT: i32 = zstd::DEFAULT_COMPRESSION_LEVEL;
 const LIGHT: i32 = 1;
 /// Little more than a copy.
 const LIGHTEST: i32 = -30;
 
-/// Below this rate the strong level costs little CPU.
-const SLOW_BYTES_PER_SECOND: f64 = 1e6;
 /// No satellite or mobile link is this fast, so bytes are not billed.
 const FAST_BYTES_PER_SECOND: f64 = 12e6;
 /// What the light level can produce.
@@ -49,7 +46,7 @@ impl Level {
     pub fn note_batch(&mut self, wire_bytes: usize, was_queued: bool, backlog: bool, now: Duration) {
         let Some(period) = self.period.as_mut().filter(|_| backlog) else {
             self.period = backlog.then_some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
-            if !backlog && self.level < DEFAULT {
+            if !backlog {
                 self.level = DEFAULT;
             }
             return;
@@ -63,11 +60,9 @@ impl Level {
         let rate = period.bytes as f64 / (now - period.started).as_secs_f64();
         let link_is_full = 2 * period.queued_batches > period.batches;
         self.level = match (link_is_full, self.level) {
-            (true, _) if rate < SLOW_BYTES_PER_SECOND => STRONG,
-            (true, STRONG) if rate < 1.5 * SLOW_BYTES_PER_SECOND => STRONG,
             _ if rate < FAST_BYTES_PER_SECOND => DEFAULT,
             (true, LIGHTEST) if rate > LIGHT_BYTES_PER_SECOND => LIGHTEST,
-            (true, _) | (false, DEFAULT | STRONG) => LIGHT,
+            (true, _) | (false, DEFAULT) => LIGHT,
             (false, _) => LIGHTEST,
         };
         self.period = Some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
@@ -81,7 +76,7 @@ mod tests {
     #[test]
     fn the_level_follows_the_bottleneck() {
         let (mut level, mut now) = (Level::default(), Duration::ZERO);
-        let phases = [(250_000, true), (6_000_000, true), (3_000_000, false), (40_000_000, false), (40_000_000, true)];
+        let phases = [(6_000_000, true), (3_000_000, false), (40_000_000, false), (40_000_000, true)];
         let levels = phases.map(|(bytes_per_second, was_queued)| {
             for _ in 0..100 {
                 now += Duration::from_millis(10);
@@ -89,6 +84,6 @@ mod tests {
             }
             level.get()
         });
-        assert_eq!(levels, [STRONG, DEFAULT, DEFAULT, LIGHTEST, LIGHT]);
+        assert_eq!(levels, [DEFAULT, DEFAULT, LIGHTEST, LIGHT]);
     }
 }

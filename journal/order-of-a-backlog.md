@@ -1,0 +1,31 @@
+# Shared ranges go first, and every link runs at once
+
+## The download waited for the upload
+
+With link bytes at 1.04 times the floor's, a merge with a floor of 12.3 s still took 18.1 s. What a returning cell downloads
+is mostly what the others upload to the shared tags. A cell that began with its own tag left their downloads idle for six
+seconds.
+
+Ranking ranges by how many field cells hold them changed nothing: 18.7 s, and 16.6 s on a second run. A trace of each link's
+bytes showed why. A field cell has a link to each of its homes, and they split its one line evenly, so the order has to hold
+across links. With a link yielding to a more urgent one, a floor of 16.4 s took 20.0 s.
+
+## Admission
+
+The plan was to let a home serve a few sweeps at a time. But the links are the bottleneck, not the home, and a link that
+waits its turn can never make the time up. So all links run, and what is bounded is what they share: the memory budget is
+divided among them as credit, and they queue for a fixed number of threads, one batch at a time.
+
+## History is drained at once
+
+A link first was to keep only a cursor into the shared history, and read when its window closed. A home in a storm turns its
+history over in under a second, so every slow link would have lost its place and swept all its spans. Each link now copies
+what concerns it into its own window within 20 ms. When chunks to pass on come faster than the link carries them, only
+their span is put back for a later sweep.
+
+## What the simulator found
+
+- A restored peer never got its own last write back. The frame had come over the old connection, was not yet in history when
+  the new one looked, and was then left out as an echo. A record now counts as an echo only if the peer is known to cover it.
+- A cell that dropped a range and held it again was never refilled. Frames that it had sent while leaving still stood as
+  proof of what it knew. Wanting a span again now voids them.
