@@ -48,7 +48,7 @@ impl Default for Config {
             shares_line: false,
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,
-            batch_bytes_max: 4 << 20,
+            batch_bytes_max: 1 << 20,
             compared_items_max: 1 << 16,
             share_bytes_min: 2 << 20,
             share_bytes_max: 48 << 20,

@@ -251,6 +251,14 @@ impl Replica {
             || self.segments.closed_bytes() / 4 > self.config.log_trim_bytes
     }
 
+    /// Whether the disk is so far behind that a backlog should wait, if commands are to find room and short syncs.
+    pub fn is_crowded(&self) -> bool {
+        let tail = self.tail.lock();
+        tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max / 4 * 3
+            || tail.unpublished_bytes > self.config.unpublished_bytes_max / 16
+            || self.segments.closed_bytes() / 3 > self.config.log_trim_bytes
+    }
+
     /// Lets writes in again, if a step has caught up far enough.
     pub(crate) fn relieve(&self, tail: MutexGuard<Tail>) {
         let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);

@@ -20,6 +20,9 @@ use crate::spans::{within, without};
 use crate::wire::{Batch, Decompressor, FrameCodec, FrameId, Message, ToReceiver, ToSender, pack_knowledge};
 use crate::{Config, Error, Lane, Step};
 
+/// Writes count as going on for this long after the last.
+const WRITES_PAUSE: Duration = Duration::from_secs(2);
+
 /// What the receiving half is told between polls.
 pub(crate) enum Event {
     Spans(Spans),
@@ -45,7 +48,10 @@ enum Attempt {
     Continued,
     /// Evidence is on its way.
     Waiting,
+    /// The replica cannot take it now.
     Later,
+    /// Clients' writes need the disk.
+    Yielded,
 }
 
 pub(crate) struct Receiver {
@@ -60,6 +66,8 @@ pub(crate) struct Receiver {
     ever_synced: Spans,
     /// When the peer last heard what is known here, or had no need to.
     told_at: Duration,
+    /// The number of this cell's last write, and until when writes count as going on.
+    last_write: (u64, Duration),
     packed: VecDeque<Batch>,
     decompressor: Decompressor,
     codec: FrameCodec,
@@ -84,6 +92,7 @@ impl Receiver {
             wanted: Spans::new(),
             ever_synced: Spans::new(),
             told_at: Duration::ZERO,
+            last_write: (0, Duration::ZERO),
             packed: VecDeque::new(),
             decompressor: Decompressor::default(),
             codec: FrameCodec::default(),
@@ -111,7 +120,9 @@ impl Receiver {
         if self.held.is_empty() {
             self.unpack()?;
         }
-        match self.merge_batch(replica, now, &mut step)? {
+        let yields = self.yields_to_writes(replica, now.uptime);
+        match if yields { Attempt::Yielded } else { self.merge_batch(replica, now, &mut step)? } {
+            Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
                 let worked = self.compare_ahead(replica, &mut step)? || self.unpack()?;
@@ -157,6 +168,18 @@ impl Receiver {
                 }
             }
         }
+    }
+
+    /// A backlog would fill the disk's queues until writes are held back too. So while there are any, it stops short.
+    fn yields_to_writes(&mut self, replica: &Replica, now: Duration) -> bool {
+        if self.held.is_empty() || !self.share.is_busy() {
+            return false;
+        }
+        let last_write = replica.last_dot().sequence;
+        if last_write != self.last_write.0 {
+            self.last_write = (last_write, now + WRITES_PAUSE);
+        }
+        now < self.last_write.1 && replica.is_crowded()
     }
 
     /// Wants just the link's spans that the replica accepts. A leaving replica pauses frames this way.
