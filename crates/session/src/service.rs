@@ -11,7 +11,7 @@ use cellmesh_sync::ReadAhead;
 use parking_lot::Mutex;
 use serde_json::{Map, Value, json};
 
-use crate::forward::{Answers, LockedRouter, Router};
+use crate::forward::{Answers, Letter, LockedRouter, Queue, Router};
 use crate::notify::Notifier;
 use crate::work::Executor;
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
@@ -39,6 +39,7 @@ pub struct Service {
     pub(crate) config: Config,
     pub(crate) executor: Arc<Executor>,
     router: Mutex<Router>,
+    pub(crate) letters: Queue<Letter>,
     pub(crate) notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
 }
@@ -60,7 +61,14 @@ impl Service {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
         let router = Mutex::new(Router::new(config, executor.clone()));
-        Ok(Arc::new(Self { config, executor, router, notifier: Mutex::default(), counts: Counts::default() }))
+        Ok(Arc::new(Self {
+            config,
+            executor,
+            router,
+            letters: Queue::default(),
+            notifier: Mutex::default(),
+            counts: Counts::default(),
+        }))
     }
 
     pub(crate) fn router(&self) -> LockedRouter<'_> {
@@ -101,9 +109,11 @@ impl Service {
         result
     }
 
-    /// Runs the timers of forwarding, and hands over what is to be sent.
+    /// Routes the connections' requests, runs the timers of forwarding, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        self.router().poll(waker, now)
+        let mut router = self.router();
+        router.handle_letters(self.letters.collect(waker), now);
+        router.poll(waker, now)
     }
 
     /// Tells subscribers of new history. While it returns true, call it again whenever the replica has published.

@@ -21,7 +21,7 @@ use super::writes::Writes;
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
-use crate::forward::{Failure, Goal, Job, Mailbox, Outcome, SessionId, Table, Ticket};
+use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket};
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -180,7 +180,9 @@ impl Session {
                 mailbox.collect(waker);
             }
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
-            self.service.router().submit((self.id, user, self.protocol), self.outbox.drain(..), mailbox, now);
+            let jobs = std::mem::take(&mut self.outbox);
+            let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
+            self.service.letters.deliver(vec![Letter::Jobs(Submission { session, user, protocol, mailbox, jobs })]);
         }
         self.replies.end_batch();
         self.wake_at
@@ -310,7 +312,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.drop_subscriptions();
         if self.mailbox.is_some() {
-            self.service.router().close(self.id);
+            self.service.letters.deliver(vec![Letter::Close(self.id)]);
         }
     }
 }

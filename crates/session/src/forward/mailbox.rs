@@ -1,38 +1,66 @@
-//! How outcomes get back to a connection, without holding up the router.
+//! How jobs get to the router and outcomes get back. Connections never wait for the router's lock to do either.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
 use std::task::Waker;
 
+use cellmesh_resp::Protocol;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Outcome, Router, Ticket};
+use super::{Job, Outcome, Router, SessionId, Ticket};
+use crate::access::User;
+
+/// What a connection tells the router.
+pub(crate) enum Letter {
+    Jobs(Submission),
+    /// The session has ended. Its requests that have not been sent never run.
+    Close(SessionId),
+}
+
+/// Some jobs of one session, in order.
+pub(crate) struct Submission {
+    pub session: SessionId,
+    pub user: Arc<User>,
+    pub protocol: Protocol,
+    pub mailbox: Arc<Mailbox>,
+    pub jobs: Vec<(Ticket, Box<Job>)>,
+}
 
 /// One session's outcomes that it has yet to take.
-#[derive(Debug, Default)]
-pub(crate) struct Mailbox(Mutex<Contents>);
+pub(crate) type Mailbox = Queue<(Ticket, Outcome)>;
 
-#[derive(Debug, Default)]
-struct Contents {
-    outcomes: Vec<(Ticket, Outcome)>,
+/// A queue with one reader. Its writers' own limits bound it.
+#[derive(Debug)]
+pub(crate) struct Queue<T>(Mutex<Contents<T>>);
+
+#[derive(Debug)]
+struct Contents<T> {
+    items: Vec<T>,
     waker: Option<Waker>,
 }
 
-impl Mailbox {
-    /// Takes the outcomes that have come. `waker` is woken for the next.
-    pub fn collect(&self, waker: &Waker) -> Vec<(Ticket, Outcome)> {
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self(Mutex::new(Contents { items: Vec::new(), waker: None }))
+    }
+}
+
+impl<T> Queue<T> {
+    /// Takes what has come. `waker` is woken for the next.
+    pub fn collect(&self, waker: &Waker) -> Vec<T> {
         let mut contents = self.0.lock();
         if !contents.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
             contents.waker = Some(waker.clone());
         }
-        std::mem::take(&mut contents.outcomes)
+        std::mem::take(&mut contents.items)
     }
 
-    pub(super) fn deliver(&self, outcomes: Vec<(Ticket, Outcome)>) {
+    pub fn deliver(&self, items: Vec<T>) {
         let mut contents = self.0.lock();
-        if !contents.outcomes.is_empty() {
-            return contents.outcomes.extend(outcomes);
+        if !contents.items.is_empty() {
+            return contents.items.extend(items);
         }
-        contents.outcomes = outcomes;
+        contents.items = items;
         let waker = contents.waker.clone();
         drop(contents);
         waker.into_iter().for_each(Waker::wake);

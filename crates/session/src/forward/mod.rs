@@ -20,7 +20,7 @@ pub use home::Home;
 pub(crate) use job::{Failure, Goal, Job, Outcome, Ticket, Written};
 pub(crate) use links::Answers;
 pub use links::Transmits;
-pub(crate) use mailbox::{LockedRouter, Mailbox};
+pub(crate) use mailbox::{Letter, LockedRouter, Mailbox, Queue, Submission};
 pub use peer::LinkFacts;
 pub(crate) use router::{Router, SessionId};
 pub(crate) use table::Table;

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::ledger::{Generation, Trail};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
-use super::{Failure, Goal, Job, Mailbox, Outcome, STREAMS, Table, Ticket};
+use super::{Failure, Goal, Job, Letter, Mailbox, Outcome, STREAMS, Submission, Table, Ticket};
 use crate::Config;
 use crate::access::User;
 use crate::work::{Executor, Stop, Work};
@@ -107,35 +107,34 @@ impl Router {
         }
     }
 
-    /// Starts a session's jobs, in order. Their outcomes go to `mailbox`.
-    pub fn submit(
-        &mut self,
-        (id, user, protocol): (SessionId, &Arc<User>, Protocol),
-        jobs: impl ExactSizeIterator<Item = (Ticket, Box<Job>)>,
-        mailbox: &Arc<Mailbox>,
-        now: Now,
-    ) {
+    pub fn handle_letters(&mut self, letters: Vec<Letter>, now: Now) {
+        for letter in letters {
+            match letter {
+                Letter::Jobs(submission) => self.submit(submission, now),
+                Letter::Close(session) => drop(self.sessions.remove(&session)),
+            }
+        }
+    }
+
+    fn submit(&mut self, Submission { session: id, user, protocol, mailbox, jobs }: Submission, now: Now) {
         let session = self.sessions.entry(id).or_insert_with(|| Session {
             user: user.clone(),
             trails: BTreeMap::new(),
             stream: 0,
             unfinished_count: 0,
             outcomes: Vec::new(),
-            mailbox: mailbox.clone(),
+            mailbox,
         });
         if session.unfinished_count == 0 {
             session.stream = (self.counter / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
         }
         session.unfinished_count += jobs.len();
-        if !Arc::ptr_eq(&session.user, user) {
-            session.user = user.clone();
-        }
+        session.user = user;
         for (ticket, job) in jobs {
             let request = Request { job, session: id, ticket, protocol, order: self.next_number(), since: now.uptime };
             self.place(request, now);
         }
         self.advance_spanning(now);
-        self.wake_driver();
     }
 
     pub(super) fn take_deliveries(&mut self) -> Vec<Delivery> {
@@ -155,11 +154,6 @@ impl Router {
             }
         }
         self.advance_all(now);
-    }
-
-    /// Forgets a session. Its requests that have not been sent never run.
-    pub fn close(&mut self, id: SessionId) {
-        self.sessions.remove(&id);
     }
 
     /// Follows a new map, or a change in what this cell serves.
