@@ -38,7 +38,7 @@ but a stamp in a shared bucket rises with later answers about other keys, and th
 
 - **One ledger for each peer** was wrong. A home that came back from a backup had lost dots that the ledger still held,
   so sessions that it answered afterwards were charged with them, and got `TRYAGAIN` from their second request on. The
-  simulator found it (seeds 917 and 956 at the time). Each link now has its own ledger, and the last 8 are kept apart.
+  simulator found it. Each link now has its own ledger, and the last 8 are kept apart.
 - **A cell's own old answers were a strict condition** for every later home, on the ground that a cell is always in
   reach of itself. After it had handed them over and that home was lost, no disk had them, and the range was refused for
   good. They now count like any other cell's, except for the sessions that were open at the time.

@@ -60,7 +60,7 @@ impl Cell {
         let service = Service::new(Setup {
             cell: entry.name.clone(),
             tier: entry.tier,
-            config: cellmesh_session::Config::default(),
+            config: cellmesh_session::Config::for_memory(options.memory_bytes),
             replica: storage.replica().clone(),
             ahead: read_ahead::start(&network, &storage, &syncer, clock, options),
             users,

@@ -65,6 +65,15 @@ pub struct Config {
     pub token_bytes_max: usize,
 }
 
+impl Config {
+    /// The defaults, with buffers that suit a cell with this much memory.
+    pub fn for_memory(memory_bytes: u64) -> Self {
+        let buffered_bytes_max = usize::try_from(memory_bytes / 2).unwrap_or(usize::MAX).max(64 << 20);
+        let defaults = Self::default();
+        Self { buffered_bytes_max, reply_bytes_max: defaults.reply_bytes_max.min(buffered_bytes_max), ..defaults }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         let anonymous_request = RequestLimits {

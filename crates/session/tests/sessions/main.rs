@@ -1,5 +1,7 @@
 //! Sessions on a few cells in memory. Data moves between replicas only when a test says so.
 
+#![cfg(test)]
+
 mod access;
 mod commands;
 mod forwarding;
