@@ -65,7 +65,7 @@ impl Default for Config {
             field_catch_up: Duration::from_secs(2),
             mark_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),
-            push_gap_max: Duration::from_secs(1),
+            push_gap_max: Duration::from_secs(2),
             proposal_timeout: Duration::from_secs(10),
             attempt_timeout: Duration::from_secs(4),
             retry_pause: Duration::from_millis(100),

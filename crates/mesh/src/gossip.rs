@@ -12,6 +12,7 @@ use cellmesh_map::{Cell, Diff, DiffError, DiskId, Map, Status, Version};
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::message::Message;
+use crate::peers::Peer;
 use crate::{Effect, Mesh};
 
 /// Most peers are at one of a few versions.
@@ -23,6 +24,8 @@ const REQUESTS_MAX: usize = 1 << 17;
 #[derive(Default)]
 pub(crate) struct Gossip {
     next_push_at: Duration,
+    /// A version that a core cell has told of and that has not come, and since when.
+    missing: Option<(Version, Duration)>,
     /// Encoded diffs to the present map, by the version that they start from.
     diffs: BTreeMap<Version, Vec<u8>>,
 }
@@ -81,11 +84,9 @@ impl Mesh {
         let peer = self.peer_mut(from);
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
-        // What the hello said of this cell's version is no diff, so the peer may still need one.
-        peer.told_version = peer.told_version.min(peer.version());
         self.check_mark(your_mark);
         if !self.is_stranger(from) {
-            self.push_map_to(from);
+            self.push_map_to(from, true);
         }
     }
 
@@ -109,8 +110,7 @@ impl Mesh {
     }
 
     pub(crate) fn on_resend(&mut self, from: &CellId) {
-        let peer = self.peer_mut(from);
-        (peer.needs_whole_map, peer.told_version) = (true, 0);
+        self.peer_mut(from).needs_whole_map = true;
     }
 
     pub(crate) fn takes_maps_from(&self, cell: &CellId) -> bool {
@@ -137,20 +137,27 @@ impl Mesh {
         }
     }
 
-    /// Brings the peer up to this cell's version, or else tells it that version.
-    pub(crate) fn push_map_to(&mut self, cell: &CellId) {
-        let (Some(map), Some(stamp), is_core) = (self.map().cloned(), self.notebook.stamp, self.is_core()) else {
+    /// The version that a diff for the peer would start from, if it lacks this cell's map and may take it.
+    fn diff_start(&self, peer: &Peer) -> Option<Version> {
+        let since = if peer.needs_whole_map { 0 } else { peer.sent_version.max(peer.version()) };
+        let may_send = peer.disk.is_some() && (self.is_core() || peer.tier == Tier::Field);
+        (may_send && since < self.notebook.version()).then_some(since)
+    }
+
+    /// Brings the peer up to this cell's version if it follows this cell or needs that now, or else tells it the version.
+    fn push_map_to(&mut self, cell: &CellId, is_needed: bool) {
+        let (Some(map), Some(stamp)) = (self.map().cloned(), self.notebook.stamp) else { return };
+        let peer = &self.peers[cell];
+        let since = self.diff_start(peer).filter(|_| is_needed || peer.follows || peer.needs_whole_map);
+        let peer = self.peer_mut(cell);
+        let is_news = std::mem::replace(&mut peer.told_version, stamp.version) < stamp.version;
+        let Some(since) = since else {
+            if is_news {
+                self.send(cell, &Message::Have(stamp));
+            }
             return;
         };
-        let peer = self.peer_mut(cell);
-        if peer.disk.is_none() || peer.told_version >= stamp.version {
-            return;
-        }
-        let had = std::mem::replace(&mut peer.told_version, stamp.version).max(peer.version());
-        let since = if std::mem::take(&mut peer.needs_whole_map) { 0 } else { had };
-        if since >= stamp.version || (!is_core && peer.tier == Tier::Core) {
-            return self.send(cell, &Message::Have(stamp));
-        }
+        (peer.sent_version, peer.needs_whole_map) = (stamp.version, false);
         let diffs = &mut self.gossip.diffs;
         let bytes = diffs.entry(since).or_insert_with(|| Message::Diff(stamp, map.diff_since(since)).encode()).clone();
         if diffs.len() > DIFFS_KEPT_MAX {
@@ -163,23 +170,48 @@ impl Mesh {
     pub(crate) fn push_map(&mut self) {
         let Some(map) = self.map() else { return };
         let gap = (self.config.push_gap_per_cell * map.cells().len() as u32).min(self.config.push_gap_max);
-        let behind = self.peers.iter().filter(|(_, peer)| peer.disk.is_some() && peer.told_version < map.version());
+        let is_due = |peer: &Peer| {
+            peer.told_version < map.version()
+                || ((peer.follows || peer.needs_whole_map) && self.diff_start(peer).is_some())
+        };
+        let behind = self.peers.iter().filter(|(_, peer)| is_due(peer));
         let (cores, fields): (Vec<_>, Vec<_>) =
             behind.map(|(cell, _)| cell.clone()).partition(|cell| self.peers[cell].tier == Tier::Core);
         for cell in cores {
-            self.push_map_to(&cell);
+            self.push_map_to(&cell, false);
         }
         if !fields.is_empty() && self.has_passed(self.gossip.next_push_at) {
             self.gossip.next_push_at = self.now.uptime + gap;
             for cell in fields {
-                self.push_map_to(&cell);
+                self.push_map_to(&cell, false);
+            }
+        }
+    }
+
+    /// A field cell takes its diffs from one core cell, so that each crosses its thin link once. It turns to another if
+    /// that one stays behind.
+    pub(crate) fn choose_source(&mut self) {
+        let uplinks = if self.is_core() { Vec::new() } else { self.uplinks() };
+        let Some(newest) = uplinks.iter().rev().max_by_key(|cell| self.peers[*cell].version()) else { return };
+        let (newest_version, now) = (self.peers[newest].version(), self.now.uptime);
+        let own_version = self.notebook.version();
+        self.gossip.missing.take_if(|(version, _)| *version <= own_version);
+        if newest_version > own_version {
+            self.gossip.missing.get_or_insert((newest_version, now));
+        }
+        let is_late = self.gossip.missing.is_some_and(|(_, since)| self.has_passed(since + self.config.push_gap_max));
+        let present = uplinks.iter().find(|cell| self.peers[*cell].is_followed);
+        let source = present.filter(|_| !is_late).unwrap_or(newest);
+        for cell in &uplinks {
+            if std::mem::replace(&mut self.peer_mut(cell).is_followed, cell == source) != (cell == source) {
+                self.send(cell, &Message::Follow(cell == source));
             }
         }
     }
 
     /// Sends a message that the peer can act on only with this cell's map.
     pub(crate) fn send_after_map(&mut self, to: &CellId, message: &Message) {
-        self.push_map_to(to);
+        self.push_map_to(to, true);
         self.send(to, message);
     }
 }

@@ -175,6 +175,7 @@ impl Mesh {
             Ok(Message::Hello { disk, map, your_mark }) => self.on_hello(from, disk, map, your_mark),
             Ok(Message::Have(stamp)) => self.peer_mut(from).map = Some(stamp),
             Ok(Message::Diff(stamp, diff)) => self.on_diff(from, stamp, &diff),
+            Ok(Message::Follow(follows)) => self.peer_mut(from).follows = follows,
             Ok(Message::Resend) => self.on_resend(from),
             Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
             Ok(Message::Mark(mark)) => self.marks.hear(from, mark),
@@ -222,6 +223,7 @@ impl Mesh {
         self.balance();
         self.collect();
         self.pursue_proposals();
+        self.choose_source();
         self.push_map();
         self.publish();
         std::mem::take(&mut self.effects)

@@ -36,6 +36,8 @@ pub(crate) enum Message {
     Have(Stamp),
     /// The sender now has this map, which the diff leads to.
     Diff(Stamp, Diff),
+    /// Whether the sender wants diffs, as at first, or only to be told of each version.
+    Follow(bool),
     /// The last diff did not lead there, so the sender needs the whole map.
     Resend,
     /// All that the sender attaches to the receiver for. It replaces the last such message.

@@ -22,8 +22,12 @@ pub(crate) struct Peer {
     pub first_version: Version,
     /// Whether its next diff must be the whole map.
     pub needs_whole_map: bool,
-    /// The latest version that it was sent, or told of.
+    /// The latest version that it was sent a diff to, and the latest that it was told of in any way.
+    pub sent_version: Version,
     pub told_version: Version,
+    /// Whether it wants a diff for each version, and whether this cell has said so to it.
+    pub follows: bool,
+    pub is_followed: bool,
     /// What it attaches to this cell for, and its distance from the homes.
     pub attached_in: (Spans, Option<u8>),
     /// The same, as this cell last told it.
@@ -47,7 +51,10 @@ impl Peer {
             map: None,
             first_version: 0,
             needs_whole_map: false,
+            sent_version: 0,
             told_version,
+            follows: true,
+            is_followed: true,
             attached_in: Default::default(),
             attached_out: Default::default(),
             synced: Spans::new(),

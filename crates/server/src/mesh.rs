@@ -29,6 +29,12 @@ const REPLICA_LOOK_GAP: Duration = Duration::from_millis(4);
 /// A link's backlog counts for the mesh once it takes longer than this.
 const NOTABLE_BACKLOG: Duration = Duration::from_secs(1);
 
+/// A step looks at every link. With this many, the mesh rests after each step for a multiple of its time, so that
+/// messages gather and it leaves most of a core to the clients.
+const MANY_LINKS: usize = 32;
+const REST_PER_STEP: u32 = 8;
+const REST_MAX: Duration = Duration::from_millis(40);
+
 type Outcome = Result<Version, ProposalError>;
 
 enum Input {
@@ -197,11 +203,15 @@ impl Driver {
             }
             // A step waits for merges under way when it changes what the replica accepts.
             let step = tokio::task::spawn_blocking(move || {
+                let began = Instant::now();
                 self.step(inputs);
-                self
+                (self, began.elapsed())
             });
-            let Ok(driver) = step.await else { return };
+            let Ok((driver, took)) = step.await else { return };
             self = driver;
+            if self.links.len() >= MANY_LINKS {
+                sleep((took * REST_PER_STEP).min(REST_MAX)).await;
+            }
         }
     }
 

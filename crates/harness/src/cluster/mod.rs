@@ -178,7 +178,8 @@ impl Cluster {
             let statuses = try_join_all(running.iter().map(String::as_str).map(ask)).await?;
             let newest = statuses.iter().map(|status| status.map_version).max().unwrap_or_default();
             let behind: Vec<_> = statuses.iter().filter(|cell| !cell.caught_up || cell.map_version < newest).collect();
-            ensure!(behind.is_empty(), "the newest map is {newest}, and these are behind: {behind:?}");
+            let (count, first) = (behind.len(), &behind[..behind.len().min(5)]);
+            ensure!(count == 0, "the newest map is {newest}, and {count} cells are behind, such as {first:?}");
             Ok(())
         })
         .await

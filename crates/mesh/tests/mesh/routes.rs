@@ -82,6 +82,18 @@ fn a_cell_whose_homes_are_all_gone_asks_other_core_cells() {
 }
 
 #[test]
+fn a_field_cell_hears_the_map_though_the_core_cell_that_it_follows_is_cut_off() {
+    for cut_off in ["c0", "c1", "c2"] {
+        let mut world = World::new(3, 1, &[field("ship", &["*"])]);
+        let others: Vec<_> = ["c0", "c1", "c2"].into_iter().filter(|cell| *cell != cut_off).collect();
+        world.cut.extend(others.iter().map(|other| (cut_off.into(), (*other).into())));
+        let version = world.propose(others[0], Change::Balance(false)).unwrap();
+        let took = world.run_until(|world| world.view("ship").map.as_ref().unwrap().version() == version);
+        assert!(took < Duration::from_secs(3), "{took:?}");
+    }
+}
+
+#[test]
 fn bad_control_messages_end_the_link_and_nothing_else() {
     let world = std::cell::RefCell::new(World::new(2, 2, &[]));
     let config =
