@@ -35,3 +35,10 @@ Median time of a request beside bulk, at 1% loss, from `scripts/lossy_link.py`:
 
 It helped only the thinnest link. What remains on the others is the bottleneck's own queue and waiting for repairs, which
 one TCP connection cannot avoid.
+
+## Only behind a relay
+
+The runs above send bulk one way. With bulk both ways on a lossy link, the progress reports wait in the other direction's
+stream while that repairs a loss, and the window held up a direction that had lost nothing. Where TCP runs all the way to
+the peer it already keeps the queue short, so the window now applies only if TCP's own round trip is less than half of
+ours. On the one-way runs that changed nothing for the worse: the median at 2 Mbit/s fell from 1.4 to 1.2 s.
