@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Unit, Vector};
-use cellmesh_replica::{Refusal, Snapshot};
+use cellmesh_crdt::{Blob, Border, Closing, Position, Span, Spans, Unit, Vector, overlap};
+use cellmesh_replica::{Refusal, Replica, Snapshot};
 use serde::{Deserialize, Serialize};
 
 /// The sizes at which chunks and frames are cut.
@@ -29,6 +29,8 @@ pub struct Chunk {
     /// What the writer knew there. A version that this covers and the chunk lacks was removed.
     pub(crate) known: Vector,
     pub(crate) entries: Vec<Entry>,
+    /// The closings of collection rounds that go with that knowledge.
+    closings: Vec<(Span, Closing)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,11 @@ impl Chunk {
         self.entries.len()
     }
 
+    /// Its closings in a span. A replica must be given them before the frames there.
+    pub fn closings(&self, span: &Span) -> Vec<(Span, Closing)> {
+        self.closings.iter().filter_map(|(piece, closing)| Some((overlap(piece, span)?, closing.clone()))).collect()
+    }
+
     /// Whether the chunk keeps the invariants that merging relies on.
     pub(crate) fn is_well_formed(&self) -> bool {
         let entry_is_sound = |entry: &Entry| {
@@ -69,23 +76,31 @@ impl Chunk {
         !self.span.is_empty()
             && self.entries.is_sorted_by(|left, right| left.place() < right.place())
             && self.entries.iter().all(entry_is_sound)
+            && self.closings.iter().all(|(_, closing)| self.known.has(closing.dot))
     }
 }
 
 /// The snapshot's state of the spans, in order. Stretches that it knows nothing of are left out.
 pub fn chunks<'a>(
+    replica: &'a Replica,
     snapshot: &'a Snapshot,
     spans: &'a Spans,
     limits: Limits,
 ) -> impl Iterator<Item = Result<Chunk, Refusal>> + 'a {
     let pieces = spans.iter().flat_map(|span| snapshot.knowledge().pieces(span));
     pieces.filter(|(_, known)| !known.is_empty()).flat_map(move |(mut rest, known)| {
-        std::iter::from_fn(move || (!rest.is_empty()).then(|| next_chunk(snapshot, &mut rest, &known, limits)))
+        std::iter::from_fn(move || (!rest.is_empty()).then(|| next_chunk(replica, snapshot, &mut rest, &known, limits)))
     })
 }
 
 /// Takes one chunk off the front of `rest`.
-fn next_chunk(snapshot: &Snapshot, rest: &mut Span, known: &Vector, limits: Limits) -> Result<Chunk, Refusal> {
+fn next_chunk(
+    replica: &Replica,
+    snapshot: &Snapshot,
+    rest: &mut Span,
+    known: &Vector,
+    limits: Limits,
+) -> Result<Chunk, Refusal> {
     let (mut stored, mut content_bytes, mut end) = (Vec::new(), 0, rest.end.clone());
     snapshot.scan(rest, |next| {
         if stored.len() >= limits.units || content_bytes >= limits.content_bytes {
@@ -101,5 +116,6 @@ fn next_chunk(snapshot: &Snapshot, rest: &mut Span, known: &Vector, limits: Limi
         Ok(Entry { position: stored.position, key: stored.key, unit })
     });
     let span = std::mem::replace(&mut rest.start, end.clone())..end;
-    Ok(Chunk { span, known: known.clone(), entries: entries.collect::<Result<_, Refusal>>()? })
+    let closings = replica.closings_between(&span, &Vector::default(), known);
+    Ok(Chunk { span, closings, known: known.clone(), entries: entries.collect::<Result<_, Refusal>>()? })
 }

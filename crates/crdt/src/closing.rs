@@ -18,7 +18,7 @@ pub struct Closing {
     pub known: Vector,
 }
 
-/// A range's closings. Clones share their memory, and an empty list costs nothing to clone.
+/// A range's closings, in order of round. Clones share their memory, and an empty list costs nothing to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Closings(Option<Arc<[Closing]>>);
 
@@ -32,6 +32,8 @@ impl Deref for Closings {
 
 impl FromIterator<Closing> for Closings {
     fn from_iter<I: IntoIterator<Item = Closing>>(closings: I) -> Self {
-        Self(Some(Arc::from_iter(closings)).filter(|closings| !closings.is_empty()))
+        let mut closings = Vec::from_iter(closings);
+        closings.sort_by_key(|closing| closing.round);
+        Self((!closings.is_empty()).then(|| closings.into()))
     }
 }

@@ -15,9 +15,9 @@ use crate::{Note, Positions, Refusal, Replica, StorageError};
 const NOTE_PREFIX: &[u8] = b"closing/";
 const FORMAT_VERSION: u8 = 1;
 
-/// What the home knew at each closing, by the closing's round and dot, wherever this cell has heard of it.
+/// What the home knew at each closing, by the closing's dot and round, wherever this cell has heard of it.
 #[derive(Default)]
-pub(crate) struct ClosingLedger(BTreeMap<(u64, Dot), Knowledge>);
+pub(crate) struct ClosingLedger(BTreeMap<(Dot, u64), Knowledge>);
 
 /// The same by place, for commands.
 #[derive(Clone, Default)]
@@ -41,7 +41,7 @@ impl ClosingIndex {
 
 impl ClosingLedger {
     fn pieces(&self) -> impl Iterator<Item = (Span, Closing)> {
-        self.0.iter().flat_map(|(&(round, dot), known)| pieces_of(round, dot, known))
+        self.0.iter().flat_map(|(&(dot, round), known)| pieces_of(round, dot, known))
     }
 }
 
@@ -51,7 +51,7 @@ fn pieces_of(round: u64, dot: Dot, known: &Knowledge) -> impl Iterator<Item = (S
 
 fn note_of(round: u64, dot: Dot, known: &Knowledge) -> Note {
     let (mut name, mut value) = (NOTE_PREFIX.to_vec(), vec![FORMAT_VERSION]);
-    put(&mut name, &(round, dot));
+    put(&mut name, &(dot, round));
     put(&mut value, known);
     Note { name: name.into(), value: Some(value.into()) }
 }
@@ -65,9 +65,12 @@ impl Replica {
     /// The closings that a frame must carry: those in its span that `upto` covers and `base` does not.
     pub fn closings_between(&self, span: &Span, base: &Vector, upto: &Vector) -> Vec<(Span, Closing)> {
         let ledger = self.closings.read();
-        let carried = ledger.0.iter().filter(|((_, dot), _)| upto.has(*dot) && !base.has(*dot));
+        let risen = upto.pairs(base).filter(|(_, upto, base)| upto > base && !ledger.0.is_empty());
+        let carried = risen.flat_map(|(actor, upto, base)| {
+            ledger.0.range((Dot { actor, sequence: base + 1 }, 0)..=(Dot { actor, sequence: upto }, u64::MAX))
+        });
         let mut pieces = Vec::new();
-        for (&(round, dot), known) in carried {
+        for (&(dot, round), known) in carried {
             pieces.extend(pieces_of(round, dot, &known.within(span)));
         }
         pieces
@@ -80,18 +83,18 @@ impl Replica {
             return Ok(());
         }
         let mut ledger = self.closings.write();
-        let mut changed: BTreeMap<(u64, Dot), Knowledge> = BTreeMap::new();
+        let mut changed: BTreeMap<(Dot, u64), Knowledge> = BTreeMap::new();
         for (span, Closing { round, dot, known }) in closings {
-            let earlier = ledger.0.get(&(*round, *dot));
+            let earlier = ledger.0.get(&(*dot, *round));
             if earlier.is_none_or(|earlier| !earlier.covers(span, known)) {
                 changed
-                    .entry((*round, *dot))
+                    .entry((*dot, *round))
                     .or_insert_with(|| earlier.cloned().unwrap_or_default())
                     .raise(span, known);
             }
         }
         if !changed.is_empty() {
-            self.put_notes(changed.iter().map(|(&(round, dot), known)| note_of(round, dot, known)).collect())?;
+            self.put_notes(changed.iter().map(|(&(dot, round), known)| note_of(round, dot, known)).collect())?;
             ledger.0.extend(changed);
             self.index_closings(closings.iter().cloned());
         }
@@ -115,7 +118,7 @@ impl Replica {
         }
         let dot = self.write_notes_with_dot(range, |dot| vec![note_of(round, dot, &known)])?;
         self.index_closings(pieces_of(round, dot, &known));
-        ledger.0.insert((round, dot), known);
+        ledger.0.insert((dot, round), known);
         Ok(true)
     }
 

@@ -42,7 +42,7 @@ impl Cell {
         let label = Label { field_cell: "ship".into(), writer: "ship".into(), salt: [7; 32] };
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
         let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
-        chunks(&snapshot, &spans, SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
+        chunks(&self.0, &snapshot, &spans, SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
         writer.finish().unwrap()
     }
 
@@ -52,6 +52,7 @@ impl Cell {
         let label = Label::read(&mut file)?;
         let (mut reader, snapshot, mut merged) = (Reader::new(file, KEY, &label), self.0.snapshot(&RING)?, Vec::new());
         while let Some(chunk) = reader.read()? {
+            self.0.add_closings(&chunk.closings(&chunk.span))?;
             for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
                 meanwhile();
                 assert!(matches!(self.0.accept(frame.as_ref().unwrap(), Source(1), NOW)?, Verdict::Accepted(_)));
@@ -90,6 +91,16 @@ fn files_carry_writes_and_removals_both_ways_and_list_only_the_news() {
         let replies = ["GET stock", "SCARD crew", "SISMEMBER crew bo", "GET gone"].map(|line| cell.run(line));
         assert_eq!(replies, [Reply::bulk("12"), Reply::Integer(3), Reply::Integer(0), Reply::Null]);
     }
+}
+
+#[test]
+fn files_carry_the_closings_of_rounds() {
+    let (ship, depot) = (Cell::new(1), Cell::new(2));
+    depot.run("INCR stock");
+    assert!(depot.0.close_round(&(Position(0)..=Position(u64::MAX)), 1).unwrap());
+    ship.unpack(&depot.pack()).unwrap();
+    let [there, here] = [&depot, &ship].map(|cell| cell.0.closings_of(Position::of(b"stock"), b"stock"));
+    assert_eq!((there.len(), &there), (1, &here));
 }
 
 #[test]

@@ -77,7 +77,7 @@ impl Control {
         let kept = errand.map.held_by(&errand.me);
         errand.left_out = spans.iter().flat_map(|span| kept.gaps(span)).collect();
         let mut writer = Writer::new(file, &errand.courier_key, &errand.label)?;
-        for chunk in chunks(&errand.snapshot, &spans, Limits::default()) {
+        for chunk in chunks(self.storage.replica(), &errand.snapshot, &spans, Limits::default()) {
             let chunk = chunk?;
             writer.write(&chunk)?;
             errand.units += chunk.units();
@@ -108,6 +108,9 @@ impl Control {
             let spans: Spans = granted.intersection(&[chunk.span.clone()].into_iter().collect()).collect();
             for range in errand.map.ranges_over(&spans) {
                 for span in spans.intersection(&[range.span()].into_iter().collect()) {
+                    if self.storage.replica().accepted().overlaps(&span) {
+                        self.storage.replica().add_closings(&chunk.closings(&span))?;
+                    }
                     for frame in frames(&errand.snapshot, &chunk, &span, Limits::default()) {
                         let frame = frame?;
                         let Some(accepted) = self.accept(&frame, source)? else {

@@ -32,8 +32,8 @@ use crate::failure::Outcome;
 /// A document is one unit, so that no replica ever holds an edit without the text that it was made on.
 const UNIT: &[u8] = &[Kind::Document.tag()];
 
-/// A path with many matches multiplies a reply or a write. Neither may pass the largest string that Redis takes.
-const BYTES_MAX: usize = 512 << 20;
+/// A path with many matches multiplies a reply or a write. Neither may pass the size of the largest request.
+const BYTES_MAX: usize = 256 << 20;
 
 pub(crate) const COMMANDS: &[Command] = &[
     Command::read("json.get", -2, read::get),

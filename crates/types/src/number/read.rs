@@ -95,10 +95,11 @@ impl<'a> Number<'a> {
 
     /// The closings of later rounds that had not seen this dot.
     fn missed(&self, round: u64, dot: Dot) -> impl Iterator<Item = &Closing> {
-        self.closings.iter().filter(move |closing| closing.round > round && !closing.known.has(dot))
+        let later = self.closings.iter().rev().take_while(move |closing| closing.round > round);
+        later.filter(move |closing| !closing.known.has(dot))
     }
 
     fn closing_of(&self, fold: &Fold) -> Option<&Closing> {
-        self.closings.iter().find(|closing| closing.round == fold.round)
+        self.closings.binary_search_by_key(&fold.round, |closing| closing.round).ok().map(|at| &self.closings[at])
     }
 }

@@ -6,6 +6,8 @@ mod bad_input;
 mod collections;
 mod expiry;
 mod histories;
+mod kvrocks;
 mod merges;
+mod peer;
 mod script;
 mod valkey;

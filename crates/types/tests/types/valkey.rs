@@ -4,17 +4,13 @@
 //! `cargo test -p cellmesh-types valkey -- --ignored` compares far more commands in both protocols, and records the
 //! transcript anew.
 
-use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
-use std::time::Duration;
-
-use cellmesh_resp::{Protocol, Reply, parse_reply, write_request};
+use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::testing::{Cell, cells, show};
-use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+
+use crate::peer::{Peer, as_read, expand};
 
 const TRANSCRIPT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/types/valkey-transcript.txt");
 const SEPARATOR: &str = " => ";
@@ -104,24 +100,12 @@ const WORDS: &[(&str, &str)] = &[
     ("$combine_option", "|||weights,2,0.5|weights,1|weights,x,1|aggregate,min|aggregate,max|aggregate,x"),
 ];
 
-fn expand(template: &str, random: &mut StdRng, words: &mut Vec<String>) {
-    for slot in template.split(' ') {
-        for word in slot.split('|').collect_vec().choose(random).unwrap().split(',') {
-            match WORDS.iter().find(|(name, _)| *name == word) {
-                Some((_, choices)) => expand(choices, random, words),
-                None if word.is_empty() => {}
-                None => words.push(word.to_owned()),
-            }
-        }
-    }
-}
-
 /// A command line, which starts with `~` if the order of its reply is free. Now and then it lacks its last word.
 fn random_line(random: &mut StdRng) -> String {
     let template = TEMPLATES.choose(random).unwrap();
     let (marker, template) = template.split_at(usize::from(template.starts_with('~')));
     let mut words = Vec::new();
-    expand(template, random, &mut words);
+    expand(template, WORDS, random, &mut words);
     if marker.is_empty() && random.random_ratio(1, 50) {
         words.pop();
     }
@@ -150,55 +134,8 @@ fn comparable(line: &str, mut reply: Reply) -> Reply {
     reply
 }
 
-/// The reply as a client would read it.
 fn ask_cell(cell: &mut Cell, line: &str, protocol: Protocol) -> Reply {
-    let mut bytes = Vec::new();
-    cell.call(&words(line)).write(protocol, &mut bytes);
-    comparable(line, parse_reply(&bytes).unwrap().unwrap().0)
-}
-
-struct Valkey {
-    process: Child,
-    socket: UnixStream,
-}
-
-impl Valkey {
-    fn start() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("socket");
-        let mut command = Command::new("valkey-server");
-        command.args(["--port", "0", "--save", "", "--unixsocket"]).arg(&path).stdout(Stdio::null());
-        let mut process = command.spawn().expect("valkey-server is on the path");
-        loop {
-            if let Ok(socket) = UnixStream::connect(&path) {
-                return Self { process, socket };
-            }
-            assert_eq!(process.try_wait().unwrap(), None, "valkey-server has ended");
-            std::thread::sleep(Duration::from_millis(10));
-        }
-    }
-
-    fn ask(&mut self, line: &str) -> Reply {
-        let mut bytes = Vec::new();
-        write_request(&words(line), &mut bytes);
-        self.socket.write_all(&bytes).unwrap();
-        bytes.clear();
-        loop {
-            let mut piece = [0; 4096];
-            let length = self.socket.read(&mut piece).unwrap();
-            assert_ne!(length, 0, "valkey-server has ended");
-            bytes.extend_from_slice(&piece[..length]);
-            if let Some((reply, _)) = parse_reply(&bytes).unwrap() {
-                return comparable(line, reply);
-            }
-        }
-    }
-}
-
-impl Drop for Valkey {
-    fn drop(&mut self) {
-        self.process.kill().and_then(|()| self.process.wait()).unwrap();
-    }
+    comparable(line, as_read(&cell.call(&words(line)), protocol))
 }
 
 #[test]
@@ -217,16 +154,16 @@ fn replies_match_the_recorded_transcript() {
 #[test]
 #[ignore = "needs valkey-server 9.1 on x86-64"]
 fn replies_match_a_live_valkey() {
-    let mut valkey = Valkey::start();
+    let mut valkey = Peer::start("valkey-server", &["--port", "0", "--save", ""]);
     let mut differences = Vec::new();
     for seed in 0..400 {
         let (protocol, hello) = [(Protocol::Resp2, "hello 2"), (Protocol::Resp3, "hello 3")][seed as usize % 2];
-        valkey.ask(hello);
-        valkey.ask("flushall");
+        valkey.ask(&words(hello));
+        valkey.ask(&words("flushall"));
         let ([mut cell], mut random, mut transcript) = (cells(), StdRng::seed_from_u64(seed), String::new());
         for _ in 0..2_500 {
             let line = random_line(&mut random);
-            let (ours, theirs) = (ask_cell(&mut cell, &line, protocol), valkey.ask(&line));
+            let (ours, theirs) = (ask_cell(&mut cell, &line, protocol), comparable(&line, valkey.ask(&words(&line))));
             transcript += &format!("{line}{SEPARATOR}{:?}\n", show(&theirs));
             if ours != theirs {
                 differences.push(format!("seed {seed}: {line}: {} here, {} in Valkey", show(&ours), show(&theirs)));

@@ -172,6 +172,18 @@ fn nesting_and_broad_paths_are_bounded() {
 }
 
 #[test]
+fn a_small_request_cannot_build_a_huge_reply() {
+    let firsts = vec!["0"; 300].join(",");
+    on_one_cell(&format!(
+        "JSON.SET d $ [\"{}\"]
+        JSON.GET d $[{firsts}] -> ERR the reply would be too large
+        JSON.MGET {}$ -> ERR the reply would be too large",
+        "x".repeat(1 << 20),
+        "d ".repeat(300),
+    ));
+}
+
+#[test]
 fn an_edit_is_a_small_part_beside_the_untouched_text() {
     let [mut cell] = cells();
     check(&mut cell, &format!(r#"JSON.SET d $ {{"notes":"{}","status":"new"}}"#, "x".repeat(5_000)));
