@@ -69,6 +69,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    cellmesh_server::allow_huge_pages(false);
     let result = match Command::parse() {
         Command::Provision(arguments) => provision::run(&arguments),
         Command::Serve(arguments) => serve::run(*arguments),

@@ -12,8 +12,13 @@ use cellmesh_replica::{Config, Event, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Condvar, Mutex, RwLock};
 use tokio::sync::watch;
 
+use crate::allow_huge_pages;
+
 /// What a busy cell takes whatever its caches hold: its code, and its threads' stacks, heaps and buffers.
 const FIXED_MEMORY_BYTES: u64 = 128 << 20;
+/// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
+const HUGE_PAGES_CACHE_BYTES: usize = 8 << 20;
+const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 << 20;
 /// The least time between two publications. Writes within it share their records.
 const PUBLISH_GAP: Duration = Duration::from_millis(2);
 /// How long a change may stay out of the store. A key that changes again meanwhile is written once.
@@ -84,6 +89,7 @@ type SyncListener = Box<dyn Fn() + Send + Sync>;
 struct Shared {
     replica: Arc<Replica>,
     disk: Disk,
+    memory_bytes: usize,
     bells: Bells,
     synced: watch::Sender<Lsn>,
     published: watch::Sender<()>,
@@ -116,6 +122,7 @@ impl Storage {
             synced: watch::Sender::new(replica.synced()),
             replica,
             disk,
+            memory_bytes,
             bells: Bells::default(),
             published: watch::Sender::default(),
             writable: watch::Sender::default(),
@@ -253,9 +260,14 @@ impl Shared {
     }
 
     fn publish(&self) -> Option<()> {
+        let mut awaits_huge_pages = self.memory_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN;
         loop {
             self.bells.publish.wait(None)?;
             self.replica.publish();
+            if awaits_huge_pages && self.replica.cache_bytes() >= HUGE_PAGES_CACHE_BYTES {
+                awaits_huge_pages = false;
+                allow_huge_pages(true);
+            }
             std::thread::sleep(PUBLISH_GAP);
         }
     }
