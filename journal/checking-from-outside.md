@@ -46,12 +46,17 @@ What went wrong on the way:
 - A planted reply before the sync took over a minute of killing every cell to show at 2,000 requests a second, since a kill
   must land in the moment before the log is written. At 50,000 it shows within seconds.
 - The first power-loss run passed ten cuts, and so did its control with that bug planted, in one cut. A sync took under
-  a millisecond there. A power-loss run counts only with slow disks and a control that fails.
+  a millisecond there. With the disks capped at 300 operations a second, one cut showed the bug in 58 keys. A power-loss run
+  counts only with slow disks and a control that fails.
 
 The first real run found a fault that no test of one part could: a core cell that had fallen back to forwarding to a
 field cell stayed with it after the homes returned, so depot writes lived only on a ship's disk. The checker saw them
 vanish when that disk was replaced. The interface allowed this, and the checker's rule could have been loosened; the
 router was changed instead.
+
+Each new kind of request was worth more than more running time. Over 25 minutes of faults on adds and removals found
+nothing further. Within a minute of getting expiring keys, the suite showed a write coming back after its deadline, when
+another cell had started the key anew.
 
 ## The relay
 

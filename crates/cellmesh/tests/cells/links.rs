@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, ReplyExt, Shape, command};
 
-use crate::data::{Crates, noise, run_all, run_when_ready};
+use crate::data::{Crates, noise, placement, run_all, run_when_ready, start_unbalanced};
 use crate::{plan, start};
 
 fn capped(bytes_per_second: f64) -> Shape {
@@ -180,4 +180,52 @@ async fn default_reads_are_right_long_before_a_backlog_has_crossed() -> Result<(
         Ok(())
     };
     cluster.wait_for("default reads to be right", all_are_right).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_session_never_goes_back_behind_what_it_read_ahead() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let crates = Crates { count: 10_000, size_bytes: 2000 };
+    crates.write(&cluster, "core-1").await?;
+    cluster.relay.shape("field-1", capped(50e3));
+    cluster.relay.heal();
+    let reads: Vec<_> = (0..crates.count).step_by(2000).map(|index| command!["GET", Crates::key(index)]).collect();
+    let read_ahead = || async {
+        let mut session = cluster.connect("field-1").await?;
+        let values = session.pipeline(&reads).await?;
+        ensure!(values.iter().all(|value| value.as_bytes().is_some()), "some are missing");
+        Ok((session, values))
+    };
+    let (mut session, values) = cluster.wait_for("reads to run ahead", read_ahead).await?;
+
+    session.run("MESH READS LOCAL").await?;
+    assert!(session.pipeline(&reads).await? == values);
+    session.run("MESH READS MERGED").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    assert!(session.pipeline(&reads).await? == values);
+    let in_transaction = session.pipeline(&["MULTI".into(), reads[0].clone(), "EXEC".into()]).await?;
+    assert!(in_transaction[2].elements()? == &values[..1]);
+    assert_eq!(session.show(command!["APPEND", Crates::key(2000), "!"]).await?, "2001");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a known gap: a home does not read ahead for a forwarded read"]
+async fn forwarded_reads_are_right_long_before_a_backlog_has_crossed() -> Result<()> {
+    let cluster = start_unbalanced(2, 1, 1).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let crates = Crates { count: 20_000, size_bytes: 2000 };
+    crates.write(&cluster, "field-1").await?;
+    let (_, _, others) = placement(&cluster, &Crates::key(0)).await?;
+    cluster.relay.shape("field-1", capped(50e3));
+    cluster.relay.heal();
+    let all_are_right = || async {
+        for index in (0..crates.count).step_by(2000) {
+            let value = cluster.run(&others[0], command!["GET", Crates::key(index)]).await?;
+            ensure!(value == noise(index, crates.size_bytes), "{} is {value:.20}", Crates::key(index));
+        }
+        Ok(())
+    };
+    cluster.wait_for("forwarded reads to be right", all_are_right).await
 }
