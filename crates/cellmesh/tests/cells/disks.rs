@@ -177,28 +177,55 @@ async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confir
     Ok(())
 }
 
-/// Mounts a small file system in a namespace of its own, which needs no root. It lasts as long as the process.
-async fn small_disk(size: &str, at: &Path) -> Result<(Child, PathBuf)> {
-    let script = format!("mount -t tmpfs -o size={size} none \"$0\" && echo && read -r _");
+/// Gives a provisioned cell a disk of 96 MiB, half of it taken by the file whose path is returned.
+///
+/// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
+async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBuf)> {
+    let (data, mount_point) = (cluster.folder(cell).join("data"), cluster.folder(cell).join("small"));
+    fs::create_dir(&mount_point)?;
+    let script = "mount -t tmpfs -o size=96m none \"$0\" && echo && read -r _";
     let mut command = Command::new("unshare");
-    command.args(["-rm", "sh", "-c", &script]).arg(at).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.args(["-rm", "sh", "-c", script]).arg(&mount_point).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut holder = command.spawn()?;
     holder.stdout.as_mut().context("no output")?.read_u8().await.context("this test needs user namespaces")?;
-    let path = format!("/proc/{}/root{}", holder.id().context("no process")?, at.display());
-    Ok((holder, path.into()))
+    let disk = PathBuf::from(format!("/proc/{}/root{}", holder.id().context("no process")?, mount_point.display()));
+    _ = fs::remove_dir(&data);
+    symlink(&disk, data)?;
+    fs::write(disk.join("ballast"), vec![0; 48 << 20])?;
+    Ok((holder, disk.join("ballast")))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_home_that_fills_up_while_merging_holds_up_no_other_and_catches_up_once_it_has_room() -> Result<()> {
+    let cluster = Cluster::provision(plan(3, 0)).await?;
+    let (_holder, ballast) = give_small_disk(&cluster, "core-1").await?;
+    cluster.serve_all().await?;
+    let crates = Crates { count: 1500, size_bytes: 20_000 };
+    let keys = (0..20).map(|number| format!("stock:{number}")).collect_vec();
+    crates.write(&cluster, "core-2").await?;
+    let is_full = || async {
+        let reply = cluster.connect("core-1").await?.call("SET probe 1").await?;
+        ensure!(render(&reply).contains("disk is full"), "{reply:?}");
+        Ok(())
+    };
+    cluster.wait_for("the disk to fill", is_full).await?;
+    // These fall in many slots, so the full home is the first home of some.
+    for key in &keys {
+        cluster.run("core-2", command!["INCR", key]).await?;
+    }
+    for key in &keys {
+        cluster.wait_for_reply("core-3", command!["GET", key], "1").await?;
+    }
+    crates.wait_for_all(&cluster, "core-3").await?;
+    fs::remove_file(ballast)?;
+    crates.wait_for_all(&cluster, "core-1").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_disk_refuses_writes_serves_reads_and_keeps_what_it_saved() -> Result<()> {
     const SIZE_BYTES: usize = 20_000;
-    let mount_point = tempfile::tempdir()?;
-    let (_holder, disk) = small_disk("96m", mount_point.path()).await?;
     let cluster = Cluster::provision(plan(1, 0)).await?;
-    let data = cluster.folder("core-1").join("data");
-    _ = fs::remove_dir(&data);
-    symlink(&disk, data)?;
-    let ballast = disk.join("ballast");
-    fs::write(&ballast, vec![0; 48 << 20])?;
+    let (_holder, ballast) = give_small_disk(&cluster, "core-1").await?;
     cluster.serve_all().await?;
 
     let (mut client, mut count) = (cluster.connect("core-1").await?, 0);
