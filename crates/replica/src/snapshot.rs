@@ -122,16 +122,19 @@ impl Replica {
     /// If the store is behind there, this writes back first. On a disk that takes no writes it is as recent as
     /// the store.
     pub fn snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
-        let published = self.published();
-        let mut stored = self.stored.lock().clone();
-        let mut history_position = published.history.end;
-        if stored.knowledge.within(span) != published.knowledge.within(span) {
-            // A failure is in the replica's health, and what the store has can still be sent.
-            let _ = self.write_back();
-            stored = self.stored.lock().clone();
-            history_position = stored.history_position;
+        let (published, stored) = (self.published(), self.stored_snapshot()?);
+        if stored.knowledge().within(span) == published.knowledge.within(span) {
+            return Ok(Snapshot { history_position: published.history.end, ..stored });
         }
+        // A failure is in the replica's health, and what the store has can still be sent.
+        let _ = self.write_back();
+        self.stored_snapshot()
+    }
+
+    /// A snapshot as of the last write-back. It costs nothing, but may be seconds old, and out of history's reach.
+    pub fn stored_snapshot(&self) -> Result<Snapshot, Refusal> {
+        let (stored, codec) = (self.stored.lock().clone(), self.cache.backing.codec.clone());
         self.health.check_readable()?;
-        Ok(Snapshot { stored, codec: self.cache.backing.codec.clone(), history_position, health: self.health.clone() })
+        Ok(Snapshot { history_position: stored.history_position, stored, codec, health: self.health.clone() })
     }
 }

@@ -28,7 +28,8 @@ struct Shared {
     tier: Tier,
     budget: Arc<Budget>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
-    backlog_turns: Semaphore,
+    /// Sending and receiving have their own, since a receiver often holds its turn while it waits for the disk.
+    backlog_turns: [Semaphore; 2],
     state: RwLock<State>,
     changed: watch::Sender<()>,
     /// Tells reading ahead that what is pending has changed.
@@ -59,7 +60,7 @@ impl Syncer {
             runtime: Handle::current(),
             tier: network.identity().tier,
             budget: Budget::new((options.memory_bytes / MEMORY_DIVISOR) as usize),
-            backlog_turns: Semaphore::new((options.threads / 2).max(2)),
+            backlog_turns: [(); 2].map(|()| Semaphore::new((options.threads / 2).max(2))),
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
@@ -212,7 +213,7 @@ impl Shared {
     async fn run(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
         let (mut published, mut step) = (self.storage.watch_published(), Step::default());
         while connection.socket.is_open() {
-            let turn = if step.backlog { self.backlog_turns.acquire().await.ok() } else { None };
+            let turn = if step.backlog { self.backlog_turns[half as usize].acquire().await.ok() } else { None };
             published.mark_unchanged();
             let (shared, polled) = (self.clone(), connection.clone());
             step = match tokio::task::spawn_blocking(move || shared.poll(&polled, half)).await {

@@ -77,6 +77,8 @@ pub struct Pace {
     pub most: Duration,
     /// The time on a link with a backlog, where every repeat of a hot key delays the rest.
     pub with_backlog: Duration,
+    /// Whether batches must be well compressed even when the link has room.
+    pub bytes_are_dear: bool,
 }
 
 impl Pace {
@@ -86,6 +88,7 @@ impl Pace {
         frugal_bytes_per_second: 200_000,
         most: Duration::from_millis(25),
         with_backlog: Duration::from_millis(200),
+        bytes_are_dear: false,
     };
 
     /// To or from a field cell, where bytes are scarce and may be billed.
@@ -94,6 +97,7 @@ impl Pace {
         frugal_bytes_per_second: 5_000,
         most: Duration::from_millis(700),
         with_backlog: Duration::from_secs(3),
+        bytes_are_dear: true,
     };
 
     /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.

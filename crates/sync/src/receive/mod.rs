@@ -337,8 +337,12 @@ impl Receiver {
     }
 }
 
+/// A snapshot with all that both this cell and the frame's sender have seen. The store's last one costs nothing.
 fn snapshot_for(frame: &Frame, replica: &Replica) -> Result<Option<Snapshot>, Refusal> {
-    Ok(Some(replica.snapshot(&frame.span)?).filter(|snapshot| snapshot.knowledge().covers(&frame.span, &frame.base)))
+    let both = frame.base.meet(&frame.upto);
+    let will_do = |snapshot: &Snapshot| snapshot.knowledge().covers(&frame.span, &both);
+    let stored = replica.stored_snapshot()?;
+    Ok(Some(if will_do(&stored) { stored } else { replica.snapshot(&frame.span)? }).filter(will_do))
 }
 
 fn compare(held: &mut Held, snapshot: &Snapshot, config: &Config, step: &mut Step) -> Result<(), Refusal> {

@@ -1,6 +1,6 @@
 //! Finds what a sweep's sender has removed: the versions here, among those that both have seen, that it lacks.
 //!
-//! Once this cell covers the chunk's `base`, it can never gain such a version. So any snapshot from then on will
+//! Once this cell covers what both have seen, it never gains such a version. So any snapshot from then on will
 //! do, and the two sides need not hold one each for the whole exchange.
 
 use std::ops::ControlFlow;
@@ -45,7 +45,7 @@ impl Search {
 
     pub fn handle_evidence(&mut self, evidence: Evidence) {
         match (&mut *self, evidence) {
-            (Self::Comparing { symbols, asked, .. }, Evidence::Symbols(more)) => {
+            (Self::Comparing { symbols, asked: asked @ true, .. }, Evidence::Symbols(more)) => {
                 symbols.extend(more);
                 *asked = false;
             }
@@ -54,7 +54,7 @@ impl Search {
         }
     }
 
-    /// Lists the removals in the frame, or says what is needed for that. The snapshot must cover the frame's `base`.
+    /// Lists the removals in the frame, or says what is needed for that. The snapshot must cover what both have seen.
     pub fn compare(
         &mut self,
         frame: &mut Frame,
@@ -104,7 +104,7 @@ impl Search {
 
 /// Splits off the start of a frame, with the removals that the sender's whole set shows there.
 ///
-/// Returns the rest too, if the scan stopped early. The snapshot must cover the frame's `base`.
+/// Returns the rest too, if the scan stopped early. The snapshot must cover what both have seen.
 pub(super) fn by_list(
     frame: &Frame,
     list: &[u64],

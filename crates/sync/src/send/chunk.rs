@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Frame, Part, Position, Span, Vector, probe};
-use cellmesh_replica::{Refusal, Snapshot};
+use cellmesh_crdt::{Blob, Frame, Knowledge, Part, Position, Span, Vector, probe};
+use cellmesh_replica::{Refusal, Replica, Snapshot};
 
 use crate::fingerprint::Fingerprinter;
 use crate::spans::{border_between, push_unit};
@@ -19,6 +19,20 @@ pub(super) struct Room {
 impl Room {
     pub fn is_used_up(self) -> bool {
         self.weight == 0 || self.compared_items == 0
+    }
+}
+
+/// The snapshot to sweep a span from, for a peer that knows `theirs`.
+///
+/// A fresh one makes the replica write back, which takes every key lock. So the store's last one is used while it has
+/// news for the peer, and history reaches well past it.
+pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge) -> Result<Snapshot, Refusal> {
+    let (stored, history) = (replica.stored_snapshot()?, replica.published().history);
+    let is_in_reach = stored.history_position() >= history.start + (history.end - history.start) / 3;
+    if is_in_reach && !theirs.covers_all(&stored.knowledge().within(span)) {
+        Ok(stored)
+    } else {
+        replica.snapshot(span)
     }
 }
 

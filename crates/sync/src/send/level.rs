@@ -19,6 +19,8 @@ const FAST_BYTES_PER_SECOND: f64 = 12e6;
 const LIGHT_BYTES_PER_SECOND: f64 = 100e6;
 
 pub(super) struct Level {
+    /// Whether the link may be billed, unless it proves fast.
+    bytes_are_dear: bool,
     level: i32,
     period: Option<Period>,
 }
@@ -31,13 +33,11 @@ struct Period {
     queued_batches: u32,
 }
 
-impl Default for Level {
-    fn default() -> Self {
-        Self { level: DEFAULT, period: None }
-    }
-}
-
 impl Level {
+    pub fn new(bytes_are_dear: bool) -> Self {
+        Self { bytes_are_dear, level: DEFAULT, period: None }
+    }
+
     pub fn get(&self) -> i32 {
         self.level
     }
@@ -46,9 +46,7 @@ impl Level {
     pub fn note_batch(&mut self, wire_bytes: usize, was_queued: bool, backlog: bool, now: Duration) {
         let Some(period) = self.period.as_mut().filter(|_| backlog) else {
             self.period = backlog.then_some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
-            if !backlog {
-                self.level = DEFAULT;
-            }
+            self.level = if backlog { self.level } else { self.level.max(LIGHT) };
             return;
         };
         period.bytes += wire_bytes;
@@ -60,10 +58,10 @@ impl Level {
         let rate = period.bytes as f64 / (now - period.started).as_secs_f64();
         let link_is_full = 2 * period.queued_batches > period.batches;
         self.level = match (link_is_full, self.level) {
-            _ if rate < FAST_BYTES_PER_SECOND => DEFAULT,
             (true, LIGHTEST) if rate > LIGHT_BYTES_PER_SECOND => LIGHTEST,
-            (true, _) | (false, DEFAULT) => LIGHT,
-            (false, _) => LIGHTEST,
+            (true, _) if rate < FAST_BYTES_PER_SECOND => DEFAULT,
+            (false, _) if !self.bytes_are_dear || rate >= FAST_BYTES_PER_SECOND => LIGHTEST,
+            _ => LIGHT,
         };
         self.period = Some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
     }
@@ -75,7 +73,7 @@ mod tests {
 
     #[test]
     fn the_level_follows_the_bottleneck() {
-        let (mut level, mut now) = (Level::default(), Duration::ZERO);
+        let (mut level, mut now) = (Level::new(true), Duration::ZERO);
         let phases = [(6_000_000, true), (3_000_000, false), (40_000_000, false), (40_000_000, true)];
         let levels = phases.map(|(bytes_per_second, was_queued)| {
             for _ in 0..100 {
@@ -84,6 +82,6 @@ mod tests {
             }
             level.get()
         });
-        assert_eq!(levels, [DEFAULT, DEFAULT, LIGHTEST, LIGHT]);
+        assert_eq!(levels, [DEFAULT, LIGHT, LIGHTEST, LIGHT]);
     }
 }

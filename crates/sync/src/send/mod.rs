@@ -77,6 +77,7 @@ impl Sender {
     pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
         Self {
             tail: Tail::new(source, peer.clone()),
+            outlet: Outlet::new(&config),
             config,
             source,
             peer,
@@ -87,7 +88,6 @@ impl Sender {
             told: Knowledge::default(),
             sweep: Sweep::default(),
             timer: WindowTimer::default(),
-            outlet: Outlet::new(),
             sweep_is_next: false,
             history_seen: 0,
             reported_at: Duration::ZERO,
@@ -300,7 +300,6 @@ impl Sender {
         load
     }
 
-    /// Scans chunks, each from a fresh snapshot, so that its tail starts close to the end of history.
     fn load_chunks(&mut self, replica: &Replica, weight_max: usize) -> Result<Load, Error> {
         let mut load = Load::default();
         let mut room = Room { weight: weight_max, compared_items: self.config.compared_items_max };
@@ -308,8 +307,9 @@ impl Sender {
         while !room.is_used_up()
             && let Some((span, _)) = self.sweep.next().filter(|(_, priority)| Some(*priority) >= priority_min)
         {
-            let snapshot = replica.snapshot(&span)?;
-            for (mut piece, upto, base) in overlay(snapshot.knowledge(), &self.expected(&span), &span) {
+            let expected = self.expected(&span);
+            let snapshot = chunk::snapshot(replica, &span, &expected)?;
+            for (mut piece, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
                 if !base.covers(&upto) {
                     let chunk = Chunk::scan(&snapshot, piece, base, upto, &mut room)?;
                     piece = chunk.frame.span.clone();

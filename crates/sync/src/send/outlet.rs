@@ -89,11 +89,11 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new() -> Self {
+    pub fn new(config: &Config) -> Self {
         Self {
             codec: FrameCodec::default(),
             compressor: Compressor::default(),
-            level: Level::default(),
+            level: Level::new(config.pace.bytes_are_dear),
             last_batch_at: Duration::ZERO,
             recent: (2.0, 1.0),
             bytes_per_second_max: None,
@@ -152,6 +152,5 @@ impl Outlet {
     /// Frees the compressor. An empty batch then frees the peer's side.
     pub fn rest(&mut self) {
         self.compressor.close();
-        self.level = Level::default();
     }
 }
