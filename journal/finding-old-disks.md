@@ -1,0 +1,32 @@
+# Finding out that a disk is old
+
+## Problem
+
+A restored cell must catch up before it answers. A ship that merely restarts with three days of backlog must not. From
+the inside, the two disks look alike.
+
+| option | verdict |
+| --- | --- |
+| Always catch up first | Right for core cells, whose clients are forwarded meanwhile. On a ship it means hours without writes. |
+| Ask whether a peer has more of this cell's dots | Exact, but a restored disk does not know the actors of the runs after its backup, and it misses a cell that only received. |
+| Peers keep what each cell confirmed, as vectors | Exact, but a vector for each peer and range must be saved at every acknowledgement. |
+| Peers keep one counter for each cell | A few bytes a second, but it lags the data by up to that second. |
+
+The cell uses three of them together: the counter, the dots of its last run, and a catch-up with a time limit. What
+can still slip through is a copy that is under a second old, of a cell that only received in that second, and that
+cannot catch up within the limit. Tests in `crates/mesh/tests/mesh/disks.rs` hold each layer with the catch-up blocked.
+
+## Details that mattered
+
+- The counter is saved before it is sent. Otherwise a crash looks like a restore.
+- An old disk's counter leaps by 2^32. Otherwise each of sixty returning ships would accuse a restored home in turn.
+- Only links that carried data hear the counter. A message a second on an idle link is most of its 10 MB a day.
+- A leaver takes no frames at all, rather than pausing them at the end. What it knows then stands still, so one request
+  to each home is enough, and a released ship is sent nothing more.
+
+## What the simulators found
+
+- A sole home, restored to before it was filled, was active in the map and waited for a voucher that could not exist.
+  It now has itself listed as joining, so that `MESH RECOVER` applies.
+- A home kept a leaver's requests by the range in its own map. When the leaver had heard of a split first, the request
+  for one half replaced the other, and the leaver never left. They are now kept by the leaver's ranges.
