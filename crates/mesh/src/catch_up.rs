@@ -135,7 +135,15 @@ impl Mesh {
                 .is_some_and(|peer| peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start))
         };
         let others = range.members().iter().filter(|member| member.status != Status::Joining);
-        others.map(|member| &member.cell).filter(syncs).filter(|cell| self.is_trusted(map, cell)).cloned().collect()
+        let others = others.map(|member| &member.cell).filter(syncs).filter(|cell| self.is_trusted(map, cell));
+        others.chain(self.witnesses(range, own)).cloned().collect()
+    }
+
+    /// The holders that knew this cell before it lost its disk, if it founds the range. Only they have its data.
+    fn witnesses<'a>(&self, range: &'a Range, own: &Member) -> Vec<&'a CellId> {
+        let is_witness = |cell: &&CellId| self.peers.get(*cell).is_some_and(|peer| peer.knew_other_disk);
+        let holders = range.members().iter().filter(|member| own.founded.is_some() && !member.home);
+        holders.map(|member| &member.cell).filter(is_witness).collect()
     }
 
     fn has_caught_up(&mut self, range: &Range, own: &Member, inquiry: &Inquiry, known: &Knowledge) -> bool {
@@ -145,7 +153,9 @@ impl Mesh {
             .values()
             .partition(|advice| advice.goal.as_ref().is_some_and(|goal| known.covers_all(goal)));
         let has_source = !inquiry.advisers.is_empty() || range.active_homes().any(|home| home != self.name());
-        let must_cover = inquiry.question.needs_vouch || (self.notebook.state.is_behind && has_source);
+        let must_cover = inquiry.question.needs_vouch
+            || !self.witnesses(range, own).is_empty()
+            || (self.notebook.state.is_behind && has_source);
         (!must_cover || !covered.is_empty())
             && open.iter().all(|advice| self.has_passed(advice.asked_at + patience))
             && !self.may_yet_reach_adviser(range, own, inquiry)
@@ -171,7 +181,11 @@ impl Mesh {
             }
         }
         // Field cells cannot be dialed, so a home that reaches no other gives them time to dial in.
-        let has_holders = range.members().iter().any(|member| !member.home && member.status == Status::Active);
+        let may_have_data = |member: &Member| {
+            let is_unheard = self.peers.get(&member.cell).is_none_or(|peer| peer.disk.is_none());
+            member.status == Status::Active || (own.founded.is_some() && is_unheard)
+        };
+        let has_holders = range.members().iter().any(|member| !member.home && may_have_data(member));
         own.home && has_holders && inquiry.advisers.is_empty() && !self.has_passed(self.started_at + patience)
     }
 

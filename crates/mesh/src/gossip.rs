@@ -84,7 +84,7 @@ impl Mesh {
         let peer = self.peer_mut(from);
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
-        self.check_mark(your_mark);
+        self.check_mark(from, your_mark);
         if !self.is_stranger(from) {
             self.push_map_to(from, true);
         }

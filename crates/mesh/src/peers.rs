@@ -16,6 +16,8 @@ pub(crate) struct Peer {
     pub linked_at: Duration,
     /// Known once its hello has come.
     pub disk: Option<DiskId>,
+    /// Whether it remembers another disk of this cell, so that it may have data that was lost here.
+    pub knew_other_disk: bool,
     /// The map that it has said it has.
     pub map: Option<Stamp>,
     /// The version that it had at its hello. Nothing is synced on a map older than that.
@@ -48,6 +50,7 @@ impl Peer {
             tier,
             linked_at,
             disk: None,
+            knew_other_disk: false,
             map: None,
             first_version: 0,
             needs_whole_map: false,

@@ -190,6 +190,25 @@ fn a_field_cell_follows_voters_that_forgot_a_part_of_the_map_history() {
 }
 
 #[test]
+fn voters_that_are_all_empty_answer_only_once_the_field_cells_have_refilled_them() {
+    for cores in [&["c0"][..], &["c0", "c1", "c2"]] {
+        let mut world = World::new(cores.len(), 3, &[field("ship", &["{east}"])]);
+        world.write("ship", KEY);
+        world.run_for(A_WHILE);
+        world.map = world.first_map.clone();
+        world.dark.insert("ship".into());
+        cores.iter().for_each(|core| world.start_on(core, MemoryDisk::default()));
+        world.clogged.extend(cores.iter().map(|core| (*core).into()));
+        world.run_for(Duration::from_secs(1));
+        world.dark.clear();
+        world.run_for(A_WHILE);
+        assert!(cores.iter().all(|core| !world.serves(core, KEY)));
+        world.clogged.clear();
+        world.settle();
+    }
+}
+
+#[test]
 fn a_full_disk_serves_again_after_a_restart() {
     let mut world = cluster();
     world.disks[&"c0".into()].set_fault(Fault::Full);

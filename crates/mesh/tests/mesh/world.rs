@@ -27,6 +27,7 @@ pub struct Running {
 
 pub struct World {
     pub map: Map,
+    pub first_map: Map,
     pub specs: BTreeMap<CellId, CellSpec>,
     pub disks: BTreeMap<CellId, MemoryDisk>,
     pub running: BTreeMap<CellId, Running>,
@@ -52,8 +53,10 @@ impl World {
     pub fn new(cores: usize, copies: usize, fields: &[CellSpec]) -> Self {
         let cores = (0..cores).map(|index| CellSpec::new(&format!("c{index}"), Tier::Core));
         let specs: Vec<_> = cores.chain(fields.iter().cloned()).collect();
+        let first_map = Map::first(ClusterId(7), copies, &specs, &first_voters(&specs));
         let mut world = Self {
-            map: Map::first(ClusterId(7), copies, &specs, &first_voters(&specs)),
+            map: first_map.clone(),
+            first_map,
             specs: BTreeMap::new(),
             disks: BTreeMap::new(),
             running: BTreeMap::new(),
