@@ -93,21 +93,6 @@ pub enum Change {
     Collect(CellId, Vec<(Claim, RoundStep)>),
 }
 
-impl Change {
-    /// Checks that this cell may propose the change. A field cell can be stolen, so it speaks only for itself.
-    pub fn authorize(&self, proposer: &CellId, tier: Tier) -> Result<(), Refusal> {
-        let is_own = match self {
-            Self::Announce { spec, .. } => spec.name == *proposer && spec.tier == tier,
-            Self::Activate(cell, _) | Self::Rejoin(cell, _) | Self::Remove(cell, _) | Self::Relist(cell, _) => {
-                cell == proposer
-            }
-            Self::Pin(_) => true,
-            _ => false,
-        };
-        if is_own || tier == Tier::Core { Ok(()) } else { Err(Refusal::NotAllowed) }
-    }
-}
-
 /// Why the map stays as it was.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its variant means")]

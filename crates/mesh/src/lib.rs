@@ -16,6 +16,7 @@ mod mesh;
 mod message;
 mod notebook;
 mod peers;
+mod petition;
 mod proposals;
 mod rounds;
 mod view;

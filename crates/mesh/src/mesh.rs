@@ -187,7 +187,7 @@ impl Mesh {
             Ok(Message::Cover(goals)) => self.on_cover(from, goals),
             Ok(Message::Covered(claims)) => self.handovers.confirm(from, &claims),
             Ok(Message::Report(report)) => self.on_report(from, report),
-            Ok(Message::Propose(id, change)) => self.on_propose(from, id, change),
+            Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
             Ok(Message::Reports(reports)) => self.on_reports(from, reports),
             Err(error) => self.close(from, error.to_string()),

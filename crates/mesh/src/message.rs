@@ -4,13 +4,14 @@ use std::io::Read;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Spans};
-use cellmesh_map::{Change, Claim, Diff, DiskId, Report, Version};
+use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
 use crate::clock::Reading;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
+use crate::petition::Petition;
 use crate::rounds;
 
 /// The first byte of a message gives its format's version, and whether the rest is compressed.
@@ -21,7 +22,7 @@ const COMPRESSED_V1: u8 = 0x81;
 const COMPRESS_BYTES_MIN: usize = 512;
 
 /// Far above the whole map of 1,000 cells, or their knowledge of every range.
-const MESSAGE_BYTES_MAX: u64 = 256 << 20;
+const MESSAGE_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -65,7 +66,7 @@ pub(crate) enum Message {
     /// The sender's load, for the balancer, or none once it reports to another voter.
     Report(Option<Report>),
     /// Have the voters decide this.
-    Propose(u64, Change),
+    Propose(u64, Petition),
     /// What became of that proposal.
     Outcome(u64, Result<Version, ProposalError>),
     /// Answers to roll calls, on their way to the keepers.

@@ -6,10 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Now, probe};
-use cellmesh_map::{Change, Claim, Map, Version};
+use cellmesh_map::{Change, Claim, Map, Refusal, Version};
 use itertools::Itertools;
 
 use crate::message::Message;
+use crate::petition::Petition;
 use crate::{Effect, Mesh, ProposalError};
 
 type Outcome = Result<Version, ProposalError>;
@@ -103,22 +104,21 @@ impl Mesh {
         self.proposals.hear(ticket, &self.identity.spec.name, verdict);
     }
 
-    pub(crate) fn on_propose(&mut self, from: &CellId, id: u64, change: Change) {
+    pub(crate) fn on_propose(&mut self, from: &CellId, id: u64, petition: Petition) {
         if !self.is_core() {
             return self.close(from, "it sent a proposal to a field cell".into());
         }
-        match change.authorize(from, self.peers[from].tier) {
-            Ok(()) => drop(self.proposals.gathered.insert(from.clone(), (id, change))),
-            Err(refusal) => self.send(from, &Message::Outcome(id, Err(refusal.into()))),
-        }
+        let change = petition.into_change(from.clone(), self.peers[from].tier);
+        self.proposals.gathered.insert(from.clone(), (id, change));
     }
 
     pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {
-        let allowed = change.authorize(self.name(), self.identity.spec.tier);
-        let stage = match allowed {
-            Ok(()) if self.proposals.open.len() < self.config.proposals_max => Stage::Due(Duration::ZERO),
-            Ok(()) => Stage::Decided(Err(ProposalError::NoMajority)),
-            Err(refusal) => Stage::Decided(Err(refusal.into())),
+        let stage = if !self.is_core() && Petition::of(change.clone()).is_none() {
+            Stage::Decided(Err(Refusal::NotAllowed.into()))
+        } else if self.proposals.open.len() >= self.config.proposals_max {
+            Stage::Decided(Err(ProposalError::NoMajority))
+        } else {
+            Stage::Due(Duration::ZERO)
         };
         self.proposals.issued += 1;
         let (ticket, deadline) = (Ticket(self.proposals.issued), self.now.uptime + self.config.proposal_timeout);
@@ -177,8 +177,8 @@ impl Mesh {
             }
             if to == *self.name() {
                 self.effects.push(Effect::Propose(ticket, proposal.change.clone()));
-            } else {
-                self.send(&to, &Message::Propose(ticket.0, proposal.change.clone()));
+            } else if let Some(petition) = Petition::of(proposal.change.clone()) {
+                self.send(&to, &Message::Propose(ticket.0, petition));
             }
             let retry_at = self.now.uptime + self.config.attempt_timeout;
             self.wake_by(retry_at);

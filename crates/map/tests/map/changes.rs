@@ -1,6 +1,6 @@
 //! What each change does to the replica lists.
 
-use cellmesh_crdt::{Position, Tier};
+use cellmesh_crdt::Position;
 use cellmesh_map::{CellSpec, Change, DiskId, Map, Refusal, Status, Stretch};
 use itertools::Itertools;
 
@@ -79,8 +79,6 @@ fn a_field_cell_cannot_widen_what_it_is_granted() {
     let claims = map.ranges().map(|range| cellmesh_map::Claim { stretch: range.stretch, version: range.list_version });
     map.apply(&Change::Relist("ship".into(), claims.collect())).unwrap();
     assert_eq!(map.ranges_of(&"ship".into()).map(|(range, _)| range.stretch).collect_vec(), ship().holds);
-    let as_another = Change::Announce { spec: core(0), disk: DiskId(2), replaces: 0 };
-    assert_eq!(as_another.authorize(&"ship".into(), Tier::Field), Err(Refusal::NotAllowed));
 }
 
 #[test]
