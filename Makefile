@@ -46,7 +46,7 @@ $(VENV)/ready: tests/clients/requirements.txt
 
 dist: build
 	mkdir -p dist/$(ARCHIVE)
-	cp -r target/release/cellmesh LICENSE README.md CHANGELOG.md docs dist/$(ARCHIVE)
+	cp -r target/release/cellmesh LICENSE README.md CHANGELOG.md deploy docs dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 
 packages:
