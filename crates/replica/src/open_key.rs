@@ -129,7 +129,8 @@ impl Key for OpenKey<'_> {
     }
 
     fn seen(&mut self) -> Vector {
-        self.replica.lock_knowledge().0.least(&Border::around_key(self.entry.position, &self.entry.key))
+        let span = Border::around_key(self.entry.position, &self.entry.key);
+        self.replica.latest(&span).0.least(&span)
     }
 
     fn hybrid_time_ms(&mut self) -> u64 {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans};
+use cellmesh_crdt::{Actor, Dot, Knowledge, Spans};
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 
@@ -31,7 +31,7 @@ pub struct Replica {
     pub(crate) cache: CachePadded<Cache>,
     pub(crate) span_lock: SpanLock,
     pub(crate) accepted: RwLock<Spans>,
-    /// The knowledge at the end of the log, but for the tail's rises: use [`Replica::lock_knowledge`].
+    /// The knowledge at the end of the log, but for the tail's rises: see [`Replica::latest`].
     pub(crate) knowledge: Mutex<Knowledge>,
     pub(crate) closings: RwLock<ClosingLedger>,
     pub(crate) notes: Mutex<UnstoredNotes>,
@@ -127,12 +127,6 @@ impl Replica {
     /// The place up to which the log is on disk.
     pub fn synced(&self) -> Lsn {
         Lsn(self.synced.load(Ordering::Acquire))
-    }
-
-    /// The knowledge over a span as of the end of the log. It may be told once the place that comes with it is synced.
-    pub fn latest(&self, span: &Span) -> (Knowledge, Lsn) {
-        let (knowledge, lsn) = self.lock_knowledge();
-        (knowledge.within(span), lsn)
     }
 
     /// About how much memory the cached keys take.

@@ -80,7 +80,7 @@ impl Replica {
         ranges.sort_unstable_by_key(|range| *range.start());
         assert!(ranges.is_sorted_by(|left, right| left.end() < right.start()), "served ranges overlap");
         let mut shards = self.cache.lock_all();
-        let (knowledge, _) = self.lock_knowledge();
+        let knowledge = self.lock_knowledge();
         self.lock_tail().rises = Rises::over(ranges.iter().cloned());
         change_layout(&mut shards, |layout| {
             let with_round = |range: Positions| {
@@ -130,7 +130,7 @@ impl Replica {
     /// It must come before any merge, while the actor's highest dot here is still one that this disk's log had.
     pub(crate) fn finish_last_run(&self) -> Result<(), Refusal> {
         let Some((actor, served)) = self.decoded_note::<(Actor, Spans)>(SERVED)? else { return Ok(()) };
-        let (mut knowledge, _) = self.lock_knowledge();
+        let mut knowledge = self.lock_knowledge();
         let sequence = knowledge.iter().map(|(_, vector)| vector.get(actor)).max().unwrap_or(0);
         for span in served {
             self.raise(&mut knowledge, span, Dot { actor, sequence });
@@ -147,7 +147,7 @@ impl Replica {
         // Any one shard keeps the layout from changing.
         let shard = self.cache.lock(Position(0));
         let dot = self.last_dot();
-        let (mut knowledge, _) = self.lock_knowledge();
+        let mut knowledge = self.lock_knowledge();
         for span in shard.ledger.layout.served_spans() {
             self.raise(&mut knowledge, span, dot);
         }
@@ -159,7 +159,7 @@ impl Replica {
         self.health()?;
         let _merges_paused = self.span_lock.lock(span);
         self.hear_of_round(span, round);
-        self.raise(&mut self.lock_knowledge().0, span.clone(), Dot { actor: Actor::ROUND, sequence: round });
+        self.raise(&mut self.lock_knowledge(), span.clone(), Dot { actor: Actor::ROUND, sequence: round });
         // A range that began to be served between the two steps took its round from the knowledge before.
         self.hear_of_round(span, round);
         Ok(self.appended())
@@ -195,7 +195,7 @@ impl Replica {
         let mut shards = self.cache.lock_all();
         assert!(shards[0].ledger.layout.rounds_over(&span).next().is_none(), "a served range is dropped");
         self.forget(&mut shards, &positions);
-        let (mut knowledge, _) = self.lock_knowledge();
+        let mut knowledge = self.lock_knowledge();
         knowledge.set(span, Vector::default());
         let mut unstored_notes = self.notes.lock();
         let lsn = self.append_head(self.lock_tail(), &Head::Drop { positions, notes: notes.clone() }).lsn;

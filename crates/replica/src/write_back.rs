@@ -25,6 +25,8 @@ impl Replica {
     /// It syncs and publishes the log as far as it needs to, since the store takes only synced changes.
     pub fn write_back(&self) -> Result<bool, Refusal> {
         let mut unstored = self.unstored_cut.lock();
+        // Stretches that differ only in the own entry coalesce once it is raised.
+        drop(self.lock_knowledge());
         let retried = self.store_synced(&mut unstored)?;
         *unstored = self.cut(|tail| self.append_head(tail, &Head::Cut).lsn)?;
         Ok(self.store_synced(&mut unstored)? || retried)

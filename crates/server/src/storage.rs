@@ -19,8 +19,10 @@ const FIXED_MEMORY_BYTES: u64 = 128 << 20;
 /// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
 const HUGE_PAGES_CACHE_BYTES: usize = 8 << 20;
 const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 << 20;
-/// The least time between two publications. Writes within it share their records.
-const PUBLISH_GAP: Duration = Duration::from_millis(2);
+/// The time between two publications, within which writes share their records. It grows with what a publication
+/// costs, which is mostly a record for each stretch of knowledge that a write has raised.
+const PUBLISH_GAP_MIN: Duration = Duration::from_millis(2);
+const PUBLISH_GAP_MAX: Duration = Duration::from_millis(20);
 /// How long a change may stay out of the store. A key that changes again meanwhile is written once.
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
 /// How long after the last write-back the log is trimmed and its spare space given back.
@@ -263,12 +265,13 @@ impl Shared {
         let mut awaits_huge_pages = self.memory_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN;
         loop {
             self.bells.publish.wait(None)?;
+            let started = Instant::now();
             self.replica.publish();
             if awaits_huge_pages && self.replica.cache_bytes() >= HUGE_PAGES_CACHE_BYTES {
                 awaits_huge_pages = false;
                 allow_huge_pages(true);
             }
-            std::thread::sleep(PUBLISH_GAP);
+            std::thread::sleep((started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX));
         }
     }
 

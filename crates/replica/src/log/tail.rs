@@ -4,7 +4,7 @@ use std::mem::{replace, take};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering;
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, RING, Span, Vector, overlap};
 use parking_lot::MutexGuard;
 
 use super::Lsn;
@@ -47,6 +47,12 @@ impl Rises {
         if replace(&mut self.ranges[range].1, sequence) == 0 {
             self.risen.push(range);
         }
+    }
+
+    fn over_span(&self, span: &Span) -> Vec<(Positions, u64)> {
+        let first = self.ranges.partition_point(|(range, _)| Border::after(*range.end()) <= span.start);
+        let reached = self.ranges[first..].iter().take_while(|(range, _)| Border::before(*range.start()) < span.end);
+        reached.filter(|(_, sequence)| *sequence > 0).cloned().collect()
     }
 
     fn take(&mut self) -> Vec<(Positions, u64)> {
@@ -268,15 +274,35 @@ impl Replica {
         }
     }
 
-    /// The knowledge at the end of the log, synced or not, and that place. Merges wait while it is held.
-    pub(crate) fn lock_knowledge(&self) -> (MutexGuard<'_, Knowledge>, Lsn) {
+    /// All knowledge at the end of the log, to change it. Merges wait while it is held.
+    pub(crate) fn lock_knowledge(&self) -> MutexGuard<'_, Knowledge> {
         let mut knowledge = self.knowledge.lock();
         let mut tail = self.gather();
-        let (rises, actor, lsn) = (tail.rises.take(), tail.last_dot.actor, tail.lsn());
+        let (rises, actor) = (tail.rises.take(), tail.last_dot.actor);
         drop(tail);
-        for (range, sequence) in rises {
-            knowledge.raise(&Border::around(range), &Vector::from_iter([Dot { actor, sequence }]));
+        raise_own_entry(&mut knowledge, &RING, actor, rises);
+        knowledge
+    }
+
+    /// The knowledge over a span as of the end of the log. It may be told once the place that comes with it is synced.
+    ///
+    /// Only the copy is raised, so the cost does not grow with the number of stretches outside the span.
+    pub fn latest(&self, span: &Span) -> (Knowledge, Lsn) {
+        let knowledge = self.knowledge.lock();
+        let tail = self.gather();
+        let (rises, actor, lsn) = (tail.rises.over_span(span), tail.last_dot.actor, tail.lsn());
+        drop(tail);
+        let mut known = knowledge.within(span);
+        drop(knowledge);
+        raise_own_entry(&mut known, span, actor, rises);
+        (known, lsn)
+    }
+}
+
+fn raise_own_entry(knowledge: &mut Knowledge, within: &Span, actor: Actor, rises: Vec<(Positions, u64)>) {
+    for (range, sequence) in rises {
+        if let Some(span) = overlap(&Border::around(range), within) {
+            knowledge.raise(&span, &Vector::from_iter([Dot { actor, sequence }]));
         }
-        (knowledge, lsn)
     }
 }
