@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use cellmesh_crdt::Tier;
 use cellmesh_net::Network;
 use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
@@ -54,7 +55,8 @@ impl Cell {
             storage.replica().mark_refilled(&cellmesh_crdt::RING)?;
         }
         let clock = Clock::start();
-        let syncer = Syncer::start(&network, storage.clone(), clock, options);
+        let core_cells = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core).count();
+        let syncer = Syncer::start(&network, storage.clone(), clock, options, core_cells);
         let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &storage, mesh.view(), clock)?;
         let service = Service::new(Setup {

@@ -26,6 +26,7 @@ struct Shared {
     clock: Clock,
     runtime: Handle,
     tier: Tier,
+    core_pace: Pace,
     budget: Arc<Budget>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
     /// Sending and receiving have their own, since a receiver often holds its turn while it waits for the disk.
@@ -53,12 +54,13 @@ pub(crate) struct Connection {
 
 impl Syncer {
     /// Starts syncing over the network's links, for the spans that it is later given.
-    pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options) -> Self {
+    pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options, core_cells: usize) -> Self {
         let shared = Arc::new(Shared {
             storage,
             clock,
             runtime: Handle::current(),
             tier: network.identity().tier,
+            core_pace: Pace::among_core_cells(core_cells),
             budget: Budget::new((options.memory_bytes / MEMORY_DIVISOR) as usize),
             backlog_turns: [(); 2].map(|()| Semaphore::new((options.threads / 2).max(2))),
             state: RwLock::default(),
@@ -188,7 +190,7 @@ impl Shared {
             return Some(connection.clone());
         }
         let tiers = (self.tier, socket.peer_tier());
-        let pace = if tiers == (Tier::Core, Tier::Core) { Pace::CORE } else { Pace::FIELD };
+        let pace = if tiers == (Tier::Core, Tier::Core) { self.core_pace } else { Pace::FIELD };
         let link = Link::new(
             peer,
             Config { pace, shares_line: tiers == (Tier::Field, Tier::Core), ..Config::default() },

@@ -100,6 +100,15 @@ impl Pace {
         bytes_are_dear: true,
     };
 
+    /// Between two of this many core cells. A window costs both ends several wake-ups and a sync however little it
+    /// holds, so a cell that may have more links sends on each less often.
+    pub fn among_core_cells(count: usize) -> Self {
+        const LEAST_PER_CELL: Duration = Duration::from_micros(1250);
+        const CELLS_COUNTED_MAX: usize = 40;
+        let least = Self::CORE.least.max(LEAST_PER_CELL * count.min(CELLS_COUNTED_MAX) as u32);
+        Self { least, most: Self::CORE.most.max(least), ..Self::CORE }
+    }
+
     /// The time from a window that took `last_bytes` on the wire to the next, with no backlog.
     pub(crate) fn after(&self, last_bytes: usize, round_trip: Duration) -> Duration {
         let frugal = Duration::from_secs_f64(last_bytes as f64 / self.frugal_bytes_per_second.max(1) as f64);

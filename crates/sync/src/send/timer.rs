@@ -8,7 +8,7 @@ use super::tail::Tail;
 use crate::{Config, Path, Step};
 
 /// History that keeps growing is read this often, and not for each record.
-const READ_EVERY: Duration = Duration::from_millis(20);
+const READ_EVERY: Duration = Duration::from_millis(50);
 
 /// What TLS, TCP and the confirmation add to each window.
 const WINDOW_OVERHEAD_BYTES: usize = 200;
