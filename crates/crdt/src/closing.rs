@@ -33,7 +33,7 @@ impl Deref for Closings {
 impl FromIterator<Closing> for Closings {
     fn from_iter<I: IntoIterator<Item = Closing>>(closings: I) -> Self {
         let mut closings = Vec::from_iter(closings);
-        closings.sort_by_key(|closing| closing.round);
+        closings.sort_by_key(|closing| (closing.round, closing.dot));
         Self((!closings.is_empty()).then(|| closings.into()))
     }
 }

@@ -25,7 +25,7 @@ pub struct Rounds {
 /// One step that a range's keeper asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RoundStep {
-    /// Opens this round if it is the next, which cancels an open one.
+    /// Opens this round if it is later than any before, which cancels an open one.
     Open(u64),
     /// Starts or ends a roll call.
     Call(Option<Dot>),
@@ -59,7 +59,7 @@ impl Map {
             let is_open = *is_open && keeper.as_ref() == Some(home);
             let (latest, is_open, roll_call) = match *step {
                 RoundStep::Late(_) => (*latest, is_open, range.rounds.roll_call),
-                RoundStep::Open(round) if round == latest + 1 => (round, true, None),
+                RoundStep::Open(round) if round > *latest => (round, true, None),
                 RoundStep::Call(roll_call) => (*latest, is_open, roll_call),
                 RoundStep::Close(round) if is_open && round == *latest && claim.version == range.list_version => {
                     (round, false, None)

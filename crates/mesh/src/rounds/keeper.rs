@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Dot, probe};
+use cellmesh_crdt::{Actor, CellId, Dot, Vector, probe};
 use cellmesh_map::{Claim, Range, RoundStep, Stretch};
 use cellmesh_replica::Refusal;
 
@@ -174,6 +174,9 @@ impl Mesh {
             return Ok(None);
         }
         let Some(settled_ms) = self.hear_roll_call(call, range) else { return Ok(None) };
+        if keeper.progress.take_if(|progress| self.has_closed_before(range, progress.round)).is_some() {
+            probe!("rounds: a round's number had been used");
+        }
         keeper.step = match (call.purpose, &mut keeper.progress) {
             (Purpose::Expire, _) | (_, None) => self.begin_pass(range, Work::Expire { settled_ms }),
             (Purpose::Anchor, Some(progress)) => self.begin_pass(range, Work::Anchor { round: progress.round }),
@@ -188,6 +191,14 @@ impl Mesh {
             }
         };
         Ok(None)
+    }
+
+    /// Whether the reports brought a closing of this round or a later one, from before the map was restored.
+    fn has_closed_before(&self, range: &Range, round: u64) -> bool {
+        let pieces = self.replica.published().knowledge.pieces(&range.span());
+        let mut closings =
+            pieces.iter().flat_map(|(span, known)| self.replica.closings_between(span, &Vector::default(), known));
+        closings.any(|(_, closing)| closing.round >= round)
     }
 
     /// What a resting keeper does next.
@@ -210,7 +221,10 @@ impl Mesh {
                 return self.call_roll(range, Purpose::Expire);
             }
             if is_round_due && self.has_passed(keeper.next_round_at) {
-                return Ok(Step::Opening(range.rounds.latest + 1));
+                // A map that was restored from a backup may have forgotten rounds that the data has been through.
+                let known = self.replica.published().knowledge.within(&range.span());
+                let known = known.iter().map(|(_, vector)| vector.get(Actor::ROUND));
+                return Ok(Step::Opening(known.fold(range.rounds.latest, u64::max) + 1));
             }
         }
         if !self.has_passed(keeper.next_survey_at) {

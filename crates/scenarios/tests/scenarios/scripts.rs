@@ -200,6 +200,8 @@ scripts! {
     a_round_leaves_a_conflict_alone: homes(2).holders(1), [4 + 16],
         "incr 0; incr 2; sync 2 0; incr 2; backup 2; wipe 2; hear 0 1; round 0 1 2; restore 2; sync 2 0; hear 2;
          talk 2 0; commit 0; hear 0 1 2; round 0 1 2";
+    a_map_that_forgot_a_round_does_not_run_it_again: homes(1).holders(1), [],
+        "backup 0; incr 0; incr 1; round 0 1; sync 0 1; folded 1; rewind; hear 0; incr 0; open 0; poll 0 1; close 0; work 0";
     a_loser_that_a_round_took_stays_gone: homes(2).holders(1), [],
         "set 0; set 2; backup 2; month; round 0 1 2; restore 2; del 2";
 }

@@ -17,9 +17,11 @@
 //! | `open a`, `call a b…`, `poll a b…` | keeper `a` opens a round; holds one roll call; holds up to three |
 //! | `close a`, `work a`, `round a b…` | the round closes; `a` ends its pass; a whole round, or all up to a long wait |
 //! | `restart a`, `backup a`, `restore a`, `wipe a` | what befalls a disk. A restored cell reaches nobody at first |
+//! | `rewind` | the only home is restored, and the map with it |
 //! | `horizon`, `month` | that much time passes |
 //! | `listed a`, `serves a`, `refuses a`, `folded a`, `unfolded a` | what must hold at this point |
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position, RING, Spans};
@@ -136,9 +138,11 @@ impl World {
             ("restart", &[cell]) => self.start(cell, self.cells[cell].disk.copy()),
             ("backup", &[cell]) => {
                 let made_at = self.restored_from.unwrap_or(self.uptime);
+                self.backup_map = Some(self.map.clone());
                 self.backups.insert(cell, (self.cells[cell].disk.copy(), made_at));
             }
             ("restore", &[cell]) => self.restore(cell)?,
+            ("rewind", []) => self.rewind()?,
             ("wipe", &[cell]) => self.has_other_home(cell).then(|| self.wipe(cell))?,
             ("horizon", []) => self.wait(self.shape.horizon, &Vec::from_iter(self.all())),
             ("month", []) => self.wait(Duration::from_hours(31 * 24), &Vec::from_iter(self.all())),
@@ -191,8 +195,18 @@ impl World {
     }
 
     fn restore(&mut self, cell: usize) -> Option<()> {
-        let (disk, made_at) = self.backups.get(&cell).map(|(disk, made_at)| (disk.copy(), *made_at))?;
         self.range().active_homes().any(|home| *home != self.name(cell)).then_some(())?;
+        self.start_from_backup(cell)
+    }
+
+    fn rewind(&mut self) -> Option<()> {
+        self.map = self.backup_map.clone()?;
+        Arc::make_mut(&mut self.map).refound(vec![self.specs[0].name.clone()]);
+        self.start_from_backup(0)
+    }
+
+    fn start_from_backup(&mut self, cell: usize) -> Option<()> {
+        let (disk, made_at) = self.backups.get(&cell).map(|(disk, made_at)| (disk.copy(), *made_at))?;
         self.restored_from = self.restored_from.into_iter().chain([made_at]).min();
         self.is_past_horizon |= self.uptime + MOMENT - made_at >= self.shape.horizon;
         self.start(cell, disk);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, Position, RING, Spans, Tier, Vector};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, RING, Spans, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
 use cellmesh_mesh::{Effect, ProposalError};
 use cellmesh_replica::memory::MemoryDisk;
@@ -44,10 +44,13 @@ pub struct World {
     pub wires: BTreeMap<(usize, usize), Wire>,
     /// What the mesh last said that each link syncs, by sender and receiver.
     synced: BTreeMap<(usize, usize), Spans>,
-    /// What each leaver knew when every home had all of it. It may drop that, though the homes then lose their disks.
-    handed: BTreeMap<usize, Vector>,
+    /// What each leaver knew when every home had all of it, and whether it has asked to be removed since. If so it may
+    /// drop that, though the homes then lose their disks.
+    handed: BTreeMap<usize, (Knowledge, bool)>,
     /// Each copy of a disk, with the time at which it was made.
     pub backups: BTreeMap<usize, (MemoryDisk, Duration)>,
+    /// The map at the latest copy.
+    pub backup_map: Option<Arc<Map>>,
     /// When the oldest copy that has been restored was made.
     pub restored_from: Option<Duration>,
     pub is_past_horizon: bool,
@@ -94,6 +97,7 @@ impl World {
             synced,
             handed,
             backups,
+            backup_map: None,
             restored_from,
             is_past_horizon,
             uptime,
@@ -154,7 +158,10 @@ impl World {
                 self.synced.insert((Self::index(&from), cell), spans.clone());
                 self.wires.get(&(Self::index(&from), cell)).inspect(|wire| wire.receiver.link.set_spans(spans));
             }
-            Effect::Propose(ticket, change) => self.cells[cell].proposals.push((ticket, change)),
+            Effect::Propose(ticket, change) => {
+                self.note_proposal(&change);
+                self.cells[cell].proposals.push((ticket, change));
+            }
             Effect::Close(to, reason) => panic!("cell {cell} closed its link to {to}: {reason}"),
             Effect::Dial(_) | Effect::Outcome(..) | Effect::Publish(_) => {}
         }
@@ -188,15 +195,28 @@ impl World {
         }
     }
 
+    fn note_proposal(&mut self, change: &Change) {
+        if let Change::Each(changes) = change {
+            changes.iter().for_each(|change| self.note_proposal(change));
+        } else if let Change::Remove(leaver, _) = change
+            && let Some((_, has_asked)) = self.handed.get_mut(&Self::index(leaver))
+        {
+            *has_asked = true;
+            self.note_losses();
+        }
+    }
+
     fn note_handovers(&mut self) {
-        let known = |member: &Member| self.cells[Self::index(&member.cell)].known(&self.numbers[0].0);
-        let members = self.range().members();
-        let is_handed = |leaver: &&Member| {
-            let mut homes = members.iter().filter(|member| member.is_staying_home());
-            leaver.status == Status::Leaving && homes.all(|home| known(home).covers(&known(leaver)))
-        };
-        let handed = members.iter().filter(is_handed).map(|leaver| (Self::index(&leaver.cell), known(leaver)));
-        self.handed.extend(handed.collect_vec());
+        let range = self.range().clone();
+        let known = |member: &Member| self.cells[Self::index(&member.cell)].replica.latest(&range.span()).0;
+        let homes = range.members().iter().filter(|member| member.is_staying_home()).map(known).collect_vec();
+        for leaver in range.members().iter().filter(|member| member.status == Status::Leaving) {
+            let (index, known) = (Self::index(&leaver.cell), known(leaver));
+            let is_news = self.handed.get(&index).is_none_or(|(earlier, _)| *earlier != known);
+            if is_news && !homes.is_empty() && homes.iter().all(|home| home.covers_all(&known)) {
+                self.handed.insert(index, (known, false));
+            }
+        }
     }
 
     /// Ends a cell's links, and both ends notice.
@@ -281,9 +301,18 @@ impl World {
             self.wires.remove(&way);
         }
         self.poll(cell);
+        self.note_losses();
+    }
+
+    fn note_losses(&mut self) {
         for (key, oracle) in &mut self.numbers {
-            let disks =
-                self.cells.iter().enumerate().filter(|(index, cell)| self.handed.get(index) != Some(&cell.known(key)));
+            let border = Border::before(Position::of(key.as_bytes()));
+            let may_drop = |index: usize, cell: &Cell| {
+                self.handed
+                    .get(&index)
+                    .is_some_and(|(known, has_asked)| *has_asked && known.at(&border) == cell.known(key))
+            };
+            let disks = self.cells.iter().enumerate().filter(|(index, cell)| !may_drop(*index, cell));
             oracle.note_losses(&disks.fold(Vector::default(), |known, (_, cell)| known.join(&cell.known(key))));
         }
     }

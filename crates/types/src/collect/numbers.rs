@@ -25,7 +25,9 @@ fn old_parts<'a>(number: &Number<'a>, round: u64) -> Vec<Item<'a>> {
 pub(super) fn anchor(unit: &Unit, closings: &[Closing], round: u64, plan: &mut Plan) {
     for (place, number) in undoubted(unit, closings) {
         let has_cut = old_runs(&number, round).any(|run| run.highest(Role::Cut, unit).is_some());
-        if has_cut || old_parts(&number, round).len() > 1 {
+        // Replacing an anchor would void any fold that rests on it.
+        let is_anchored = number.anchors.iter().any(|anchor| anchor.round_in_id() == Some(round));
+        if (has_cut || old_parts(&number, round).len() > 1) && !is_anchored {
             plan.puts.push((Role::Anchor.part_of_round(place, round), Blob::default()));
         }
     }
