@@ -30,6 +30,9 @@ pub struct Config {
     pub units_cached_by_scan_max: u64,
     /// A payload of this size or more is stored apart from its dot.
     pub payload_apart_bytes_min: usize,
+    /// In a map range with more stretches of knowledge than this, a write is published over its own stretch at once,
+    /// and over the others with the next write-back.
+    pub raised_stretches_max: usize,
     /// The most units of a frame that are merged under one set of key locks.
     pub piece_units_max: usize,
     /// The most bytes of a frame that are merged under one set of key locks, but for a single larger key.
@@ -52,6 +55,7 @@ impl Config {
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
             payload_apart_bytes_min: KIB,
+            raised_stretches_max: 64,
             piece_units_max: 256,
             piece_bytes_max: 512 * KIB,
         }

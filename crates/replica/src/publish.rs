@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Dot, KeyDelta, Knowledge, Position, RING, Span, Unit, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Span, Unit, Vector, probe};
 use itertools::Itertools;
 
 use crate::history::History;
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::tail::Commit;
-use crate::{Event, Origin, Record, Refusal, Replica, StorageError};
+use crate::{Config, Event, Origin, Record, Refusal, Replica, StorageError};
 
 /// Local writes to one map range that will share a record.
 struct Writes {
@@ -30,6 +30,10 @@ pub(crate) struct Publisher {
     is_followed: bool,
     /// By the first position of their range.
     writes: BTreeMap<u64, Writes>,
+    /// The last write to each shattered range, by which its untouched stretches are still to be raised.
+    deferred: BTreeMap<(WrittenRange, Actor), u64>,
+    /// A range with more stretches of knowledge than this is shattered.
+    stretches_max: usize,
     records: Vec<Record>,
     /// The history position of the first of `records`.
     position: u64,
@@ -39,8 +43,8 @@ pub(crate) struct Publisher {
 
 impl Publisher {
     /// Goes on from recovered knowledge, at this history position.
-    pub fn resume(&mut self, knowledge: Knowledge, position: u64) {
-        (self.knowledge, self.position) = (knowledge, position);
+    pub fn resume(&mut self, config: &Config, knowledge: Knowledge, position: u64) {
+        (self.stretches_max, self.knowledge, self.position) = (config.raised_stretches_max, knowledge, position);
     }
 
     fn read(&mut self, commit: &mut Commit) -> Result<(), StorageError> {
@@ -57,22 +61,25 @@ impl Publisher {
                         self.writes_to(range, Dot { actor, sequence: entry.sequence }).extend(delta);
                     }
                 }
-                Head::Merge { span, gain } => {
+                Head::Merge { span, .. } => {
                     let merged = merged.next().expect("each merge entry has its keys beside the block");
                     self.end_writes(&span);
-                    self.record(&span, &merged.origin, merged.keys, |before| before.join(&gain));
+                    let Origin::Frame { upto, .. } = &merged.origin else { unreachable!("a merge comes from a frame") };
+                    self.record(self.knowledge.pieces(&span), &merged.origin, merged.keys, |before| before.join(upto));
                 }
                 Head::Raise { span, dot } => {
                     self.end_writes(&span);
-                    self.record(&span, &Origin::Local, Vec::new(), |before| before.with(dot));
+                    self.raise(&span, dot);
                 }
                 Head::Drop { positions, .. } => {
                     let span = Border::around(positions);
                     self.end_writes(&span);
-                    self.record(&span, &Origin::Drop, Vec::new(), |_| Vector::default());
+                    self.end_deferred();
+                    self.record(self.knowledge.pieces(&span), &Origin::Drop, Vec::new(), |_| Vector::default());
                 }
                 Head::Cut => {
                     self.end_writes(&RING);
+                    self.end_deferred();
                     self.sealed = self.records.len();
                     self.at_cut = (Arc::new(self.knowledge.clone()), self.position + self.sealed as u64);
                 }
@@ -100,14 +107,38 @@ impl Publisher {
         let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(Position(*first)) < span.end);
         for first in overlapping.collect_vec() {
             let Writes { last, dot, keys } = self.writes.remove(&first).expect("it was just found");
-            let span = WrittenRange { first, last }.span();
-            self.record(&span, &Origin::Local, coalesce(keys), |before| before.with(dot));
+            let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
+            let mut pieces = self.knowledge.pieces(&range.span());
+            // Keys that were merged one by one can leave thousands of stretches. A record for each of them, every
+            // few milliseconds, would cost this cell and its links far more than the writes do.
+            if pieces.len() > self.stretches_max {
+                probe!("a rise over a shattered range is deferred");
+                pieces.retain(|(piece, _)| KeyDelta::all_within(&keys, piece).next().is_some());
+                self.deferred.insert((range, dot.actor), dot.sequence);
+            }
+            self.record(pieces, &Origin::Local, keys, |before| before.with(dot));
         }
     }
 
-    /// Adds a record for each stretch of uniform knowledge in the span.
-    fn record(&mut self, span: &Span, origin: &Origin, mut keys: Vec<KeyDelta>, step: impl Fn(&Vector) -> Vector) {
-        let pieces = self.knowledge.pieces(span);
+    /// Brings the knowledge level with the log's again.
+    fn end_deferred(&mut self) {
+        for ((range, actor), sequence) in take(&mut self.deferred) {
+            self.raise(&range.span(), Dot { actor, sequence });
+        }
+    }
+
+    fn raise(&mut self, span: &Span, dot: Dot) {
+        self.record(self.knowledge.pieces(span), &Origin::Local, Vec::new(), |before| before.with(dot));
+    }
+
+    /// Adds a record for each of these stretches of uniform knowledge, which hold all the keys.
+    fn record(
+        &mut self,
+        pieces: Vec<(Span, Vector)>,
+        origin: &Origin,
+        mut keys: Vec<KeyDelta>,
+        step: impl Fn(&Vector) -> Vector,
+    ) {
         let is_uniform = pieces.len() == 1;
         for (span, before) in pieces {
             let after = step(&before);

@@ -38,7 +38,7 @@ impl Replica {
         let published = &mut replica.history.get_mut().published;
         // Position 0 stands for the store as it was opened, which history does not reach back to.
         (published.knowledge, published.history, published.lsn) = (Arc::new(knowledge.clone()), 1..1, lsn);
-        replica.publisher.get_mut().resume(knowledge, 1);
+        replica.publisher.get_mut().resume(&replica.config, knowledge, 1);
         replica.finish_last_run().and_then(|()| replica.recall_damage()).map_err(cause)?;
         replica.load_closings()?;
         Ok(replica)

@@ -35,6 +35,7 @@ impl Limits {
         shrink(&mut replica.units_per_row_max, 1..=4);
         shrink(&mut replica.payload_apart_bytes_min, 1..=8);
         shrink(&mut replica.piece_units_max, 1..=4);
+        shrink(&mut replica.raised_stretches_max, 1..=3);
         let mut sync = cellmesh_sync::Config::default();
         shrink(&mut sync.batch_bytes_max, 200..=4000);
         shrink(&mut sync.compared_items_max, 2..=40);

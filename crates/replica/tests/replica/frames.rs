@@ -95,3 +95,22 @@ fn swept_keys_leave_the_cache_once_they_are_stored() {
     receiver.write_back().unwrap();
     assert_eq!((receiver.cache_bytes(), receiver.show("7")), (0, vec!["=v".into()]));
 }
+
+#[test]
+fn a_write_to_a_shattered_range_makes_one_record_until_the_next_write_back() {
+    let (sender, receiver) = (Cell::new(1), Cell::new(2));
+    let keys: Vec<_> = (0..100).map(|index| format!("{{tag}}{index}")).collect();
+    keys.iter().for_each(|key| _ = sender.put(key, "", "v"));
+    let frame = sender.frames().remove(0);
+    for key in &keys {
+        receiver.merge(&frame.within(&Border::around_key(Position::of(key.as_bytes()), key.as_bytes())).unwrap());
+    }
+    let merged = receiver.frames().len();
+    receiver.put(&keys[0], "", "mine");
+    assert_eq!(receiver.frames().len(), merged + 1);
+    receiver.write_back().unwrap();
+    assert_eq!((receiver.frames().len(), &*receiver.published().knowledge), (merged + 201, &receiver.latest(&RING).0));
+    let relayed = Cell::new(3);
+    relayed.merge_all(&receiver.frames());
+    assert_eq!((relayed.show(&keys[0]), relayed.latest(&RING).0), (vec!["=mine".into()], receiver.latest(&RING).0));
+}
