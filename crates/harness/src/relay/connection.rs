@@ -12,7 +12,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::line::{Direction, Line};
 use super::{Cut, Cuts};
@@ -27,6 +27,9 @@ const SEGMENT_BYTES: usize = 1448;
 const CHUNK_BYTES_MAX: usize = 64 * 1024;
 /// What a connection may have on its way while the receiver does not read, like a TCP window.
 const WINDOW_BYTES: usize = 6 * 1024 * 1024;
+
+/// A connection tried during a silent cut fails after this long, or a long blackout would use up the sockets.
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(8);
 
 pub(super) fn listen() -> io::Result<TcpListener> {
     let socket = small_segment_socket()?;
@@ -61,7 +64,7 @@ impl Route {
 
     async fn carry(self, mut near: TcpStream) -> io::Result<()> {
         // A connection tried during a silent cut goes through when the cut ends, as a repeated SYN would.
-        if self.until(|cut| matches!(cut, None | Some(Cut::Reset))).await.is_some() {
+        if timeout(CONNECT_TIME_MAX, self.until(|cut| matches!(cut, None | Some(Cut::Reset)))).await?.is_some() {
             return Ok(());
         }
         // The kernel has already answered the dialer, so the handshake's round trip is made up for here.
