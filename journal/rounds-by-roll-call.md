@@ -54,6 +54,10 @@ two walks are cheap. It opens a round only if the walk finds something, so idle 
   The round never ended. A report now counts only if it is as new as its cell's listing.
 - A leaver that had heard of a split before its home had was never confirmed for one half.
 
+One more came from reading, and a script then confirmed it: a map restored from a backup reuses round numbers. The new
+anchor replaced the one that a fold rested on, and increments vanished with no conflict. A keeper now numbers a round above
+any that its data has seen, gives up one whose closing turns up in the reports, and never replaces an anchor.
+
 A script that passes proves little, so 33 rules were switched off one at a time. At first eight went unnoticed, and six
 scripts were sharpened or added for them. Two still do: counting a report from under a newer map, which the
 sender also prevents, and following history across a drop, for which the cause was not looked into.

@@ -89,8 +89,8 @@ scripts! {
     a_joiner_serves_a_whole_range_or_none_of_it: homes(2).newcomer(), [],
         "incr 0; incr2 0; hold 2; hear 2 0; talk 2 0; half 0 2; talk 2 0; refuses 2; restart 2; refuses 2";
     a_leaver_hands_over_a_whole_range_or_none_of_it: homes(2).holders(1).spare(), [],
-        "incr 2; incr2 2; release 2; hear 2 0 1; half 2 0; half 2 1; talk 2 0; talk 2 1; talk 2 0; commit 0; commit 1;
-         hear 2; move 1 3; incr2 1; incr 1";
+        "incr 2; incr2 2; release 2; hear 2 0 1; half 2 0; half 2 1; talk 2 0; talk 2 1; talk 2 0; talk 2 1; commit 0;
+         commit 1; listed 2; hear 2; move 1 3; incr2 1; incr 1";
     a_cell_takes_a_new_actor_after_a_drop: homes(2).holders(1), [],
         "backup 0; incr 2; leave 2 0 1; hear 2; restore 0; hold 2; hear 2 0; dark 1; join 2 0; incr 2";
     a_cell_drops_only_what_it_handed_over_itself: homes(1).holders(1), [],
