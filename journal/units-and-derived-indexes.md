@@ -26,7 +26,7 @@ increment of a counter with 200 writers would cost 200 dots on every link instea
 ## Decision
 
 A key holds units, a unit holds parts, and a part holds versions. The unit is the one border rule, and `crdt`,
-`replica` and `sync` need no types. Counts, rank order, reverse edges and decoded documents are memos: built on first
+`replica` and `sync` need no types. Counts, rank order and reverse edges are memos: built on first
 need, kept current by two hooks, and dropped with the cached key. Recovery only replays rows.
 
 ## Cost

@@ -12,7 +12,7 @@ use crate::failure::{Failure, Outcome};
 use crate::kind::{Kind, Tags, for_each_unit, member_of};
 use crate::{index, removal, value};
 
-/// A locked key behind the rules of type and expiry. Its [`Key::memo`] is a slot for a decoded document.
+/// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
     stored: &'a mut dyn Key,
     /// What reads see in place of an expired key. The first write makes the stored key the same.
@@ -218,7 +218,7 @@ impl Key for Entry<'_> {
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
-        &mut index::of(self.shown()).document
+        self.shown().memo()
     }
 
     fn actor(&self) -> Actor {

@@ -41,8 +41,6 @@ pub(crate) struct Indexes {
     pub(crate) survivors: Option<Box<Survivors>>,
     /// The unit name and value of the counter with many runs that was used last.
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
-    /// Whatever the document commands keep.
-    pub(crate) document: Option<Box<dyn Memo>>,
     /// How many random members have been drawn, so that draws within one millisecond differ.
     pub(crate) draws: u64,
 }
@@ -153,7 +151,6 @@ impl Memo for Indexes {
         self.by_score.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
         self.by_hash.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
         self.by_target.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
-        self.document.iter_mut().for_each(|document| document.before_change(unit));
     }
 
     fn after_change(&mut self, unit: &Unit) {
@@ -163,7 +160,6 @@ impl Memo for Indexes {
         self.by_hash.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
-        self.document.iter_mut().for_each(|document| document.after_change(unit));
     }
 
     fn memory_bytes(&self) -> usize {
@@ -173,6 +169,5 @@ impl Memo for Indexes {
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
             + self.survivors.as_ref().map_or(0, |survivors| survivors.key.units().len() * size_of::<Unit>())
-            + self.document.as_ref().map_or(0, |document| document.memory_bytes())
     }
 }
