@@ -211,7 +211,6 @@ async fn a_session_never_goes_back_behind_what_it_read_ahead() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "a known gap: a home does not read ahead for a forwarded read"]
 async fn forwarded_reads_are_right_long_before_a_backlog_has_crossed() -> Result<()> {
     let cluster = start_unbalanced(2, 1, 1).await?;
     cluster.relay.isolate("field-1", Cut::Reset);

@@ -3,13 +3,14 @@
 use std::sync::atomic::Ordering;
 use std::task::{Poll, Waker};
 
-use cellmesh_crdt::{Now, Position};
+use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Reply, RequestParser};
 use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
 use itertools::Itertools;
 
 use super::{Next, Session};
+use crate::work::Work;
 
 /// What a session's reads do when a backlog may hold a newer value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,6 +20,21 @@ pub(crate) enum ReadMode {
     Local,
     Strict,
 }
+
+impl ReadMode {
+    /// The work for a command's request, for a replica that may have to fetch first.
+    pub(super) fn work(self, command: &Command, request: Blob) -> Work {
+        if command.is_write || self == Self::Local {
+            Work::Command(request)
+        } else {
+            Work::Read(request, self == Self::Strict)
+        }
+    }
+}
+
+/// The reply to a `STRICT` read that would be stale.
+pub(crate) const TOO_FAR_BEHIND: &str =
+    "TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time";
 
 #[derive(Debug, Default)]
 pub(crate) struct Ahead {
@@ -41,9 +57,9 @@ impl Session {
         self.ahead.waker.as_ref()?;
         match self.fetch(keys, now) {
             Poll::Ready(Freshness::Current) => None,
-            Poll::Ready(Freshness::Stale) if self.ahead.mode == ReadMode::Strict => Some(
-                Reply::error("TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time").into(),
-            ),
+            Poll::Ready(Freshness::Stale) if self.ahead.mode == ReadMode::Strict => {
+                Some(Reply::error(TOO_FAR_BEHIND).into())
+            }
             Poll::Ready(Freshness::Stale) => {
                 self.service.counts.stale_reads.fetch_add(1, Ordering::Relaxed);
                 None

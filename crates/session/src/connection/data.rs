@@ -62,14 +62,14 @@ impl Session {
             return Next::Later;
         }
         if !self.is_one_range(&positions) {
-            if let Some(split) = Split::of(command, args, &self.table) {
+            if let Some(split) = Split::of(command, args, self.ahead.mode, &self.table) {
                 return self.run_split(split, command.is_write, now);
             }
             if !command.is_write {
                 return self.run_on_copies(command, args, &keys);
             }
         }
-        let work = Work::Command(encode_request(args));
+        let work = self.ahead.mode.work(command, encode_request(args));
         self.run_job(Job { work, positions, is_write: command.is_write, goal: Goal::Run }, now)
     }
 

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use ahead::ReadMode;
+pub(crate) use ahead::{ReadMode, TOO_FAR_BEHIND};
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};

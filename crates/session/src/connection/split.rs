@@ -7,9 +7,10 @@ use cellmesh_resp::{Protocol, Reply, parse_reply};
 use cellmesh_types::Command;
 use itertools::Itertools;
 
+use super::ReadMode;
 use super::replies::Part;
 use crate::forward::{Failure, Goal, Job, Table};
-use crate::work::{Work, encode_request};
+use crate::work::encode_request;
 
 /// How the replies of a command's jobs make its own.
 #[derive(Debug)]
@@ -32,7 +33,7 @@ pub(super) struct Split {
 
 impl Split {
     /// The command in parts, unless it needs its keys together.
-    pub fn of(command: &Command, args: &[&[u8]], table: &Table) -> Option<Self> {
+    pub fn of(command: &Command, args: &[&[u8]], mode: ReadMode, table: &Table) -> Option<Self> {
         // How many arguments go with each key, and how many at the end go with all.
         let (group_length, shared_length, mut join) = match command.name {
             "mget" => (1, 0, Join::Interleave(Vec::new())),
@@ -60,7 +61,7 @@ impl Split {
         }
         let jobs = parts.into_iter().map(|(mut args, positions)| {
             args.extend_from_slice(shared);
-            let work = Work::Command(encode_request(&args));
+            let work = mode.work(command, encode_request(&args));
             Job { work, positions: positions.into(), is_write: command.is_write, goal: Goal::Run }
         });
         Some(Self { jobs: jobs.collect(), join })

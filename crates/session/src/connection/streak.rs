@@ -56,7 +56,7 @@ impl Session {
             calls.iter().map(|(command, args)| command.run(args, locked)).collect::<SmallVec<[Reply; 16]>>()
         };
         // After a refusal, the commands meet it again one by one.
-        let executed = executor.execute(&[key], Access::Write, true, now, run_all).ok()?;
+        let executed = executor.ahead.execute(&[key], Access::Write, now, run_all).ok()?;
         if let Some(dot) = executed.dot {
             self.writes.note(&executor.cell, dot, Stretch { start: position, end: position }, &self.table);
         }

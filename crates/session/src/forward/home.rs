@@ -9,16 +9,20 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
+use cellmesh_sync::Freshness;
 use itertools::Itertools;
 
 use super::wire::{self, Answer, Ask, Direction, Item, Sight, WireError};
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
+use crate::connection::TOO_FAR_BEHIND;
 use crate::work::{Caller, Stop, Work, encode_reply};
 use crate::{Pending, Service};
 
 /// A forwarding cell stops using an epoch within a round trip of its first refusal.
 const REFUSED_EPOCHS_MAX: usize = 4096;
+/// Requests that one link may have waiting for fetches. Beyond that, it runs none until some have ended.
+const DEFERRED_MAX: usize = 4096;
 /// Changes to the map that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
@@ -28,6 +32,10 @@ pub struct Home {
     peer: CellId,
     peer_tier: Tier,
     asks: VecDeque<Ask<'static>>,
+    /// Reads that wait for a fetch, and the later requests for their keys, in order.
+    deferred: VecDeque<Ask<'static>>,
+    /// The keys of those that were deferred or found still waiting in this poll.
+    deferred_keys: BTreeSet<Blob>,
     logins: BTreeMap<u16, Option<Arc<User>>>,
     refused_epochs: BTreeSet<u64>,
     /// The join of all its reports.
@@ -43,6 +51,8 @@ pub struct Home {
 struct Batch {
     answers: Vec<(u64, Answer)>,
     positions: Vec<Position>,
+    /// What they may show of keys that were read ahead.
+    fetched: Knowledge,
     lsn: Lsn,
     reply_bytes: usize,
 }
@@ -51,7 +61,21 @@ impl Home {
     /// Serves a link to this cell, whose tier is that of its certificate.
     pub fn new(service: Arc<Service>, peer: CellId, peer_tier: Tier) -> Self {
         let (asks, logins, refused_epochs, reported, changes, outgoing) = Default::default();
-        Self { service, peer, peer_tier, asks, logins, refused_epochs, reported, changes, outgoing, outgoing_bytes: 0 }
+        let (deferred, deferred_keys) = Default::default();
+        Self {
+            service,
+            peer,
+            peer_tier,
+            asks,
+            deferred,
+            deferred_keys,
+            logins,
+            refused_epochs,
+            reported,
+            changes,
+            outgoing,
+            outgoing_bytes: 0,
+        }
     }
 
     /// Takes a message whose [`Direction`] is `Asks`. After an error the link must be closed.
@@ -68,11 +92,17 @@ impl Home {
     /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let (config, mut batch, mut wake_at) = (self.service.config, Batch::default(), None);
+        self.deferred_keys.clear();
+        self.deferred.drain(..).rev().for_each(|ask| self.asks.push_front(ask));
         while self.outgoing_bytes < config.output_bytes_max * 4
+            && self.deferred.len() < DEFERRED_MAX
             && let Some(ask) = self.asks.pop_front()
         {
             if batch.reply_bytes >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
                 wake_at = Some(now.uptime);
+            } else if self.must_defer(&ask, waker, now) {
+                self.deferred.push_back(ask);
+                continue;
             } else if !self.run(&ask, &mut batch, now) {
                 wake_at = Some(now.uptime + config.tick);
             }
@@ -103,6 +133,29 @@ impl Home {
     /// The place in the log that the next message waits for.
     pub fn awaited_lsn(&self) -> Option<Lsn> {
         self.outgoing.front().map(|(lsn, _)| *lsn)
+    }
+
+    /// A read that waits for a fetch lets requests for other keys pass it.
+    fn must_defer(&mut self, ask: &Ask, waker: &Waker, now: Now) -> bool {
+        let Ask::Run { work, .. } = ask else { return false };
+        if !self.service.executor.ahead.is_active() {
+            return false;
+        }
+        let keys = work.keys();
+        let waits = self.freshness(work, &keys, waker, now).is_pending()
+            || keys.iter().any(|key| self.deferred_keys.contains(key))
+            || (matches!(**work, Work::Scan(_)) && !self.deferred.is_empty());
+        self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
+        waits
+    }
+
+    fn freshness(&self, work: &Work, keys: &[Blob], waker: &Waker, now: Now) -> Poll<Freshness> {
+        match work {
+            Work::Read(..) => {
+                self.service.executor.ahead.poll_current(&keys.iter().map(Blob::as_ref).collect_vec(), waker, now)
+            }
+            _ => Poll::Ready(Freshness::Current),
+        }
     }
 
     /// Returns false if the disk is behind and the ask has to wait.
@@ -171,7 +224,15 @@ impl Home {
             self.changes.push((number, Box::pin(propose(executor.host.clone(), change))));
             return Ok(None);
         }
+        let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
+        if !keys.is_empty() && self.freshness(work, &keys, Waker::noop(), now) == Poll::Ready(Freshness::Stale) {
+            if matches!(work, Work::Read(_, true)) {
+                return Err(TOO_FAR_BEHIND.to_owned().into());
+            }
+            self.service.counts.stale_reads.fetch_add(1, Ordering::Relaxed);
+        }
         let ran = executor.run(work, caller, protocol, now)?;
+        keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
         batch.lsn = batch.lsn.max(ran.lsn);
         batch.reply_bytes += ran.reply.len();
         batch.positions.extend(ran.positions);
@@ -184,7 +245,7 @@ impl Home {
         }
         self.service.counts.served_for_peers.fetch_add(batch.answers.len() as u64, Ordering::Relaxed);
         let mut message = Vec::with_capacity(batch.reply_bytes + batch.answers.len() * 24 + 128);
-        if let Some((report, lsn)) = self.report(&batch.positions) {
+        if let Some((report, lsn)) = self.report(&batch) {
             batch.lsn = batch.lsn.max(lsn);
             wire::push(&mut message, Direction::Answers, &Item::Report(report));
         }
@@ -195,13 +256,15 @@ impl Home {
         self.outgoing.push_back((batch.lsn, message));
     }
 
-    /// What this cell has learnt in the ranges of these positions since it last told the peer, if anything.
-    fn report(&mut self, positions: &[Position]) -> Option<(Knowledge, Lsn)> {
+    /// What this cell has learnt in the ranges of these answers since it last told the peer, if anything.
+    fn report(&mut self, batch: &Batch) -> Option<(Knowledge, Lsn)> {
         let executor = &self.service.executor;
         let table = executor.table.load();
         let (mut report, mut report_lsn) = (Knowledge::default(), None);
-        for index in positions.iter().map(|position| table.index_of(*position)).sorted_unstable().dedup() {
-            let (latest, lsn) = executor.replica.latest(&table.stretch(index).span());
+        for index in batch.positions.iter().map(|position| table.index_of(*position)).sorted_unstable().dedup() {
+            let span = table.stretch(index).span();
+            let (mut latest, lsn) = executor.replica.latest(&span);
+            latest.join(&batch.fetched.within(&span));
             for (span, vector) in latest.iter() {
                 for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
                     let risen = vector.pairs(&told).filter(|(_, now, then)| now > then);

@@ -123,29 +123,8 @@ impl Executor {
         })
     }
 
-    pub fn is_own(&self, caller: Caller) -> bool {
-        *caller.cell == self.cell
-    }
-
     pub fn is_field(&self) -> bool {
         self.tier == Tier::Field
-    }
-
-    /// Locks keys for a command. Only this cell's own sessions see what it has read ahead: no other replica could be
-    /// asked to cover that for a session elsewhere.
-    #[inline]
-    pub fn execute<R>(
-        &self,
-        keys: &[&[u8]],
-        access: Access,
-        sees_ahead: bool,
-        now: Now,
-        command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
-    ) -> Result<Executed<R>, Refusal> {
-        match sees_ahead && self.ahead.is_active() {
-            true => self.ahead.execute(keys, access, now, command),
-            false => self.replica.execute(keys, access, now, command),
-        }
     }
 
     /// All that this cell's own sessions may have seen of a span.
@@ -165,8 +144,11 @@ impl Executor {
         sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        let mut executed =
-            self.execute(keys, access(command.is_write), sees_ahead, now, |locked, _| command.run(args, locked))?;
+        let run = |locked: &mut [&mut dyn Key], _: &mut Notes| command.run(args, locked);
+        let mut executed = match sees_ahead && self.ahead.is_active() {
+            true => self.ahead.execute(keys, access(command.is_write), now, run),
+            false => self.replica.execute(keys, access(command.is_write), now, run),
+        }?;
         if executed.value.wire_bytes() > self.config.reply_bytes_max {
             executed.value = self.oversized(executed.dot.is_some());
         }
@@ -191,9 +173,9 @@ impl Executor {
 
     pub fn run(&self, work: &Work, caller: Caller, protocol: Protocol, now: Now) -> Result<Ran, Stop> {
         match work {
-            Work::Command(request) => {
+            Work::Command(request) | Work::Read(request, _) => {
                 let Call { command, args, keys } = self.call(request, caller)?;
-                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, self.is_own(caller), now)?;
+                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, true, now)?;
                 Ok(Ran::of_keys(Executed { value: encode_reply(&value, protocol), lsn, dot }, &keys))
             }
             Work::Script(script) => self.run_script(script, caller, protocol, now),
@@ -274,7 +256,7 @@ impl Executor {
         let is_write = steps.iter().flatten().any(|call| call.command.is_write);
         let token = script.token.as_ref().filter(|_| is_write);
 
-        let executed = self.execute(&keys, access(is_write), self.is_own(caller), now, |locked, notes| {
+        let executed = self.ahead.execute(&keys, access(is_write), now, |locked, notes| {
             if let Some(saved) = token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, protocol)) {
                 return saved;
             }
@@ -314,7 +296,7 @@ impl Executor {
     ) -> Result<Ran, Stop> {
         let positions: SmallVec<[Position; 1]> = smallvec![Position::of(key)];
         self.permit(caller, Some(&mut positions.iter().copied()), |user| user.check_key(key, true, false))?;
-        let executed = self.execute(&[key], Access::Read, self.is_own(caller), now, |locked, _| look(locked[0]))?;
+        let executed = self.ahead.execute(&[key], Access::Read, now, |locked, _| look(locked[0]))?;
         Ok(Ran::value(&executed.value, executed.lsn, &positions))
     }
 

@@ -6,17 +6,20 @@ mod tokens;
 
 use cellmesh_crdt::{Blob, Knowledge, Position};
 use cellmesh_map::Stretch;
-use cellmesh_resp::write_request;
+use cellmesh_resp::{RequestLimits, RequestParser, write_request};
+use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
 pub(crate) use tokens::{Binding, Recalled, Tokens};
 
-/// The reply to the first two is RESP, ready for the client. The others name the type that their reply encodes.
+/// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     /// One data command, as its RESP request.
     Command(Blob),
+    /// The same for a read that may wait for a fetch, and whether it is `STRICT`.
+    Read(Blob, bool),
     Script(Box<Script>),
     /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
     Recall {
@@ -67,10 +70,25 @@ impl Work {
         matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.token.is_some())
     }
 
+    /// The keys that it names.
+    pub fn keys(&self) -> Vec<Blob> {
+        let of_request = |request: &Blob| {
+            let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
+            Some(Vec::from_iter(Command::find(args.first()?)?.keys(&args).into_iter().map(Blob::from)))
+        };
+        let of_step = |step: &Step| if let Step::Command(request) = step { of_request(request) } else { None };
+        match self {
+            Self::Command(request) | Self::Read(request, _) => of_request(request).unwrap_or_default(),
+            Self::Script(script) => script.steps.iter().filter_map(of_step).flatten().collect(),
+            Self::Copy(key) | Self::Conflicts(key) => vec![key.clone()],
+            _ => Vec::new(),
+        }
+    }
+
     /// The bytes of the client's commands in it.
     pub fn request_bytes(&self) -> usize {
         match self {
-            Self::Command(request) => request.len(),
+            Self::Command(request) | Self::Read(request, _) => request.len(),
             Self::Script(script) => script.steps.iter().map(Step::bytes).sum(),
             _ => 0,
         }

@@ -99,7 +99,7 @@ impl Executor {
                 Purpose::Count => {}
                 Purpose::Delete => {
                     let delete = Command::find(b"del").expect("DEL is a data command");
-                    lsn = lsn.max(self.run_command(delete, &[b"del", &key], &[&key], self.is_own(caller), now)?.lsn);
+                    lsn = lsn.max(self.run_command(delete, &[b"del", &key], &[&key], true, now)?.lsn);
                 }
             }
         }

@@ -215,8 +215,14 @@ impl ReadAhead {
     /// What reads in the span may have shown beyond the replica's own knowledge.
     pub fn knowledge(&self, span: &Span) -> Knowledge {
         let fetched: Vec<Arc<Fetched>> = if self.is_active() { self.table.lock().all_fetched() } else { Vec::new() };
-        let pieces = fetched.iter().map(|fetched| (fetched.frame.span.clone(), fetched.frame.upto.clone()));
+        let pieces = fetched.iter().map(|fetched| fetched.knowledge());
         Knowledge::from(pieces.collect_vec()).within(span)
+    }
+
+    /// The same for one key.
+    pub fn knowledge_of(&self, key: &[u8]) -> Knowledge {
+        let fetched = self.watches(&[key]).then(|| self.table.lock().fetched(key)).flatten();
+        Vec::from_iter(fetched.as_deref().map(Fetched::knowledge)).into()
     }
 
     /// Handles the fetch lanes' messages, and sends what is due. It may read the disk.

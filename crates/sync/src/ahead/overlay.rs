@@ -47,6 +47,10 @@ impl Fetched {
         &self.frame.keys[0]
     }
 
+    pub fn knowledge(&self) -> (Span, Vector) {
+        (self.frame.span.clone(), self.frame.upto.clone())
+    }
+
     pub fn weight(&self) -> usize {
         weight::of_frame(&self.frame) + size_of_val(self.frame.upto.dots())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, probe};
 
-use super::announce::{Pending, union};
+use super::announce::{Announced, Pending};
 use super::overlay::Fetched;
 use super::{AheadConfig, AheadTotals, Freshness};
 
@@ -49,24 +49,9 @@ pub(super) struct Ask {
 /// A peer that has announced pending spans.
 #[derive(Default)]
 struct Source {
-    /// All that the announcements have.
-    pending: Pending,
-    /// The latest announcements with their times of arrival, oldest first.
-    announcements: VecDeque<(Duration, Pending)>,
+    announced: Announced,
     /// The fetches under way, oldest first. Those that have ended go when they reach the front.
     asked: VecDeque<(Duration, Blob)>,
-}
-
-impl Source {
-    /// What a sender no longer has pending may still be on its way, so an announcement outlasts its successor.
-    /// Only its own spans do: those that it passed on would go round a cycle of links for a long time.
-    fn forget_announcements(&mut self, replaced_before: Duration) {
-        while self.announcements.get(1).is_some_and(|(arrived_at, _)| *arrived_at < replaced_before) {
-            self.announcements.pop_front();
-        }
-        let own = self.announcements.iter().flat_map(|(_, pending)| pending.clone()).filter(|(_, hops)| *hops == 0);
-        self.pending = union(own.chain(self.announcements.back().into_iter().flat_map(|(_, latest)| latest.clone())));
-    }
 }
 
 #[derive(Default)]
@@ -122,7 +107,8 @@ impl Table {
     pub fn require(&mut self, key: &[u8], demand: &Demand, now: Duration) -> Poll<Freshness> {
         let (position, config) = (Position::of(key), &self.config);
         let (key, span) = (Blob::from(key), Border::around_key(position, key));
-        let has_pending = |link: u64, source: &Source| Some(link) != demand.from && source.pending.overlaps(&span);
+        let has_pending =
+            |link: u64, source: &Source| Some(link) != demand.from && source.announced.pending().overlaps(&span);
         if !self.sources.iter().any(|(link, source)| has_pending(*link, source)) {
             return Poll::Ready(Freshness::Current);
         }
@@ -225,22 +211,18 @@ impl Table {
     }
 
     pub fn set_pending(&mut self, link: u64, pending: Pending, now: Duration) {
-        let source = self.sources.entry(link).or_default();
-        source.announcements.push_back((now, pending));
-        source.forget_announcements(now.saturating_sub(self.config.linger));
+        self.sources.entry(link).or_default().announced.replace(pending, now + self.config.linger);
     }
 
     pub fn pending(&self) -> BTreeMap<u64, Pending> {
-        self.sources.iter().map(|(link, source)| (*link, source.pending.clone())).collect()
+        self.sources.iter().map(|(link, source)| (*link, source.announced.pending().clone())).collect()
     }
 
     /// Forgets links that have ended and keys that need no more care. Returns the spans to watch from now on.
     pub fn tidy(&mut self, is_up: impl Fn(u64) -> bool, known: &Knowledge, now: Duration) -> Spans {
         self.sources.retain(|link, _| is_up(*link));
-        self.sources
-            .values_mut()
-            .for_each(|source| source.forget_announcements(now.saturating_sub(self.config.linger)));
-        let pending = self.sources.values().flat_map(|source| source.pending.iter());
+        self.sources.values_mut().for_each(|source| source.announced.expire(now));
+        let pending = self.sources.values().flat_map(|source| source.announced.pending().iter());
         let mut watched: Spans = pending.map(|(span, _)| span.clone()).collect();
         let inside = |border: &Border| matches!(border, Border::At { key, .. } if !key.is_empty());
         let borders = known.iter().flat_map(|(span, _)| [&span.start, &span.end]);

@@ -224,7 +224,7 @@ impl Turn<'_> {
         }
         let joined = self.with_key(name, |key, has_state| {
             let mine = Fetched::of(name, key, replica, config.key_bytes_max)?;
-            let known = Knowledge::from(vec![(mine.frame.span.clone(), mine.frame.upto.clone())]);
+            let known = Knowledge::from(vec![mine.knowledge()]);
             let joined = Fetched::of(name, &mut MergedKey::over(key, known, theirs), replica, config.key_bytes_max)?;
             let is_news = has_state || joined.digest() != mine.digest();
             mine.frame.upto.covers(&theirs.frame.base).then_some(is_news.then_some(joined))
