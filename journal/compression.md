@@ -32,7 +32,7 @@ The first run of this comparison showed the stream *beating* the floor by 5%. Th
 | 12 | 0.92 | 18 |
 
 Slow links used level 7 until this table showed that it buys 2% for four times the CPU, at the moment when a home has
-sixty such links. On loopback zstd took 60% of the sender's time, and going lighter while the link is not full raised the
+sixty such links. Level 1 costs only 1% on these documents, so a link that is not full drops to it. On loopback zstd took 60% of the sender's time, and going lighter while the link is not full raised the
 merge from 106 to 195 MB/s on a busy machine. The level goes by bytes that really left: the network's measured rate is its
 best burst, and a shaper that lets a burst through would have had a billed link sent nearly uncompressed.
 

@@ -23,6 +23,18 @@ history over in under a second, so every slow link would have lost its place and
 what concerns it into its own window within 20 ms. When chunks to pass on come faster than the link carries them, only
 their span is put back for a later sweep.
 
+## Homes were the bottleneck at 50 Mbit/s
+
+Six cells with 1.2 GB took 36.6 s against a floor of 15.2 s, with their links half idle and the homes under one core each.
+Every chunk took a fresh snapshot, to keep its tail short. Under load that forces a write-back, which takes all key locks
+and waits for a log sync, while the link holds one of two turns. Three changes together brought it to 19.6 s: chunks use
+the store's last snapshot while history reaches it, sending and receiving have their own turns, and a link that is not full
+compresses less.
+
+Merges also filled the write-back budget until commands were held back with them: the p99 of writes went from 16 to 295 ms
+in a storm. With a backlog stopping at three quarters of the budget while clients write, it went from 23 to 28 ms. Both are
+single runs on a busy machine.
+
 ## What the simulator found
 
 - A restored peer never got its own last write back. The frame had come over the old connection, was not yet in history when

@@ -59,17 +59,19 @@ impl Cell {
         let syncer = Syncer::start(&network, storage.clone(), clock, options, core_cells);
         let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &storage, mesh.view(), clock)?;
+        let ahead = read_ahead::start(&network, &storage, &syncer, clock, options);
         let service = Service::new(Setup {
             cell: entry.name.clone(),
             tier: entry.tier,
             config: cellmesh_session::Config::for_memory(options.memory_bytes),
             replica: storage.replica().clone(),
-            ahead: read_ahead::start(&network, &storage, &syncer, clock, options),
+            ahead: ahead.clone(),
             users,
             host: Arc::new(CellHost {
                 network: network.clone(),
                 mesh: mesh.clone(),
                 syncer: syncer.clone(),
+                ahead,
                 runtime: tokio::runtime::Handle::current(),
                 storage: storage.clone(),
                 data_path: options.folder.data_path(),

@@ -1,13 +1,14 @@
 //! What sessions are told of the rest of the cell: its links, its backlogs, and a way to change the map.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
 use cellmesh_mesh::ProposalError;
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{Host, Pending};
-use cellmesh_sync::Status;
+use cellmesh_sync::{ReadAhead, Status};
 use serde_json::{Map, Value, json};
 
 use crate::{Clock, MeshHandle, Storage, Syncer};
@@ -16,6 +17,7 @@ pub(crate) struct CellHost {
     pub network: Network,
     pub mesh: MeshHandle,
     pub syncer: Syncer,
+    pub ahead: Arc<ReadAhead>,
     pub runtime: tokio::runtime::Handle,
     pub storage: Storage,
     pub data_path: PathBuf,
@@ -53,7 +55,11 @@ impl Host for CellHost {
     }
 
     fn status(&self) -> Map<String, Value> {
-        let syncs = self.syncer.status();
+        let mut syncs = self.syncer.status();
+        // Chunks that are passed on from another cell's backlog look like steady writes, but they are announced.
+        for peer in self.syncer.peers_keeping_up().iter().filter(|_| !self.ahead.is_active()) {
+            syncs.get_mut(peer).into_iter().for_each(|sync| sync.caught_up = true);
+        }
         let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
         let backlog_bytes: u64 = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes).sum();
         let map = self.mesh.view().borrow().map.clone();

@@ -131,6 +131,13 @@ impl Syncer {
         state.connections.iter().map(|(peer, connection)| (peer.clone(), connection.link.status(replica))).collect()
     }
 
+    /// The peers whose links keep up with writes that never pause. It takes a few seconds of calls to tell.
+    pub fn peers_keeping_up(&self) -> Vec<CellId> {
+        let (state, replica, now) = (self.0.state.read(), self.0.storage.replica(), self.0.clock.now());
+        let steady = state.connections.iter().filter(|(_, connection)| connection.link.keeps_up(replica, now));
+        steady.map(|(peer, _)| peer.clone()).collect()
+    }
+
     /// The longest time that any link expects its backlog to take, either way.
     pub fn backlog_time(&self) -> Duration {
         let state = self.0.state.read();

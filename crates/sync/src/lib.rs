@@ -16,6 +16,7 @@ mod send;
 mod sketch;
 mod spans;
 mod status;
+mod steadiness;
 mod weight;
 mod wire;
 

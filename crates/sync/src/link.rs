@@ -13,6 +13,7 @@ use crate::peer::Peer;
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
+use crate::steadiness::Steadiness;
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
 use crate::{Budget, Config, Error, Status};
 
@@ -82,6 +83,7 @@ pub struct Link {
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     receiver: Mutex<Receiver>,
+    steadiness: Mutex<Steadiness>,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -107,6 +109,7 @@ impl Link {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             inbox: Mutex::default(),
+            steadiness: Mutex::default(),
             config,
             peer,
         }
@@ -239,6 +242,21 @@ impl Link {
     pub fn backlog_time(&self) -> Duration {
         let peer = self.peer.lock();
         Duration::from_millis(peer.incoming.milliseconds.max(peer.outgoing.milliseconds))
+    }
+
+    /// Whether the link has no backlog and trails writes that never pause by no more than its windows.
+    ///
+    /// It is judged over calls that come at most two seconds apart, and is false for their first three seconds.
+    pub fn keeps_up(&self, replica: &Replica, now: Now) -> bool {
+        let (spans, published) = (self.spans(), replica.published());
+        let shared =
+            |knowledge: &Knowledge| Vec::from_iter(spans.iter().flat_map(|span| knowledge.pieces(span))).into();
+        let (peer, mut steadiness) = (self.peer.lock(), self.steadiness.lock());
+        if peer.wanted != spans || peer.incoming.bytes > 0 || peer.outgoing.bytes > 0 {
+            steadiness.end_run();
+            return false;
+        }
+        steadiness.look(shared(&published.knowledge), &shared(&peer.confirmed), now.uptime)
     }
 
     /// The state of the link.

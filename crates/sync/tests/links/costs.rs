@@ -74,6 +74,22 @@ fn a_hot_key_costs_bytes_for_each_window() {
 }
 
 #[test]
+fn a_link_under_steady_writes_keeps_up_but_not_once_they_stop() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.config.pace = Pace::FIELD;
+    net.connect(0, 1);
+    let keeps_up = |net: &Net| net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock());
+    for tick in 0..800_u32 {
+        net.set(0, "hot", &tick.to_le_bytes());
+        net.tick();
+        assert!(!net.is_caught_up());
+        assert!(keeps_up(&net) == (tick > 700) || (600..=700).contains(&tick), "at tick {tick}");
+    }
+    assert!(!keeps_up(&net));
+    net.catch_up();
+}
+
+#[test]
 fn nothing_is_echoed_and_chunks_stream_on() {
     let mut net = Net::new(3, LONG_HISTORY);
     let floor_bytes = fill(&mut net, 0, "key", 2000, 2000);
