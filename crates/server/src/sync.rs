@@ -196,13 +196,7 @@ impl Shared {
         if let Some(connection) = state.connections.get(peer).filter(|known| known.socket.id() == socket.id()) {
             return Some(connection.clone());
         }
-        let tiers = (self.tier, socket.peer_tier());
-        let pace = if tiers == (Tier::Core, Tier::Core) { self.core_pace } else { Pace::FIELD };
-        let link = Link::new(
-            peer,
-            Config { pace, shares_line: tiers == (Tier::Field, Tier::Core), ..Config::default() },
-            &self.budget,
-        );
+        let link = Link::new(peer, Config::between(self.tier, socket.peer_tier(), self.core_pace), &self.budget);
         link.set_priorities(&state.priorities);
         link.set_rate_limit(state.rate_limits.get(peer).copied());
         let connection =

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Tier;
+
 /// The limits and timings of a link.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -60,6 +62,19 @@ impl Default for Config {
             retell_every: Duration::from_secs(8),
             long_backlog: Duration::from_secs(3),
             compressor_idle: Duration::from_secs(10),
+        }
+    }
+}
+
+impl Config {
+    /// The defaults for a link from a cell of one tier to a cell of another.
+    pub fn between(own: Tier, peer: Tier, core_pace: Pace) -> Self {
+        match (own, peer) {
+            // A backlog between homes mostly means that they are overloaded, and fetches would add to that.
+            (Tier::Core, Tier::Core) => {
+                Self { pace: core_pace, long_backlog: Duration::from_secs(30), ..Self::default() }
+            }
+            _ => Self { pace: Pace::FIELD, shares_line: peer == Tier::Core, ..Self::default() },
         }
     }
 }
