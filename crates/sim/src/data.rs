@@ -84,6 +84,17 @@ impl World {
         }
     }
 
+    /// Shows how each cell came by what it has of a member.
+    fn trace_histories(&self, member: &Border) {
+        for (cell, process) in self.cells.iter().filter_map(|cell| Some((cell, cell.process.as_ref()?))) {
+            let first = process.replica.published().history.start;
+            let records = (first..).zip(process.replica.history(first, usize::MAX).unwrap_or_default());
+            for (position, record) in records.filter(|(_, record)| record.span.contains(member)) {
+                self.trace(format_args!("{} {position} {record:?}", cell.spec.name));
+            }
+        }
+    }
+
     /// Panics unless the cell, if it serves the key, shows exactly the merge of the operations that it has seen.
     pub fn check_key(&self, cell: usize, key: usize) {
         let key = self.keys.get(key);
@@ -96,6 +107,9 @@ impl World {
             let Some(shown) = self.read(cell, &line) else { return };
             let values = self.oracle.values(member, &known.at(member)).into_iter();
             let right = values.map(|value| value.map_or(absent.to_owned(), |value| value.to_string())).collect_vec();
+            if !right.contains(&shown) {
+                self.trace_histories(member);
+            }
             assert!(right.contains(&shown), "wrong answer: `{line}` at {name} gives {shown}, not one of {right:?}");
             present += usize::from(shown != absent);
         }
