@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Spans, probe};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Span, Spans, probe};
 use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
@@ -45,6 +45,11 @@ impl CatchUp {
     /// Stops serving, until every range has passed the check again.
     pub fn check_again(&mut self) {
         self.checked.clear();
+    }
+
+    /// A dropped span is served again only by way of the check, which is where the cell takes a new actor.
+    pub fn check_again_before_serving(&mut self, dropped: Span) {
+        self.checked.remove(dropped);
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -127,6 +127,7 @@ impl Mesh {
             }
             probe!("mesh: dropped a range");
             self.handovers.dropped.insert(stretch.span());
+            self.catch_up.check_again_before_serving(stretch.span());
         }
     }
 

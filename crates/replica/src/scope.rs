@@ -203,6 +203,13 @@ impl Replica {
         Ok(lsn)
     }
 
+    /// Whether the store still has rows in the span from before a drop.
+    pub(crate) fn has_unstored_drop(&self, span: &Span) -> bool {
+        let stored = self.cache.stored_epoch();
+        let is_unstored = |(range, deleted_in): &(Positions, Epoch)| *deleted_in > stored && meets(range, span);
+        self.cache.lock(Position(0)).ledger.layout.dropped.iter().any(is_unstored)
+    }
+
     /// Takes a range's keys out of the cache, and hides its rows until the next batch has deleted them.
     pub(crate) fn forget(&self, shards: &mut [MutexGuard<Shard>], positions: &Positions) {
         let (epoch, stored) = (shards[0].ledger.epoch, self.cache.stored_epoch());

@@ -122,17 +122,22 @@ impl Replica {
     /// If the store is behind there, this writes back first. On a disk that takes no writes it is as recent as
     /// the store.
     pub fn snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
-        let (published, stored) = (self.published(), self.stored_snapshot()?);
+        let (published, stored) = (self.published(), self.stored_snapshot(span)?);
         if stored.knowledge().within(span) == published.knowledge.within(span) {
             return Ok(Snapshot { history_position: published.history.end, ..stored });
         }
         // A failure is in the replica's health, and what the store has can still be sent.
         let _ = self.write_back();
-        self.stored_snapshot()
+        self.stored_snapshot(span)
     }
 
     /// A snapshot as of the last write-back. It costs nothing, but may be seconds old, and out of history's reach.
-    pub fn stored_snapshot(&self) -> Result<Snapshot, Refusal> {
+    ///
+    /// It never lies before a drop within the span. Callers count on the cell knowing at least what a snapshot does.
+    pub fn stored_snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
+        if self.has_unstored_drop(span) {
+            self.write_back()?;
+        }
         let (stored, codec) = (self.stored.lock().clone(), self.cache.backing.codec.clone());
         self.health.check_readable()?;
         Ok(Snapshot { history_position: stored.history_position, stored, codec, health: self.health.clone() })

@@ -10,6 +10,8 @@ use crate::world::World;
 
 impl World {
     pub fn operate(&mut self, action: Action, cell: usize, key: usize, third: usize) {
+        // A retired cell is shut out, and so is as far out of reach as a dark one.
+        self.clients.had_faults |= action == Action::Retire;
         let position = self.keys.get(key).position;
         let slot = self.map.slot_at(position);
         let name = self.cells[cell].spec.name.clone();

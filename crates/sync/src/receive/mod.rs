@@ -341,7 +341,7 @@ impl Receiver {
 fn snapshot_for(frame: &Frame, replica: &Replica) -> Result<Option<Snapshot>, Refusal> {
     let both = frame.base.meet(&frame.upto);
     let will_do = |snapshot: &Snapshot| snapshot.knowledge().covers(&frame.span, &both);
-    let stored = replica.stored_snapshot()?;
+    let stored = replica.stored_snapshot(&frame.span)?;
     Ok(Some(if will_do(&stored) { stored } else { replica.snapshot(&frame.span)? }).filter(will_do))
 }
 

@@ -27,7 +27,7 @@ impl Room {
 /// A fresh one makes the replica write back, which takes every key lock. So the store's last one is used while it has
 /// news for the peer, and history reaches well past it.
 pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge) -> Result<Snapshot, Refusal> {
-    let (stored, history) = (replica.stored_snapshot()?, replica.published().history);
+    let (stored, history) = (replica.stored_snapshot(span)?, replica.published().history);
     let is_in_reach = stored.history_position() >= history.start + (history.end - history.start) / 3;
     if is_in_reach && !theirs.covers_all(&stored.knowledge().within(span)) {
         Ok(stored)
