@@ -87,6 +87,19 @@ fn notes_are_listed_across_the_store_and_memory() {
 }
 
 #[test]
+fn no_snapshot_lies_before_a_drop() {
+    let cell = Cell::new(1);
+    cell.put("{gone}stored", "", "v");
+    cell.write_back().unwrap();
+    let span = Border::around(Position::of_tag(b"gone"));
+    let stretches_known = || cell.stored_snapshot(&span).unwrap().knowledge().within(&span).iter().count();
+    assert_eq!(stretches_known(), 1);
+    cell.set_served(Vec::new());
+    cell.drop_range(Position::of_tag(b"gone"), Vec::new()).unwrap();
+    assert_eq!(stretches_known(), 0);
+}
+
+#[test]
 fn a_dropped_range_stays_dropped_whatever_reached_the_store() {
     for (seed, write_back) in (0..8).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut cell = Cell::new(1);
