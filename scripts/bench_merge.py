@@ -101,8 +101,8 @@ def merge(cluster: LocalCluster) -> dict[str, Any]:
         processes[cell] = cluster.start(cell, LAUNCHERS[cell], ["--threads", "4"])
         wait_until(f"{cell} to start", lambda cell=cell: status(clients[cell]))  # type: ignore[misc]
     started, progress = time.monotonic(), []
-    while not all((last := status(client))["caught_up"] for client in clients.values()):
-        progress.append(last["link_bytes_sent"] + last["link_bytes_received"])
+    while behind := next((report for report in map(status, clients.values()) if not report["caught_up"]), None):
+        progress.append(behind["link_bytes_sent"] + behind["link_bytes_received"])
         time.sleep(0.02)
     seconds, last = time.monotonic() - started, status(clients["depot"])
     link_bytes = last["link_bytes_sent"] + last["link_bytes_received"]

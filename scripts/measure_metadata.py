@@ -28,7 +28,8 @@ def main() -> None:
         sizes: dict[str, Counter[str]] = defaultdict(Counter)
         pipeline = client.pipeline(transaction=False)
         for key in client.scan_iter(count=1000):
-            pipeline.type(key).execute_command("MESH", "KEYINFO", key)
+            pipeline.type(key)
+            pipeline.execute_command("MESH", "KEYINFO", key)
         replies = pipeline.execute()
         for kind, info in zip(replies[::2], replies[1::2], strict=True):
             sizes[kind].update(json.loads(info), keys=1)
