@@ -46,7 +46,7 @@ pub struct AheadConfig {
     pub wait_max: Duration,
     /// How long a span counts as pending after its sender has let it go.
     pub linger: Duration,
-    /// How often announcements are renewed and the overlay is tidied.
+    /// The least time between two announcements.
     pub tick: Duration,
     /// The most fetches under way on one link.
     pub fetches_max: usize,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
-use cellmesh_replica::{Access, Lsn};
+use cellmesh_replica::{Access, Lsn, Refusal};
 
 use super::announce::{HOPS_MAX, Pending, announcement};
 use super::overlay::{Fetched, MergedKey};
@@ -23,6 +23,9 @@ const WEIGHT_PER_WIRE_BYTE: usize = 3;
 
 /// A link that is not full shows less than its rate, so this much may always be queued.
 const QUEUED_BYTES_FREE: usize = 128 << 10;
+
+/// How often the overlay is tidied while no message comes.
+const TIDY_EVERY: Duration = Duration::from_millis(250);
 
 /// A peer's fetch that waits for this cell's own.
 struct Request {
@@ -83,9 +86,12 @@ impl Worker {
             self.tick_at = now.uptime + ahead.config.tick;
             self.tick(ahead, &links, now);
         }
-        if !ticks || ahead.is_active() {
-            step.again = Some(self.tick_at);
-        }
+        // A change that came between two ticks is announced at the next. With none, there is only tidying to do.
+        step.again = if ticks {
+            ahead.is_active().then(|| self.tick_at.max(now.uptime + TIDY_EVERY))
+        } else {
+            Some(self.tick_at)
+        };
         for (id, channel) in &mut self.channels {
             if channel.outgoing.pending.is_some() || !channel.outgoing.keys.is_empty() {
                 self.unsynced.push_back((
@@ -108,8 +114,12 @@ impl Worker {
         ahead.watch(table.tidy(|id| links.contains_key(&id), &ahead.replica.published().knowledge, now.uptime));
         let (heard, orphans) = (table.pending(), table.orphans(now.uptime));
         drop(table);
-        // One that the replica cannot take now is tried again at the next tick.
-        orphans.iter().for_each(|key| _ = ahead.merge(key, now));
+        for key in orphans {
+            // One in a span that the cell has let go is of no more use. After other refusals it is tried again.
+            if ahead.merge(&key, now) == Err(Refusal::NotAccepted) {
+                ahead.table.lock().keep(&key, None);
+            }
+        }
         for (id, channel) in &mut self.channels {
             let others = heard.iter().filter(|(other, _)| *other != id).map(|(_, pending)| pending);
             let pending = announcement(&links[id].link.pending(), others, &links[id].link.spans());

@@ -7,6 +7,7 @@ mod chunk;
 mod level;
 mod outlet;
 mod queue;
+mod report;
 mod resume;
 mod sweep;
 mod tail;
@@ -24,6 +25,7 @@ use rangemap::RangeMap;
 
 use self::chunk::{Chunk, Room};
 use self::outlet::{Load, Outlet};
+use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
 use self::timer::WindowTimer;
@@ -32,7 +34,7 @@ use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
 use crate::spans::{Priorities, entries_within, overlay, within, without};
 use crate::wire::{FrameId, Malformed, Message, ToReceiver};
-use crate::{Backlog, Config, Error, Lane, Path, Step, weight};
+use crate::{Config, Error, Lane, Path, Step, weight};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
@@ -69,8 +71,7 @@ pub(crate) struct Sender {
     sweep_is_next: bool,
     /// The end of history at the last poll.
     history_seen: u64,
-    reported_at: Duration,
-    backlog_since: Duration,
+    reports: Reports,
 }
 
 impl Sender {
@@ -90,8 +91,7 @@ impl Sender {
             timer: WindowTimer::default(),
             sweep_is_next: false,
             history_seen: 0,
-            reported_at: Duration::ZERO,
-            backlog_since: Duration::ZERO,
+            reports: Reports::default(),
         }
     }
 
@@ -119,7 +119,6 @@ impl Sender {
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
         self.report(replica, path, now, &mut step);
-        step.backlog.then(|| step.again_at(self.reported_at + self.config.report_every));
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
         {
@@ -347,34 +346,6 @@ impl Sender {
         self.peer.lock().launch(flight);
         step.messages.push((Lane::Bulk, message));
         wire_bytes
-    }
-
-    /// Tells the peer when a backlog begins and ends, and now and then how large it is.
-    fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
-        let reported = self.peer.lock().outgoing;
-        if self.has_backlog() == (reported.bytes > 0)
-            && (!self.has_backlog() || now < self.reported_at + self.config.report_every)
-        {
-            return;
-        }
-        let mut backlog = Backlog::default();
-        if self.has_backlog() {
-            self.plan_sweep(replica);
-            let weight = self.tail.queue.weight() as f64 + self.sweep.weight_left(replica);
-            backlog.bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
-            backlog.milliseconds = backlog.bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path);
-        }
-        // Estimates are poor at first, when the rate is that of an idle link, and may stay so.
-        let lasted = now - if reported.bytes > 0 { self.backlog_since } else { now };
-        self.backlog_since = now - lasted;
-        let is_long = backlog.bytes > 0
-            && !lasted.is_zero()
-            && 2 * lasted + Duration::from_millis(backlog.milliseconds) > self.config.long_backlog;
-        let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
-        let mut peer = self.peer.lock();
-        step.pending_changed = peer.pending != pending;
-        (self.reported_at, peer.outgoing, peer.pending) = (now, backlog, pending);
-        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
     }
 }
 

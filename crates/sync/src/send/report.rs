@@ -1,0 +1,53 @@
+//! Tells the peer when a backlog begins and ends, and now and then how large it is.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Spans;
+use cellmesh_replica::Replica;
+
+use super::Sender;
+use crate::wire::{Message, ToReceiver};
+use crate::{Backlog, Lane, Path, Step};
+
+#[derive(Default)]
+pub(super) struct Reports {
+    last_at: Duration,
+    backlog_since: Duration,
+}
+
+impl Sender {
+    pub(super) fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
+        let (reported, has_backlog) = (self.peer.lock().outgoing, self.has_backlog());
+        let due = self.reports.last_at + self.config.report_every;
+        if has_backlog == (reported.bytes > 0) && (!has_backlog || now < due) {
+            has_backlog.then(|| step.again_at(due));
+            return;
+        }
+        let backlog = if has_backlog { self.estimate(replica, path) } else { Backlog::default() };
+        if reported.bytes == 0 {
+            self.reports.backlog_since = now;
+        }
+        // Estimates are poor at first, when the rate is that of an idle link, and may stay so.
+        let lasted = now - self.reports.backlog_since;
+        let expected = 2 * lasted + Duration::from_millis(backlog.milliseconds);
+        let is_long = has_backlog && !lasted.is_zero() && expected > self.config.long_backlog;
+        let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
+        let mut peer = self.peer.lock();
+        step.pending_changed = peer.pending != pending;
+        (self.reports.last_at, peer.outgoing, peer.pending) = (now, backlog, pending);
+        // A backlog that stands still, as it does behind a full disk, is not worth a word or a timer.
+        if backlog != reported {
+            step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
+        }
+        if has_backlog && (backlog != reported || !is_long) {
+            step.again_at(now + self.config.report_every);
+        }
+    }
+
+    fn estimate(&mut self, replica: &Replica, path: Path) -> Backlog {
+        self.plan_sweep(replica);
+        let weight = self.tail.queue.weight() as f64 + self.sweep.weight_left(replica);
+        let bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
+        Backlog { bytes, milliseconds: bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path) }
+    }
+}
