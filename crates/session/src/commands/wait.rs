@@ -54,11 +54,11 @@ async fn follow(
         }
         let copies = followed.iter().map(Followed::copies).chain(unconfirmed.other_copies).min();
         let waited = port.now().uptime - started;
-        let time_left = timeout.map_or(Duration::MAX, |timeout| timeout.saturating_sub(waited));
+        let time_left = timeout.map(|timeout| timeout.saturating_sub(waited));
         match copies {
             // With no writes, every cell has them all.
             None => return Ok(Reply::count(executor.view.load().linked.len()).into()),
-            Some(copies) if copies >= wanted || time_left.is_zero() => return Ok(Ending::Copies(copies)),
+            Some(copies) if copies >= wanted || time_left == Some(Duration::ZERO) => return Ok(Ending::Copies(copies)),
             Some(_) => {}
         }
         let pause = (waited / 8).clamp(port.service.config.tick / 2, PAUSE_MAX);
@@ -68,7 +68,7 @@ async fn follow(
             ask_homes(&port, &mut followed, wanted, time_left).await;
         }
         if followed.iter().any(|piece| piece.copies() < wanted) {
-            port.sleep(pause.min(time_left)).await;
+            port.sleep(time_left.map_or(pause, |time_left| pause.min(time_left))).await;
         }
     }
 }
@@ -93,7 +93,7 @@ fn by_range(port: &Port, unconfirmed: &Unconfirmed) -> Vec<Followed> {
 }
 
 /// Asks each home once about all the pieces that lack copies, and takes the answers that come in time.
-async fn ask_homes(port: &Port, followed: &mut [Followed], wanted: usize, time_left: Duration) {
+async fn ask_homes(port: &Port, followed: &mut [Followed], wanted: usize, time_left: Option<Duration>) {
     let mut questions: BTreeMap<CellId, Vec<usize>> = BTreeMap::new();
     for (index, piece) in followed.iter().enumerate().filter(|(_, piece)| piece.copies() < wanted) {
         piece.homes.iter().for_each(|home| questions.entry(home.clone()).or_default().push(index));

@@ -96,15 +96,15 @@ impl Port {
 
     /// Runs the jobs side by side. Their outcomes come in the same order.
     pub async fn run_all(&self, jobs: Vec<Job>) -> Vec<Outcome> {
-        self.run_within(jobs, Duration::MAX).await.into_iter().flatten().collect()
+        self.run_within(jobs, None).await.into_iter().flatten().collect()
     }
 
     /// The same, but the outcomes that take too long are left out.
-    pub async fn run_within(&self, jobs: Vec<Job>, time_max: Duration) -> Vec<Option<Outcome>> {
+    pub async fn run_within(&self, jobs: Vec<Job>, time_max: Option<Duration>) -> Vec<Option<Outcome>> {
         let until = {
             let mut exchange = self.exchange.lock();
             (exchange.outcomes, exchange.jobs) = (vec![None; jobs.len()], jobs);
-            exchange.now.uptime.checked_add(time_max)
+            time_max.map(|time_max| exchange.now.uptime + time_max)
         };
         poll_fn(|_| {
             let mut exchange = self.exchange.lock();

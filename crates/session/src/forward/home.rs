@@ -135,16 +135,17 @@ impl Home {
         self.outgoing.front().map(|(lsn, _)| *lsn)
     }
 
-    /// A read that waits for a fetch lets requests for other keys pass it.
+    /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,
+    /// or it could be told that a write which is only waiting never came.
     fn must_defer(&mut self, ask: &Ask, waker: &Waker, now: Now) -> bool {
         let Ask::Run { work, .. } = ask else { return false };
-        if !self.service.executor.ahead.is_active() {
+        if !self.service.executor.ahead.is_active() && self.deferred.is_empty() {
             return false;
         }
         let keys = work.keys();
         let waits = self.freshness(work, &keys, waker, now).is_pending()
             || keys.iter().any(|key| self.deferred_keys.contains(key))
-            || (matches!(**work, Work::Scan(_)) && !self.deferred.is_empty());
+            || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
         self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
         waits
     }
