@@ -19,8 +19,15 @@ pub struct Closing {
 }
 
 /// A range's closings, in order of round. Clones share their memory, and an empty list costs nothing to clone.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct Closings(Option<Arc<[Closing]>>);
+
+/// Commands compare a key's closings with those that its indexes were built for, which are nearly always the same list.
+impl PartialEq for Closings {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq::<[Closing]>(&**self, &**other) || **self == **other
+    }
+}
 
 impl Deref for Closings {
     type Target = [Closing];
