@@ -51,3 +51,14 @@ span that has changed forces a write-back. `SCAN` and the scan of a swept frame 
 
 The last two and direct writes to the log took 4 KB `SET`s in the engine from 142,000 to 213,000 a second, on a shared
 machine.
+
+## Merges
+
+A sweep's keys first stayed in the cache like any others. They pushed out the hot keys, and the one thread that merges a
+link paid for each eviction. They now leave as soon as they are stored, unless a command has used them. With a copy of
+the frame removed as well, that thread went from 2.4 to 1.4 µs an item, and the receiver's peak from 540 to 288 MiB.
+
+Under overload, keys that were read ahead and then written cut the knowledge into thousands of stretches. Each write
+raised the cell's own entry over all of them, with one history record for each, and that took 40% of the processor and
+fed the backlog. In such a range a write is now published over its own stretch, and over the rest at the next cut.
+Publishing fell from 30% of the profile to 9%.

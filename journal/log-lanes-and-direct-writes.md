@@ -1,0 +1,45 @@
+# The log: one counter for all threads, and direct writes
+
+## Who numbers a write
+
+A dot gets its number when its entry takes its place in the log, with the key still locked. The first build did that
+under one mutex, held only to copy an entry that was already encoded. That looked short enough, and was not: `INCR` in
+the engine ran at 738,000 a second on one thread and 899,000 on three. A cache line takes 63 to 166 ns to pass between
+two cores of that machine, and each write moved the lock, the counters and the end of the buffer. With the waits it was
+about a fifth of the profile.
+
+| option | outcome |
+| --- | --- |
+| one mutex | The figures above. It is the engine as of the commit "Shorten a command's path". |
+| a thread that owns each key | Not built. Every command would cross threads twice, and `MULTI` and merges need many keys at once. |
+| an actor for each thread | Not built. It multiplies every vector in the cluster by the number of threads. |
+| a lane for each thread, and one counter (chosen) | 595,000 on one thread, 1,354,000 on three and 3,304,000 on twelve. That was another machine, so compare the scaling and not the rates. |
+
+One ticket gives both the place and the dot. With two counters, a merge could fall between dot n and dot n - 1 in the
+log, and a frame that ended there would cover a write that it did not carry.
+
+Lanes do nothing for one hot key, whose memory still moves between cores: 1,057,000 increments a second on one thread
+and 603,000 on three, measured before lanes.
+
+## How a block reaches the disk
+
+Microseconds of wall time / processor time for one write and its sync, on ext4 in a virtual machine:
+
+| block | append | overwrite | overwrite, direct | direct with `O_DSYNC` |
+| --- | --- | --- | --- | --- |
+| 4 KiB | 317 / 84 | 148 / 37 | 130 / 29 | 150 / 37 |
+| 64 KiB | 299 / 83 | 196 / 60 | 175 / 42 | 173 / 42 |
+| 512 KiB | 573 / 200 | 424 / 138 | 309 / 47 | 298 / 46 |
+
+So segments are filled with zeros ahead, reused, and written directly. `O_DSYNC` gains nothing, and would hide whether the
+write or the sync failed. With no spare at hand the open segment grows, so a commit never waits for zeros.
+
+One block is in flight at a time. Clients that do not pipeline are then bound by the disk's sync, and a second block in
+flight might help them. It was not tried, because recovery tells damage from a torn end by knowing that every earlier
+block was synced.
+
+## Huge pages
+
+The profile of a merge is mostly cache misses. With transparent huge pages the engine merged 518,000 small items a second
+instead of 378,000, and 162,000 documents instead of 99,000, in one run each. They are switched on once the cache holds
+8 MiB, since an idle cell cannot spare their slack. It still pays 2 MiB for the page that is touched before `main`.
