@@ -87,6 +87,16 @@ impl Mesh {
         self.notebook.state.filled.contains_key(&range.span().start) && !self.replica.damaged().overlaps(&range.span())
     }
 
+    /// Nobody refills what this cell does not keep, and a later join must be vouched for anyway.
+    fn forget_damage_elsewhere(&self, map: &Map) {
+        let mut elsewhere = self.replica.damaged();
+        if !elsewhere.is_empty() {
+            self.staying(map).iter().for_each(|(range, _)| elsewhere.remove(range.span()));
+            // What cannot be logged now is tried again at the next poll.
+            let _ = elsewhere.iter().try_for_each(|span| self.replica.mark_refilled(span).map(drop));
+        }
+    }
+
     fn may_serve(&self, range: &Range) -> bool {
         self.is_filled(range) && encloses(&self.catch_up.checked, range)
     }
@@ -94,6 +104,7 @@ impl Mesh {
     pub(crate) fn catch_up(&mut self) {
         let mut earlier = std::mem::take(&mut self.catch_up.inquiries);
         let Some(map) = self.own_map() else { return };
+        self.forget_damage_elsewhere(&map);
         let known = self.replica.published().knowledge;
         let mut asks: BTreeMap<CellId, Vec<Question>> = BTreeMap::new();
         for (range, own) in self.staying(&map) {

@@ -285,6 +285,27 @@ async fn damage_is_never_served_or_spread_and_is_refilled() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() -> Result<()> {
+    let cluster = start(4, 0).await?;
+    let crates = Crates { count: 100, size_bytes: 100 };
+    crates.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.stop("core-1").await?;
+    let data = cluster.folder("core-1").join("data");
+    fs::write(data.join("store/CURRENT"), "damaged")?;
+
+    cluster.serve("core-1").await?;
+    assert!(data.join("store.damaged").is_dir());
+    let is_whole = async || {
+        let status = cluster.run("core-1", "MESH STATUS").await?;
+        ensure!(status.contains("damaged_spans\":0"), "{status}");
+        Ok(())
+    };
+    cluster.wait_for("the damage to be refilled", is_whole).await?;
+    crates.wait_for_all(&cluster, "core-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_is_whole_to_readers_and_after_a_crash() -> Result<()> {
     let cluster = start(1, 0).await?;
     let transfer = ["MULTI", "DECR {stock}:depot", "INCR {stock}:camp", "EXEC"].map(cellmesh_harness::Command::from);
