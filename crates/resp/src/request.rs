@@ -147,11 +147,19 @@ impl RequestParser {
             None => Ok(None),
             Some(line_length) => {
                 self.inline_words = split_words(&input[..line_length])?;
+                if self.inline_words.first().is_some_and(|word| is_http(word)) {
+                    return Err(ProtocolError::new("this port speaks RESP, not HTTP"));
+                }
                 let args = self.inline_words.iter().map(Vec::as_slice).collect();
                 Ok(Some(Request { args, length: line_length + 1 }))
             }
         }
     }
+}
+
+/// A web page can have a browser post to a loopback port, and each line of the body would run as a command.
+fn is_http(first_word: &[u8]) -> bool {
+    first_word.eq_ignore_ascii_case(b"POST") || first_word.eq_ignore_ascii_case(b"Host:")
 }
 
 /// Reads a line such as `$12`, and returns its number and its length.

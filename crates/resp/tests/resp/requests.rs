@@ -27,7 +27,7 @@ fn reads_arrays_and_inline_commands() {
 
 #[test]
 fn names_the_cause_of_each_refusal_before_the_body_arrives() {
-    let cases: [(&[u8], &str); 11] = [
+    let cases: [(&[u8], &str); 13] = [
         (b"*x\r\n", "invalid multibulk length"),
         (b"*1\n", "invalid multibulk length"),
         (b"*5\r\n", "invalid multibulk length (the limit is 4 arguments)"),
@@ -38,6 +38,8 @@ fn names_the_cause_of_each_refusal_before_the_body_arrives() {
         (b"*3\r\n$9\r\n123456789\r\n$9\r\n123456789\r\n$9\r\n", "request too large (the limit is 40 bytes)"),
         (b"GET \"a\r\n", "unbalanced quotes in request"),
         (b"GET \"a\"b\r\n", "unbalanced quotes in request"),
+        (b"POST / HTTP/1.1\r\n", "this port speaks RESP, not HTTP"),
+        (b"host: localhost\r\n", "this port speaks RESP, not HTTP"),
         (&[b'a'; 40], "too big inline request (the limit is 40 bytes)"),
     ];
     for (input, cause) in cases {
