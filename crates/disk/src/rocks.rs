@@ -27,7 +27,10 @@ pub(crate) struct RocksStore {
 
 fn storage_error(error: rocksdb::Error) -> StorageError {
     let is_full = ["No space left on device", "Disk quota exceeded"].iter().any(|text| error.as_ref().contains(text));
+    // A lost table file counts as corruption, but a lost manifest only as a failed read.
+    let lacks_manifest = ["MANIFEST-", "No such file"].iter().all(|text| error.as_ref().contains(text));
     match error.kind() {
+        ErrorKind::IOError if lacks_manifest => StorageError::Damaged(error.into_string()),
         ErrorKind::Corruption => StorageError::Damaged(error.into_string()),
         _ if is_full => StorageError::Full,
         _ => StorageError::Failed(error.into_string()),

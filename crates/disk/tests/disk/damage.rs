@@ -88,3 +88,13 @@ fn a_store_that_cannot_be_opened_is_set_aside_and_nothing_is_served() {
         assert!(folder.path().join("store.damaged").is_dir());
     }
 }
+
+#[test]
+fn a_store_that_has_lost_a_file_is_set_aside() {
+    for name in ["MANIFEST", "CURRENT"] {
+        let folder = killed_folder();
+        let lost = files(&folder.path().join("store")).into_iter().filter(|file| file.to_string_lossy().contains(name));
+        lost.for_each(|file| fs::remove_file(file).expect("the file is removed"));
+        assert_eq!(open(folder.path(), 2).replica().damaged(), Spans::from_iter([RING.clone()]), "{name}");
+    }
+}
