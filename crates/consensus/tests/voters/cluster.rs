@@ -19,13 +19,20 @@ use tokio::sync::watch;
 struct Switchboard {
     running: Mutex<BTreeMap<CellId, Weak<Consensus>>>,
     calls: AtomicU64,
+    round_trip: Mutex<Duration>,
 }
 
 impl Transport for Switchboard {
     fn call(&self, cell: &CellId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
         self.calls.fetch_add(1, Ordering::Relaxed);
         let callee = self.running.lock().get(cell).and_then(Weak::upgrade);
-        Box::pin(async move { callee?.answer(&request).await })
+        let round_trip = *self.round_trip.lock();
+        Box::pin(async move {
+            if !round_trip.is_zero() {
+                tokio::time::sleep(round_trip).await;
+            }
+            callee?.answer(&request).await
+        })
     }
 }
 
@@ -96,6 +103,10 @@ impl Cluster {
 
     pub fn map_at(&self, cell: usize) -> Option<Arc<Map>> {
         self.cell(cell).committed().borrow().clone()
+    }
+
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        *self.switchboard.round_trip.lock() = round_trip;
     }
 
     pub fn calls(&self) -> u64 {

@@ -139,3 +139,13 @@ async fn an_operator_restores_the_voters_after_the_loss_of_a_majority() {
     cluster.mark(0, 3).await.unwrap();
     cluster.until_marked(2, 3).await;
 }
+
+#[tokio::test]
+async fn an_idle_leader_takes_a_change_when_its_heartbeat_is_answered_late() {
+    let cluster = Cluster::formed(3).await;
+    cluster.set_round_trip(Duration::from_millis(300));
+    // Longer than the leader's lease.
+    sleep(Duration::from_millis(1500)).await;
+    cluster.mark(2, 1).await.unwrap();
+    cluster.until_marked(1, 1).await;
+}
