@@ -68,10 +68,35 @@ A claim must tell a deadline that was *deleted* (its writes still end) from one 
 A claim whose line has no live deadline now ends at its own time. Dots alone could not say whether a new deadline had
 replaced the old one or merely followed its deletion, since one actor may have written all three.
 
+## A longer life that was deleted
+
+B adds `n` in the dark, under a 10 s deadline. A extends that to 100 s and then deletes the key. Nothing was left of the
+longer life, so `n` ended after 10 s: a saved write lost. The same happened when the two deadlines were concurrent and
+either was deleted. Only the deleting cell knows of the longer life, so it has to leave something after all.
+
+| option (reasoned, not built, but for the last) | fault |
+| --- | --- |
+| a tombstone for each deleted line | the 26,000 above |
+| one vector of replaced deadlines for each key | it cannot tell a line's last deadline from a replaced one once a later line is noted, so expired data comes back |
+| exact notes, at most 16 (chosen) | beyond 16, the write ends at the deadline it was made under |
+
+A deadline that is the first and only one of its line leaves no note, which covers `SET EX` and fixed windows. A note
+goes when every replica has reported from beyond the latest time in its line, since no write can be made under it after
+that. So a deleted session key keeps a note about as long as it would have kept its value. A deadline that shortens a
+life, and a `PERSIST`, now end with that time; other payloads are as they were. A claim also never shares a deadline
+that is earlier than the one it was made under.
+
+## Removing a deadline ahead of its members
+
+The deadlines are a key's first unit, so a cut frame brings them first. A write to the expired key, or a `DEL`, removed
+them, and the members that came next lived for ever. Keeping the deadline until the key is whole would mend only the
+first write: the `EXPIRE` that usually follows would replace it and adopt the dead members. So whatever removes a
+deadline or claim leaves a claim for each stretch of dots that the cell has not yet seen over the whole key. Once its
+time has passed such a claim names no line, and nothing revives it. Before that, a longer life still overrules it.
+
 ## Known limits
 
-- If a cell writes to an expired key while it holds only a part of it, in the middle of a catch-up, the members that
-  arrive afterwards were not seen by that deletion, and live on without a deadline.
-- A write under one deadline that is concurrent with a second normally outlives both. But if another cell deletes the
-  key, or starts it anew, before hearing of that write, nothing is left of the second deadline, and the write ends at the
-  first.
+- The 16 notes, above.
+- A claim does not make marks due. If a deadline is removed ahead of a run that went on concurrently with it, the whole
+  run outlives it, and not just the concurrent part.
+- `TTL` gives one time for a key. It cannot show a write's own deadline beside writes that outlive it.

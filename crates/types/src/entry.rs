@@ -133,15 +133,14 @@ impl<'a> Entry<'a> {
                 self.set_deadline(deadline_ms);
             }
         } else if !keeps_deadline {
-            removal::remove_unit(self.stored, EXPIRY_UNIT);
+            expiry::leaving_traces(self.stored, expiry::remove_deadlines);
             self.expiry = None;
         }
     }
 
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
-        let expiry = self.tags.has_expiry().then(|| expiry::read(self.shown()))?;
-        expiry.deadline_ms().filter(|_| expiry::covers_anything(self.shown(), &expiry))
+        self.tags.has_expiry().then(|| expiry::end_of_key_ms(self.shown()))?
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.

@@ -1,12 +1,11 @@
-//! Removing a unit or a whole key. Only numbers leave anything behind.
+//! Removing a unit or a whole key. Only numbers and deadlines leave anything behind.
 
 use cellmesh_crdt::{Blob, Dot, Key};
 use smallvec::SmallVec;
 
-use crate::expiry::EXPIRY_UNIT;
 use crate::kind::{Tags, for_each_unit};
 use crate::memory_key::MemoryKey;
-use crate::number;
+use crate::{expiry, number};
 
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
@@ -27,7 +26,7 @@ pub(crate) fn remove_plain_versions(key: &mut dyn Key, unit_name: &[u8], is_chos
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     if !tags.has_collection() {
-        remove_unit(key, EXPIRY_UNIT);
+        expiry::leaving_traces(key, expiry::remove_deadlines);
         return tags.kinds().for_each(|kind| remove_unit(key, &[kind.tag()]));
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
@@ -40,7 +39,7 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
             }
         });
     }
-    key.clear();
+    expiry::leaving_traces(key, |key| key.clear());
     for unit in remains.units() {
         for part in &unit.parts {
             if let Some(version) = number::strongest_version(part) {

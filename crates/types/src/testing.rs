@@ -6,8 +6,8 @@ use cellmesh_crdt::{Actor, Blob, Closings, Dot, Frame, Key, RING, Reach, Unit, V
 use cellmesh_resp::{Reply, format_double};
 use itertools::Itertools;
 
-use crate::Command;
 use crate::memory_key::{MemoryKey, Surroundings};
+use crate::{Command, EXPIRY_UNIT};
 
 /// Where every cell's clock starts.
 pub const START_MS: u64 = 1_800_000_000_000;
@@ -22,6 +22,8 @@ pub struct Cell {
     pub known: Vector,
     /// The closed rounds.
     pub closings: Closings,
+    /// What it has heard of the keys' deadlines alone.
+    known_ahead: Vector,
     hybrid_time_ms: u64,
     names_made: u64,
     keys: BTreeMap<Vec<u8>, MemoryKey>,
@@ -43,8 +45,8 @@ pub fn merge_all(cells: &mut [Cell]) {
 impl Cell {
     /// An empty cell.
     pub fn new(actor: Actor) -> Self {
-        let (known, closings, keys) = Default::default();
-        Self { actor, clock_ms: START_MS, known, closings, hybrid_time_ms: 0, names_made: 0, keys }
+        let (known, known_ahead, closings, keys) = Default::default();
+        Self { actor, clock_ms: START_MS, known, known_ahead, closings, hybrid_time_ms: 0, names_made: 0, keys }
     }
 
     /// Runs a command whose words are split at spaces, and gives the reply as [`show`] spells it.
@@ -75,22 +77,34 @@ impl Cell {
 
     /// Merges all that the other cell has into this one.
     pub fn hear(&mut self, other: &Self) {
-        let (base, upto) = (Vector::default(), other.known.clone());
-        let frame = Frame { span: RING.clone(), base, upto, swept: false, keys: Vec::new() };
+        self.hear_deadlines(other);
+        self.merge_units(other, &self.known.clone(), other.known.clone(), |name| name != EXPIRY_UNIT);
+        self.known = self.known.join(&other.known);
+        let closings = self.closings.iter().chain(other.closings.iter()).cloned();
+        self.closings = closings.sorted_by_key(|closing| closing.round).dedup().collect();
+    }
+
+    /// Merges only each key's first unit, its deadlines, as a frame that is cut there would.
+    pub fn hear_deadlines(&mut self, other: &Self) {
+        let [known, upto] = [&*self, other].map(|cell| cell.known.join(&cell.known_ahead));
+        self.known_ahead = known.join(&upto);
+        self.merge_units(other, &known, upto, |name| name == EXPIRY_UNIT);
+    }
+
+    fn merge_units(&mut self, other: &Self, known: &Vector, upto: Vector, is_sent: impl Fn(&[u8]) -> bool) {
+        let frame = Frame { span: RING.clone(), base: Vector::default(), upto, swept: false, keys: Vec::new() };
         for (name, theirs) in &other.keys {
             let mut key = self.take_key(name);
             let listed: BTreeMap<&Blob, &Unit> = theirs.units().map(|unit| (&unit.name, unit)).collect();
-            for unit_name in key.units().chain(theirs.units()).map(|unit| unit.name.clone()).sorted().dedup() {
+            let unit_names = key.units().chain(theirs.units()).map(|unit| unit.name.clone());
+            for unit_name in unit_names.filter(|name| is_sent(name)).sorted().dedup() {
                 let absent = Unit::named(unit_name.clone());
                 let mut unit = key.unit(&unit_name).unwrap_or(&absent).clone();
-                frame.merge_unit(&self.known, &mut unit, listed.get(&unit_name).unwrap_or(&&absent), Reach::Whole);
+                frame.merge_unit(known, &mut unit, listed.get(&unit_name).unwrap_or(&&absent), Reach::Whole);
                 key.replace_unit(unit);
             }
             self.keys.insert(name.clone(), key);
         }
-        self.known = self.known.join(&other.known);
-        let closings = self.closings.iter().chain(other.closings.iter()).cloned();
-        self.closings = closings.sorted_by_key(|closing| closing.round).dedup().collect();
     }
 
     fn write<T>(&mut self, names: &[&[u8]], work: impl FnOnce(&mut [&mut dyn Key]) -> T) -> T {

@@ -103,10 +103,11 @@ fn expire(entry: &mut Entry, args: Args, option: &[u8], command: &str) -> Outcom
 
 /// It writes even where there is no deadline, because another cell may be setting one.
 fn persist(entry: &mut Entry, _: Args) -> Outcome {
-    let had_deadline = entry.deadline_ms().is_some();
-    if entry.exists() {
-        entry.set_deadline(None);
+    if !entry.exists() {
+        return Ok(false.into());
     }
+    let had_deadline = entry.deadline_ms().is_some();
+    entry.set_deadline(None);
     Ok(had_deadline.into())
 }
 

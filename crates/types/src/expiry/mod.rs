@@ -3,14 +3,18 @@
 //! It covers what its setter saw and what was written under it. Once the longest life has ended, reads hide what is
 //! covered, and the first write deletes it. Writes that were concurrent with the deadline live on.
 
+mod retired;
 mod stored;
+mod traces;
 
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Closing, Key, Unit, Version, probe};
+use itertools::Itertools;
 
 pub use self::stored::deadline_ms;
 pub(crate) use self::stored::{DEADLINES, Expiry};
+pub(crate) use self::traces::{leaving_traces, remove_deadlines};
 use crate::index::{self, Writers};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
@@ -34,7 +38,10 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
     let settled_ms = settled_ms.min(key.clock_ms());
     let is_due = key.unit(EXPIRY_UNIT).and_then(deadline_ms).is_some_and(|deadline| has_passed(deadline, settled_ms));
     if is_due {
-        delete_ended(key, settled_ms);
+        if read(key).ends_ms().any(|end_ms| has_passed(end_ms, settled_ms)) {
+            delete_ended(key, settled_ms);
+        }
+        traces::forget_notes(key, settled_ms);
     }
     is_due
 }
@@ -42,7 +49,6 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
 /// Replaces every deadline that this cell has seen. `None` is `PERSIST`.
 pub(crate) fn set_deadline(key: &mut dyn Key, tags: Tags, deadline_ms: Option<u64>) {
     let replaced = read(key);
-    removal::remove_unit(key, EXPIRY_UNIT);
     let (seen, unmarked) = match deadline_ms {
         None => Default::default(),
         Some(_) if tags.has_collection() => index::writers(key).summary(),
@@ -52,7 +58,10 @@ pub(crate) fn set_deadline(key: &mut dyn Key, tags: Tags, deadline_ms: Option<u6
         number::mark(key, &unit_name);
     }
     let payload = replaced.replacement(key.actor(), deadline_ms, seen);
-    key.put(EXPIRY_UNIT, DEADLINES, 0, payload);
+    leaving_traces(key, |key| {
+        remove_deadlines(key);
+        key.put(EXPIRY_UNIT, DEADLINES, 0, payload);
+    });
 }
 
 pub(crate) fn read(key: &mut dyn Key) -> Expiry {
@@ -66,7 +75,7 @@ pub(crate) fn read_for_write(key: &mut dyn Key) -> Expiry {
         return expiry;
     }
     probe!("a deadline that covers nothing removed");
-    expiry.spent_parts(key.clock_ms(), true).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    leaving_traces(key, |key| expiry.spent_parts(key.clock_ms(), true).for_each(|part| key.remove(EXPIRY_UNIT, part)));
     read(key)
 }
 
@@ -75,6 +84,28 @@ pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
     if let Some((name, payload)) = expiry.claim(key.actor()) {
         key.put(EXPIRY_UNIT, &name, 0, payload);
     }
+}
+
+/// When the key expires: at its deadline or, without one, when the last of its writes has reached a time of its own.
+pub(crate) fn end_of_key_ms(key: &mut dyn Key) -> Option<u64> {
+    let expiry = read(key);
+    let deadline_ms = expiry.deadline_ms();
+    deadline_ms.filter(|_| covers_anything(key, &expiry)).or_else(|| {
+        let own_ends_ms = expiry.ends_ms().filter(|end_ms| Some(*end_ms) != deadline_ms);
+        own_ends_ms.sorted().find(|end_ms| !shows_anything_at(key, &expiry, end_ms.saturating_add(1)))
+    })
+}
+
+fn shows_anything_at(key: &mut dyn Key, expiry: &Expiry, clock_ms: u64) -> bool {
+    let (closings, mut left) = (key.closings(), MemoryKey::beside(key));
+    scan_prefix(key, b"", |unit| {
+        if may_survive(unit, expiry, clock_ms) {
+            left.replace_unit(unit.clone());
+            expire_unit(&mut left, &unit.name, expiry, clock_ms);
+        }
+        let shows = left.unit(&unit.name).is_some_and(|unit| value::is_visible(unit, &closings));
+        if shows { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })
 }
 
 /// Whether the deadlines would take anything that shows. If not, concurrent writes have replaced all that they were
@@ -148,9 +179,7 @@ pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
     probe!("a write outlived a deadline");
     let mut unit_names = Vec::new();
     for_each_unit(key, b"", |unit| unit_names.push(unit.name.clone()));
-    for unit_name in unit_names {
-        expire_unit(key, &unit_name, &expiry, clock_ms);
-    }
+    leaving_traces(key, |key| unit_names.iter().for_each(|name| expire_unit(key, name, &expiry, clock_ms)));
 }
 
 fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {

@@ -1,13 +1,14 @@
 //! The stored form of a key's expiry, and which writes end when.
 //!
-//! The unit's first part holds the deadlines. Each other part is a *claim*: a stretch of one actor's writes that it
-//! made under deadlines which the claim names. A deadline and all that replace it, one after another, are a *line*,
-//! which is known by its first deadlines, its *roots*.
+//! The unit's first part holds the deadlines, and one part holds notes of [`Retired`] ones. Each other part is a
+//! *claim*: a stretch of one actor's writes that it made under deadlines which the claim names. A deadline and all that
+//! replace it, one after another, are a *line*, which is known by its first deadlines, its *roots*.
 
 use cellmesh_crdt::{Actor, Blob, Dot, Unit, Vector, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::has_passed;
+use super::retired::{RETIRED, Retired};
 use crate::payload::{self, Buffer};
 
 pub(crate) const DEADLINES: &[u8] = b"";
@@ -15,16 +16,17 @@ pub(crate) const DEADLINES: &[u8] = b"";
 /// Stored for a claim's first dot while that is the version's own dot, which has no number until the commit.
 const OWN_SEQUENCE: u64 = 0;
 
-type Dots = SmallVec<[Dot; 2]>;
+pub(super) type Dots = SmallVec<[Dot; 2]>;
 
-/// When the first of the key's writes will expire, unless none will.
+/// When the first of the key's writes will expire or the first of its notes can go, unless that is never.
 pub fn deadline_ms(expiry: &Unit) -> Option<u64> {
-    Expiry::read(expiry).ends_ms().min()
+    Expiry::read(expiry).ends_ms().chain(Retired::read_all(expiry).iter().map(|note| note.needed_until_ms)).min()
 }
 
 /// Whether anything can have expired. It is cheaper than [`Expiry::read`], because every payload starts with its time.
 pub(super) fn may_have_ended(expiry: &Unit, clock_ms: u64) -> bool {
-    let mut times = expiry.parts.iter().flat_map(|part| &part.versions).filter_map(payload::decode::<Option<u64>>);
+    let parts = expiry.parts.iter().filter(|part| *part.name != *RETIRED);
+    let mut times = parts.flat_map(|part| &part.versions).filter_map(payload::decode::<Option<u64>>);
     times.any(|time_ms| time_ms.is_some_and(|time_ms| has_passed(time_ms, clock_ms)))
 }
 
@@ -35,16 +37,20 @@ struct Deadline {
     roots: Dots,
     /// The highest dot of each other actor that its setter saw, among the key's writes and the deadlines of its line.
     seen: Dots,
+    /// The latest time in its line so far. It is stored, after the rest, only if that is not `at_ms`.
+    latest_ms: u64,
 }
 
 impl Deadline {
     fn decode(version: &Version) -> Option<Self> {
-        let (at_ms, roots, seen): (_, Dots, _) = payload::decode(version)?;
+        let ((at_ms, roots, seen), rest): ((Option<u64>, Dots, _), _) =
+            postcard::take_from_bytes(&version.payload).ok()?;
         Some(Self {
             dot: version.dot,
             at_ms,
             roots: if roots.is_empty() { smallvec![version.dot] } else { roots },
             seen,
+            latest_ms: postcard::from_bytes(rest).ok().or(at_ms).unwrap_or_default(),
         })
     }
 
@@ -58,7 +64,7 @@ impl Deadline {
 enum Fate {
     /// With the key's deadlines.
     Shared,
-    /// At the time they were made under, because another cell deleted that deadline with the key, unaware of them.
+    /// At the end of the longest life they had, because another cell deleted it with the key, unaware of them.
     Own(u64),
     /// Never, because they are concurrent with an `EXPIRE` or `PERSIST` that replaced their deadline.
     Spared,
@@ -68,22 +74,34 @@ struct Claim {
     part: Blob,
     first_sequence: u64,
     last: Dot,
+    named: Dots,
     roots: Dots,
     fate: Fate,
 }
 
 impl Claim {
-    fn decode(part: &Blob, version: &Version, deadlines: &[Deadline]) -> Option<Self> {
+    fn decode(part: &Blob, version: &Version, deadlines: &[Deadline], unit: &Unit) -> Option<Self> {
         let (at_ms, first_sequence, named, roots): (Option<u64>, u64, Dots, Dots) = payload::decode(version)?;
-        let line = || deadlines.iter().filter(|deadline| deadline.roots.iter().any(|root| roots.contains(root)));
-        let is_replaced = |named: &Dot| line().all(|live| live.dot != *named) && line().any(|live| live.saw(*named));
-        let fate = match line().next() {
-            None => at_ms.map_or(Fate::Spared, Fate::Own),
-            Some(_) if named.iter().all(is_replaced) => Fate::Spared,
-            Some(_) => Fate::Shared,
+        let is_in_line = |theirs: &Dots| theirs.iter().any(|root| roots.contains(root));
+        let line = || deadlines.iter().filter(|deadline| is_in_line(&deadline.roots));
+        let is_live = |named: &Dot| line().any(|live| live.dot == *named);
+        let mut notes = if named.iter().all(is_live) { Vec::new() } else { Retired::read_all(unit) };
+        notes.retain(|note| is_in_line(&note.roots));
+        let is_replaced = |named: &Dot| {
+            !is_live(named) && (line().any(|live| live.saw(*named)) || notes.iter().any(|note| note.replaced(*named)))
+        };
+        let own_end_ms = longest(notes.iter().map(|note| note.at_ms).chain([at_ms]));
+        let shared_end_ms = longest(deadlines.iter().map(|deadline| deadline.at_ms));
+        let fate = if !named.is_empty() && named.iter().all(is_replaced) {
+            Fate::Spared
+        } else if line().next().is_some() && longest([own_end_ms, shared_end_ms]) == shared_end_ms {
+            Fate::Shared
+        } else {
+            own_end_ms.map_or(Fate::Spared, Fate::Own)
         };
         let first_sequence = if first_sequence == OWN_SEQUENCE { version.dot.sequence } else { first_sequence };
-        Some(Self { part: part.clone(), first_sequence, last: version.dot, roots, fate })
+        let last = Stretch::last_in_name(part).unwrap_or(version.dot);
+        Some(Self { part: part.clone(), first_sequence, last, named, roots, fate })
     }
 
     fn has(&self, dot: Dot) -> bool {
@@ -92,6 +110,30 @@ impl Claim {
 
     fn own_end_ms(&self) -> Option<u64> {
         if let Fate::Own(at_ms) = self.fate { Some(at_ms) } else { None }
+    }
+}
+
+/// Writes of one actor that end at one time.
+pub(super) struct Stretch {
+    first_sequence: u64,
+    pub(super) last: Dot,
+    end_ms: u64,
+    /// The deadlines that they were under, and the roots of those.
+    line: (Dots, Dots),
+}
+
+impl Stretch {
+    /// The name and payload of a claim that another actor makes for them. Its name goes on to give their last dot.
+    pub(super) fn into_claim(self, clock_ms: u64) -> (Blob, Blob) {
+        // Writes that have ended count as deleted, so no later life of their line may bring them back.
+        let (named, roots) = if has_passed(self.end_ms, clock_ms) { Default::default() } else { self.line };
+        let name = payload::encode(&(self.last.actor, 0_u32, self.last.sequence));
+        (name, payload::encode(&(Some(self.end_ms), self.first_sequence, named, roots)))
+    }
+
+    fn last_in_name(part: &[u8]) -> Option<Dot> {
+        let (actor, _slot, sequence): (_, u32, _) = postcard::from_bytes(part).ok()?;
+        Some(Dot { actor, sequence })
     }
 }
 
@@ -106,17 +148,16 @@ impl Expiry {
     pub(crate) fn read(unit: &Unit) -> Self {
         let deadlines: SmallVec<_> = unit.versions(DEADLINES).iter().filter_map(Deadline::decode).collect();
         let mut claims = SmallVec::new();
-        for part in unit.parts.iter().filter(|part| !part.name.is_empty()) {
-            claims.extend(part.versions.iter().filter_map(|version| Claim::decode(&part.name, version, &deadlines)));
+        for part in unit.parts.iter().filter(|part| ![DEADLINES, RETIRED].contains(&&*part.name)) {
+            let decode = |version| Claim::decode(&part.name, version, &deadlines, unit);
+            claims.extend(part.versions.iter().filter_map(decode));
         }
         Self { deadlines, claims }
     }
 
     /// When the longest life ends, unless it never does.
     pub(crate) fn deadline_ms(&self) -> Option<u64> {
-        let mut times = self.deadlines.iter().map(|deadline| deadline.at_ms);
-        let first = times.next()??;
-        times.try_fold(first, |longest, time_ms| Some(longest.max(time_ms?)))
+        longest(self.deadlines.iter().map(|deadline| deadline.at_ms))
     }
 
     /// Each time at which some writes end.
@@ -157,16 +198,56 @@ impl Expiry {
         self.claims.iter().filter(is_spent).map(|claim| &*claim.part).chain(is_line_over.then_some(DEADLINES))
     }
 
+    pub(super) fn spared_parts(&self) -> impl Iterator<Item = &[u8]> {
+        self.claims.iter().filter(|claim| claim.fate == Fate::Spared).map(|claim| &*claim.part)
+    }
+
+    /// The writes that end at a time of their own, and with `is_line_over` those that end with the deadlines.
+    pub(super) fn ending_stretches(&self, is_line_over: bool) -> impl Iterator<Item = Stretch> {
+        let shared_end_ms = self.deadline_ms().filter(|_| is_line_over);
+        let claimed = self.claims.iter().filter_map(move |claim| {
+            let end_ms = if claim.fate == Fate::Shared { shared_end_ms } else { claim.own_end_ms() }?;
+            let line = (claim.named.clone(), claim.roots.clone());
+            Some(Stretch { first_sequence: claim.first_sequence, last: claim.last, end_ms, line })
+        });
+        let seen = self.seen().filter_map(move |&last| {
+            Some(Stretch { first_sequence: 1, last, end_ms: shared_end_ms?, line: self.line() })
+        });
+        claimed.chain(seen).filter(|stretch| !stretch.last.is_pending())
+    }
+
+    /// The note that the actor leaves when it deletes the deadlines. The first and only one of a line needs none.
+    pub(super) fn retired(&self, actor: Actor) -> Option<Retired> {
+        if self.deadlines.len() <= 1 && self.deadlines.iter().all(|deadline| *deadline.roots == [deadline.dot]) {
+            return None;
+        }
+        // A deadline of this very transaction came after all of the actor's others.
+        let numbered = |dot: &Dot| if dot.is_pending() { Dot { actor, sequence: u64::MAX } } else { *dot };
+        let (deadlines, roots) = self.line();
+        Some(Retired {
+            needed_until_ms: self.latest_ms()?,
+            at_ms: self.deadline_ms(),
+            roots,
+            deadlines,
+            seen: Vector::from(self.seen().map(numbered).collect::<Vec<_>>()).dots().iter().copied().collect(),
+        })
+    }
+
     pub(super) fn is_set_within(&self, seen: &Vector) -> bool {
         self.deadlines.iter().all(|deadline| deadline.dot.is_pending() || seen.has(deadline.dot))
     }
 
     /// The payload of the actor's deadline that replaces all this, given the dots that it sees in the rest of the key.
     pub(super) fn replacement(&self, actor: Actor, at_ms: Option<u64>, mut seen: Vec<Dot>) -> Blob {
-        seen.extend(self.deadlines.iter().flat_map(|deadline| deadline.seen.iter().chain([&deadline.dot])));
+        seen.extend(self.seen());
         seen.retain(|dot| dot.actor != actor);
         let claimed_roots = self.claims.iter().flat_map(|claim| &claim.roots);
-        payload::encode(&(at_ms, distinct(self.roots().chain(claimed_roots)), Vector::from(seen).dots()))
+        let seen = Vector::from(seen);
+        let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen.dots());
+        match self.latest_ms().filter(|latest_ms| *latest_ms > at_ms.unwrap_or_default()) {
+            Some(latest_ms) => payload::encode(&(deadline, latest_ms)),
+            None => payload::encode(&deadline),
+        }
     }
 
     /// The name and payload of the claim that puts the actor's present write under the deadlines, if it needs one.
@@ -174,23 +255,42 @@ impl Expiry {
         if !self.has_time() || self.covers(Dot::pending(actor)) {
             return None;
         }
-        let open = self.claims.iter().find(|claim| claim.last.actor == actor && claim.fate == Fate::Shared);
+        let is_own = |claim: &Claim| claim.last.actor == actor && Stretch::last_in_name(&claim.part).is_none();
+        let open = self.claims.iter().find(|claim| claim.fate == Fate::Shared && is_own(claim));
         let name = open.map(|claim| Buffer::from_slice(&claim.part)).or_else(|| {
             let mut names = (0_u32..).map(|slot| payload::join(&[&payload::encode(&(actor, slot))]));
             names.find(|name| self.claims.iter().all(|claim| *claim.part != **name))
         })?;
-        let named = distinct(self.deadlines.iter().map(|deadline| &deadline.dot));
+        let (named, roots) = self.line();
         let first_sequence = open.map_or(OWN_SEQUENCE, |claim| claim.first_sequence);
-        Some((name, payload::encode(&(self.deadline_ms(), first_sequence, named, distinct(self.roots())))))
+        Some((name, payload::encode(&(self.deadline_ms(), first_sequence, named, roots))))
     }
 
     fn has_time(&self) -> bool {
         self.deadlines.iter().any(|deadline| deadline.at_ms.is_some())
     }
 
+    /// The deadlines' dots, and their roots.
+    fn line(&self) -> (Dots, Dots) {
+        (distinct(self.deadlines.iter().map(|deadline| &deadline.dot)), distinct(self.roots()))
+    }
+
+    fn latest_ms(&self) -> Option<u64> {
+        self.deadlines.iter().map(|deadline| deadline.latest_ms).max()
+    }
+
+    fn seen(&self) -> impl Iterator<Item = &Dot> {
+        self.deadlines.iter().flat_map(|deadline| deadline.seen.iter().chain([&deadline.dot]))
+    }
+
     fn roots(&self) -> impl Iterator<Item = &Dot> {
         self.deadlines.iter().flat_map(|deadline| &deadline.roots)
     }
+}
+
+/// The end of the longest of some lives, unless one is endless or there is none.
+fn longest(ends_ms: impl IntoIterator<Item = Option<u64>>) -> Option<u64> {
+    ends_ms.into_iter().reduce(|first, second| Some(first?.max(second?)))?
 }
 
 /// No other cell can have heard of a dot that is still pending, so none is named.

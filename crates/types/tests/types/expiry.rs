@@ -110,3 +110,67 @@ fn a_write_under_a_deadline_follows_the_lives_that_its_cell_did_not_know_of() {
          all: SMEMBERS k = [n]; wait 40; all: EXISTS k = 0",
     );
 }
+
+#[test]
+fn members_that_arrive_after_their_deadline_was_removed_still_end_at_it() {
+    let set = "a: SADD k seen; a: EXPIRE k 10; c hears a; c: SADD k under; b glimpses c";
+    for then in ["b: SADD k fresh", "b: EXPIRE k 100", "b: PERSIST k", "b: DEL k; b: SADD k fresh"] {
+        play(&format!("{set}; wait 11; b: SADD k fresh; {then}; all: SMEMBERS k = [fresh]"));
+    }
+    play(&format!(
+        "{set}; wait 11; b: SADD k x; merge; b: SADD k under; all: SMEMBERS k = [under, x]; all: TTL k = -1"
+    ));
+    play(&format!("{set}; b: DEL k; all: SCARD k = 2; wait 11; all: EXISTS k = 0"));
+    play(&format!("{set}; b: DEL k; b: PERSIST k = 0; c: PERSIST k; wait 11; all: SMEMBERS k = [seen, under]"));
+    play(&format!("{set}; b: DEL k; a: EXPIRE k 50; wait 11; all: SCARD k = 2; wait 50; all: SMEMBERS k = [under]"));
+    play("a: INCRBY k 5; a: EXPIRE k 10; b glimpses a; wait 11; b: INCR k = 1; b: INCR k = 2; all: GET k = 2");
+    play("a: SADD k m; a: EXPIRE k 10; merge; a: SADD k n; b glimpses a; wait 11; b: SADD k o; all: SMEMBERS k = [o]");
+}
+
+#[test]
+fn a_longer_life_still_counts_after_the_key_was_deleted_or_started_anew() {
+    let start = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n";
+    for life in ["a: EXPIRE k 20", "a: PERSIST k", "c: EXPIRE k 20; a hears c"] {
+        for end in ["a: DEL k", "a: SREM k m", "a: DEL k; a: SADD k o; a: EXPIRE k 1; a: EXPIRE k 2; a: DEL k"] {
+            play(&format!("{start}; {life}; {end}; wait 30; all: SMEMBERS k = [n]; all: TTL k = -1"));
+        }
+    }
+    play(&format!("{start}; a: EXPIRE k 20; wait 30; a: SADD k fresh; all: SMEMBERS k = [fresh, n]"));
+    play("a: INCR k; a: EXPIRE k 10; merge; b: INCRBY k 3; a: EXPIRE k 20; a: SET k 100; wait 30; all: GET k = 103");
+    play(
+        "a: SADD k m; a: EXPIRE k 5; a: EXPIRE k 10; merge; b: SADD k doomed; wait 11; a: SADD k fresh; \
+         all: SMEMBERS k = [fresh]",
+    );
+}
+
+#[test]
+fn a_write_has_the_longer_of_two_concurrent_lives_whichever_is_deleted() {
+    let end = "wait 20; all: SMEMBERS k = [n]; wait 40; all: EXISTS k = 0";
+    play(&format!(
+        "a: SADD k m; merge; a: EXPIRE k 10; c: EXPIRE k 50; b hears a; b: SADD k n; a hears c; a: DEL k; {end}"
+    ));
+    play(&format!(
+        "a: SADD k m; a: EXPIRE k 5; merge; a: EXPIRE k 50; c: EXPIRE k 10; b hears a; b: SADD k n; a: DEL k; {end}"
+    ));
+}
+
+#[test]
+fn the_note_of_a_longer_life_goes_once_no_write_can_be_under_the_shorter() {
+    let start = "a: SADD k m; a: EXPIRE k 10; merge; a: PERSIST k; a: DEL k";
+    let [mut a, ..] = play(&format!("{start}; wait 60"));
+    assert!(!a.with_key("k", |key| delete_expired(key, START_MS + 10_000)));
+    assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
+    assert_eq!(a.units("k"), []);
+
+    let [mut a, ..] = play(&format!("{start}; b: SADD k n; merge; wait 60"));
+    assert!(a.with_key("k", |key| delete_expired(key, START_MS + 11_000)));
+    assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
+}
+
+#[test]
+fn a_key_that_holds_only_writes_with_their_own_deadline_shows_it() {
+    let start = "a: SADD k m; a: EXPIRE k 10; merge; a: DEL k; b: SADD k n; all: TTL k = 10";
+    play(&format!("{start}; c: SADD k o; all: TTL k = -1; wait 11; all: SMEMBERS k = [o]"));
+    play(&format!("{start}; c: PERSIST k = 1; wait 11; all: SMEMBERS k = [n]"));
+    play("a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; all: TTL k = 10");
+}

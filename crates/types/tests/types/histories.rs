@@ -100,6 +100,15 @@ fn every_cell_always_shows_the_merge_of_what_it_has_heard() {
 /// Until it is written, an expired key is only hidden. The first write must find it just as reads showed it.
 #[test]
 fn deleting_what_has_expired_changes_no_answer_and_cells_agree() {
+    check_random_lives(false);
+}
+
+#[test]
+fn cells_agree_when_deadlines_arrive_ahead_of_their_keys() {
+    check_random_lives(true);
+}
+
+fn check_random_lives(are_frames_cut: bool) {
     const COMMANDS: [&str; 10] = [
         "HINCRBY k f 1",
         "HINCRBY k f 10",
@@ -122,6 +131,7 @@ fn deleting_what_has_expired_changes_no_answer_and_cells_agree() {
             let [cell, other, _] = &mut cells;
             match COMMANDS.get(random.random_range(0..16)) {
                 Some(command) => drop(cell.run(command)),
+                None if are_frames_cut && random.random_ratio(1, 3) => cell.hear_deadlines(other),
                 None if random.random_ratio(5, 6) => cell.hear(other),
                 None => {
                     let before = answers(cell);

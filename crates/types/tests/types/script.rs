@@ -8,6 +8,7 @@ use cellmesh_types::testing::{Cell, cells, merge_all};
 /// - `all: GET k = 1` lets all cells merge, and then checks the reply at each.
 /// - `CONFLICTS k` works like a command, and gives `[path=value, ...]`.
 /// - `a hears b` merges one way, `merge` merges all, and `wait 10` moves the clocks on by that many seconds.
+/// - `a glimpses b` merges the deadlines alone, as the start of a catch-up does.
 #[track_caller]
 pub fn play(script: &str) -> [Cell; 3] {
     let mut cells = cells();
@@ -25,6 +26,9 @@ pub fn play(script: &str) -> [Cell; 3] {
         } else if let Some((listener, speaker)) = step.split_once(" hears ") {
             let [listener, speaker] = cells.get_disjoint_mut([index(listener), index(speaker)]).unwrap();
             listener.hear(speaker);
+        } else if let Some((listener, speaker)) = step.split_once(" glimpses ") {
+            let [listener, speaker] = cells.get_disjoint_mut([index(listener), index(speaker)]).unwrap();
+            listener.hear_deadlines(speaker);
         } else if let Some(seconds) = step.strip_prefix("wait ") {
             cells.iter_mut().for_each(|cell| cell.clock_ms += seconds.parse::<u64>().unwrap() * 1000);
         } else {
