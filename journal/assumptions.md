@@ -10,6 +10,7 @@ on a running cell.
 | --- | --- | --- |
 | An unknown command is harmless. | An HTTP `POST` to the client port got three errors for its headers, and then its body ran as commands. Any web page could so write to a cell on loopback with no password, which is what `cellmesh up` starts. | A line that starts with `POST` or `Host:` is a protocol error, which closes the connection. |
 | RocksDB reports a lost file as corruption. | It does for a table file and for `CURRENT`, but a lost manifest is an IO error. The cell then failed at every start, instead of refilling. | That error counts as damage too. |
+| If the store opens, it has all that was flushed. | RocksDB takes a damaged last record of its manifest for a torn one, and opens without that flush. Our log shows that as a gap, but a quiet cell's log has no entries. With 20 bytes cut off the manifest, a lone cell served 1 of its 29,518 keys, at an old value, and reported nothing. | A 16-byte file keeps a place that the log has reached, and opening below it is damage. RocksDB's own sequence number was not used, since we could not show that it never falls across a restart. |
 
 ## Limits that remain
 
@@ -28,10 +29,6 @@ each, on a busy machine):
 
 Longer waits would slow every failover in the usual core, and data never waits for the map, so they stay. The first fear,
 that a heartbeat answered after its 250 ms interval would not count, was wrong, and a test now holds that.
-
-**A manifest that is cut short looks like an earlier state.** RocksDB takes a torn last record for a crash. Our log then
-replays the difference, or shows a gap, which is damage. If a quiet cell's log has no entry left, neither happens: the disk is
-an old copy, which only another cell can [find](finding-old-disks.md).
 
 **RocksDB resumes by itself only after `ENOSPC`.** After `EDQUOT` in a flush it refuses writes until it is opened again.
 The cell reports a full disk and loses nothing, but needs a restart. This is from the source, and was not tried.
@@ -56,8 +53,8 @@ is then behind by that much until it hears the core again.
 | | Calls end after 3 s instead of the library's shorter `soft_ttl`. It needs only that they end. |
 | rustls | A write may stay in its buffer, so links flush each batch, and client sockets write until it wants no more. An end without `close_notify` is safe, since pieces and requests carry their lengths. |
 | | Certificates are valid from 1970 to 9999, so a wrong clock cannot fail a handshake. |
-| tokio | In the `select!` loops of links, forwarding and the mesh, a cancelled branch loses nothing: partial reads and writes live outside it, and the handshake's read is pinned across turns. |
-| | Mesh steps and Raft's file run on blocking threads, and forwarded requests on a runtime of their own. |
+| tokio | In the `select!` loops of links, syncing, forwarding and the mesh, a cancelled branch loses nothing: partial reads and writes live outside it, and the handshake's read is pinned across turns. |
+| | Mesh and sync steps and Raft's file run on blocking threads, and forwarded requests on a runtime of their own. |
 | | No endless wait becomes an `Instant`, and `WAIT` with the largest timeout does not overflow one. |
 | | A panic in any task ends the process. |
 | RESP | Lengths are checked before a body is buffered, empty and null arrays get no reply, and errors cannot hold a line break. |

@@ -4,6 +4,7 @@
 
 mod folder;
 mod options;
+mod progress;
 mod rocks;
 mod segment_files;
 

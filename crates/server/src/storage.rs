@@ -202,7 +202,9 @@ impl Storage {
         for thread in self.0.threads.lock().drain(..) {
             thread.join().map_err(|_| anyhow::anyhow!("a storage thread panicked"))?;
         }
-        Ok(self.replica().shrink_log()?)
+        self.replica().shrink_log()?;
+        self.0.disk.note_progress();
+        Ok(())
     }
 }
 
@@ -311,6 +313,7 @@ impl Shared {
                 }
             }
             let _ = self.replica.shrink_log();
+            self.disk.note_progress();
             self.bells.reclaim.ring();
         }
     }

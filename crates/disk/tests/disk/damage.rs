@@ -98,3 +98,25 @@ fn a_store_that_has_lost_a_file_is_set_aside() {
         assert_eq!(open(folder.path(), 2).replica().damaged(), Spans::from_iter([RING.clone()]), "{name}");
     }
 }
+
+#[test]
+fn a_store_that_opens_without_its_last_flush_is_not_served() {
+    let folder = tempfile::tempdir().expect("a folder");
+    let disk = open(folder.path(), 1);
+    write(disk.replica(), 0..STORED);
+    disk.replica().shrink_log().expect("the log shrinks");
+    disk.note_progress();
+    drop(disk);
+    let store_files = files(&folder.path().join("store"));
+    let manifest = store_files.iter().find(|file| file.to_string_lossy().contains("MANIFEST")).expect("there is one");
+    let bytes = fs::read(manifest).expect("the manifest is read");
+    fs::write(manifest, &bytes[..bytes.len() - 20]).expect("the manifest is written");
+
+    let disk = open(folder.path(), 2);
+    assert_eq!(read(disk.replica(), 0), Ok(None), "the flush is still there");
+    assert_eq!(disk.replica().damaged(), Spans::from_iter([RING.clone()]));
+    disk.replica().mark_refilled(&RING).expect("the note is taken");
+    disk.replica().settle().expect("the log syncs");
+    drop(disk);
+    assert!(open(folder.path(), 3).replica().damaged().is_empty());
+}
