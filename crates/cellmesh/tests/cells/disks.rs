@@ -295,6 +295,8 @@ async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() ->
     fs::write(data.join("store/CURRENT"), "damaged")?;
 
     cluster.serve("core-1").await?;
+    // A cell listens before it opens its data, and answers only afterwards.
+    cluster.run("core-1", "PING").await?;
     assert!(data.join("store.damaged").is_dir());
     let is_whole = async || {
         let status = cluster.run("core-1", "MESH STATUS").await?;
