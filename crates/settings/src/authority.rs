@@ -28,7 +28,7 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn generate(founders: Vec<CellId>) -> Result<Self, SettingsError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = authority_params().self_signed(&key)?.pem();
         Ok(Self { format: FORMAT, founders, certificate, key: key.serialize_pem().into() })
     }
@@ -60,7 +60,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let issuer = Issuer::new(authority_params(), KeyPair::from_pem(self.key.expose())?);
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let cell_pem = params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
         Ok(Credentials { authority_pem: self.certificate.clone(), cell_pem: cell_pem.into() })
     }
@@ -69,6 +69,11 @@ impl Authority {
 /// A key that reveals nothing of its parent or its siblings.
 pub(crate) fn derive_key(parent: &[u8], name: &str) -> Vec<u8> {
     hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, parent), name.as_bytes()).as_ref().to_vec()
+}
+
+/// P-256 has fast code where P-384 has not, and a home may have to shake hands with a thousand cells at once.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn authority_params() -> CertificateParams {
