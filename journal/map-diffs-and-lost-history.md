@@ -34,3 +34,7 @@ cell now follows one core cell, and the others only tell it their version.
 **Memory that seemed to grow with the cluster** was mostly freed pages that the allocator kept, because it returns them
 only while it is in use. With a map of 966 cells an idle field cell had 41 MB, against 7 MB with a map of 8. Purging at
 every free gave 16 MB, but makes system calls on the hot path. A prompt every 5 s gave 21 MB.
+
+**That was not the cause.** Still 965 cells were behind after 60 s. A profile of the three homes of the shared tag showed
+85% of their time in P-384, the default of both the certificate and the TLS library. Their links timed out behind the
+handshakes, and each timeout brought another handshake. Links now use P-256 and X25519. The profile should have come first.

@@ -98,7 +98,8 @@ impl Drill {
         per_second: Option<f64>,
     ) -> Result<(bool, Tally)> {
         let (name, is_field) = (&self.names[usize::from(cell)], self.options.field_index(cell).is_some());
-        let pool_size = if is_field { READ_POOL_FIELD } else { READ_POOL_CORE };
+        let has_slow_link = is_field && (!self.options.direct || self.options.dark_cells().contains(&cell));
+        let pool_size = if has_slow_link { READ_POOL_FIELD } else { READ_POOL_CORE };
         let read_pool_size = if per_second.is_some() { pool_size } else { 0 };
         let connect = async |_| match self.options.reads {
             Reads::Merged => self.cluster.connect(name).await,
