@@ -9,7 +9,7 @@ need = @command -v $(1) >/dev/null || $(call install,$(2))
 # For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
 FAULTS_DURATION ?= 15m
 
-.PHONY: clients example build drill test lint dist packages
+.PHONY: clients example build drill faults test lint dist packages
 
 build: packages
 	cargo build --release --locked

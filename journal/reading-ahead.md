@@ -27,7 +27,7 @@ the command.
 ## What tests found
 
 - A key fetched from a disk that was then lost stayed in the overlay, so one replica differed for ever. Such keys are now
-  merged after 20 s, up to a limit.
+  merged after 10 s, up to a limit. At 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.
 - The store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB and was never announced.
   The estimate now also goes by how thickly the scanned keys lay, and any backlog that lasts two seconds is announced.
 - Reads were behind while a chunk was between its sender and the replica. A span now stays pending for 3 s more. Applying

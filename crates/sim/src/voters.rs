@@ -96,6 +96,8 @@ impl World {
                 self.process(cell).mesh.handle_verdict(ticket, verdict);
                 self.run_soon(cell, Task::Mesh);
             }
+            // A frozen process finds the map waiting when it goes on.
+            Event::Committed(voter) if self.cells[voter].process.is_some() => self.schedule_voters(WAKE_RETRY, event),
             Event::Committed(_) | Event::Verdict(..) => {}
         }
     }

@@ -76,7 +76,7 @@ impl Default for AheadConfig {
             key_bytes_max: 2 << 20,
             overlay_bytes_max: 64 << 20,
             merged_keys_max: 64,
-            orphan_after: Duration::from_secs(20),
+            orphan_after: Duration::from_secs(10),
             orphans_max: 256,
         }
     }
