@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::CellId;
+use cellmesh_mesh::View;
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_session::{Direction, Home, LinkFacts, STREAMS, Service, WireError};
 use parking_lot::RwLock;
@@ -71,12 +72,16 @@ pub(crate) fn start(
     tokio::spawn(forwarding.send_requests(network.clone()));
     tokio::spawn(maintain(service.clone(), clock));
 
-    let (service, mut view) = (service.clone(), mesh.view());
-    service.handle_view(view.borrow_and_update().clone(), clock.now());
+    let (service, mesh, mut view) = (service.clone(), mesh.clone(), mesh.view());
+    let follow = move |view: Arc<View>| {
+        service.handle_view(view.clone(), clock.now());
+        mesh.note_view_in_use(&view);
+    };
+    follow(view.borrow_and_update().clone());
     tokio::spawn(async move {
         while view.changed().await.is_ok() {
             let latest = view.borrow_and_update().clone();
-            service.handle_view(latest, clock.now());
+            follow(latest);
         }
     });
 }

@@ -53,6 +53,8 @@ enum Input {
 pub struct MeshHandle {
     inputs: mpsc::UnboundedSender<Input>,
     view: watch::Receiver<Arc<View>>,
+    /// The version of the map that sessions have, which follows the view a moment later.
+    sessions_version: watch::Sender<Version>,
     noted_hash_slots: Arc<[AtomicBool]>,
     consensus: Option<Arc<Consensus>>,
 }
@@ -103,7 +105,7 @@ impl MeshHandle {
         let view = driver.view.subscribe();
         tokio::spawn(driver.run(queue));
         let noted_hash_slots = (0..HASH_SLOTS).map(|_| AtomicBool::new(false)).collect();
-        Ok(Self { inputs, view, noted_hash_slots, consensus })
+        Ok(Self { inputs, view, sessions_version: watch::Sender::default(), noted_hash_slots, consensus })
     }
 
     /// The routing view, which changes with the map, the links and what the cell serves.
@@ -111,11 +113,18 @@ impl MeshHandle {
         self.view.clone()
     }
 
-    /// Has the voters make an operator's change, at most once. This cell's view has the change when it returns.
+    /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller)).ok();
-        outcome.await.unwrap_or(Err(ProposalError::NoMajority))
+        let version = outcome.await.unwrap_or(Err(ProposalError::NoMajority))?;
+        self.sessions_version.subscribe().wait_for(|seen| *seen >= version).await.ok();
+        Ok(version)
+    }
+
+    /// Says that sessions have been given this view.
+    pub(crate) fn note_view_in_use(&self, view: &View) {
+        self.sessions_version.send_replace(view.map.as_ref().map_or(0, |map| map.version()));
     }
 
     /// Says that `MULTI` has run here on a key with a hash tag, so that the balancer keeps the tag whole. It is cheap.
