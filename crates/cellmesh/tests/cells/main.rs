@@ -14,6 +14,7 @@ mod moves;
 mod operations;
 mod page;
 mod redis_crate;
+mod releases;
 mod stolen;
 mod transfer;
 mod up;
