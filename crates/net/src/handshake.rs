@@ -14,7 +14,7 @@ use crate::NetError;
 use crate::tls::Stream;
 
 /// The version of the handshake and of `wire`. It leads each handshake message, so any release can read it.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// Orders the handshake messages of one process, which travel on different connections and may overtake each other.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
