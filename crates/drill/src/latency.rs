@@ -29,6 +29,12 @@ impl Latencies {
         self.0.add(&other.0).expect("the histogram grows as needed");
     }
 
+    /// Each step's upper bound in milliseconds, with how many fell in it. Steps are 5% wide, and empty ones are left out.
+    pub fn counts(&self) -> Vec<(f64, u64)> {
+        let steps = self.0.iter_log(100, 1.05).filter(|step| step.count_since_last_iteration() > 0);
+        steps.map(|step| (step.value_iterated_to() as f64 / 1000.0, step.count_since_last_iteration())).collect()
+    }
+
     /// The usual percentiles.
     pub fn percentiles(&self) -> Percentiles {
         let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;

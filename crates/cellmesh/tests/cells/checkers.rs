@@ -1,10 +1,10 @@
 //! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
 
 use anyhow::{Context, Result};
-use cellmesh_harness::Cut;
+use cellmesh_harness::{CellPlan, Cluster, Cut};
 use serde_json::Value;
 
-use crate::{cellmesh, start};
+use crate::{cellmesh, plan, start};
 
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
 const FAULTS: &str = "faults --core 3 --copies 2 --field 2";
@@ -133,6 +133,19 @@ async fn bench_checks_its_answers() -> Result<()> {
     for pace in ["--pipeline 4", "--rate 500"] {
         let report = report(&format!("{bench} {pace}"), "").await?;
         assert!(report["passed"] == true && report["tests"][8]["latency"]["count"].as_u64() > Some(0), "{report:#}");
+        assert_eq!(report["tests"][8]["refusals"]["count"], 0, "{report:#}");
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bench_loads_field_cells_on_the_tags_that_they_hold() -> Result<()> {
+    let field =
+        |number| CellPlan::field(format!("field-{number}"), [&format!("{{field-{number}}}"), "{region-2}", "{stock}"]);
+    let cluster = Cluster::start(plan(1, 0).with(field(7)).with(field(8))).await?;
+    let addresses = format!("{},{}", cluster.address("field-7")?, cluster.address("field-8")?);
+    let options = "--first-field 7 --tests mix --duration 200ms --connections 4 --keys 50 --rate 500";
+    let report = report(&format!("bench --address {addresses} {options}"), "").await?;
+    assert!(report["passed"] == true && report["tests"][0]["refusals"]["count"] == 0, "{report:#}");
     Ok(())
 }

@@ -4,14 +4,14 @@ mod relief;
 mod single;
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use cellmesh_harness::{Client, Findings};
 use clap::{ValueEnum, value_parser};
 use futures_util::future::try_join_all;
-use humantime::parse_duration;
+use humantime::{parse_duration, parse_rfc3339_weak};
 use serde::Serialize;
 
 use self::single::Single;
@@ -53,6 +53,12 @@ pub struct Options {
     /// How much of the mix to write before it is measured
     #[arg(long, default_value = "0B")]
     pub preload: ByteSize,
+    /// The addresses are the drill's field cells from this number on, and each gets the mix on the tags that it holds
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=1000))]
+    pub first_field: Option<u16>,
+    /// Start to measure the mix at this time in UTC, such as 2027-01-05T12:00:00, together with runs on other machines
+    #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
+    pub start_at: Option<SystemTime>,
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
@@ -78,7 +84,7 @@ pub enum Test {
     JsonSet,
     /// JSON.GET of such a document
     JsonGet,
-    /// The relief mix, as a core cell gets it
+    /// The relief mix
     Mix,
 }
 
@@ -95,13 +101,18 @@ struct Measured {
     test: Test,
     requests_per_second: f64,
     latency: Percentiles,
+    /// From these, the percentiles of several runs together follow.
+    latency_counts: Vec<(f64, u64)>,
+    /// Errors that the interface allows, such as `TRYAGAIN` under overload. They count among the requests.
+    refusals: Findings,
     wrong_answers: Findings,
 }
 
 impl Measured {
     fn new(test: Test, latencies: &Latencies, elapsed: Duration, wrong_answers: Findings) -> Self {
-        let latency = latencies.percentiles();
-        Self { test, requests_per_second: latency.count as f64 / elapsed.as_secs_f64(), latency, wrong_answers }
+        let (latency, latency_counts) = (latencies.percentiles(), latencies.counts());
+        let requests_per_second = latency.count as f64 / elapsed.as_secs_f64();
+        Self { test, requests_per_second, latency, latency_counts, refusals: Findings::default(), wrong_answers }
     }
 }
 
@@ -129,9 +140,12 @@ impl Options {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let line = |Measured { test, requests_per_second, latency, wrong_answers }: &Measured| {
+        let line = |Measured { test, requests_per_second, latency, refusals, wrong_answers, .. }: &Measured| {
             let name = format!("{test:?}");
-            format!("{name:<8} {requests_per_second:>9.0} a second, {latency}; wrong answers: {wrong_answers}")
+            let refusals = if refusals.count > 0 { format!("\nrefusals: {refusals}") } else { String::new() };
+            format!(
+                "{name:<8} {requests_per_second:>9.0} a second, {latency}; wrong answers: {wrong_answers}{refusals}"
+            )
         };
         write!(formatter, "{}", self.tests.iter().map(line).collect::<Vec<_>>().join("\n"))
     }

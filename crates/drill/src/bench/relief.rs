@@ -1,42 +1,49 @@
-//! The relief mix as core cells get it, checked by the oracle.
+//! The relief mix as core or field cells get it, checked by the oracle.
 
 use std::iter;
 use std::sync::Arc;
+use std::time::SystemTime;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Findings, PATIENCE, wait_for};
+use itertools::Itertools;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{Measured, Options, Test};
 use crate::load::{Load, Tally};
 use crate::mix::{BATCH_KEYS, Mix, Operation, READS_PER_WRITE, Recipe, Tag, read_keys};
 use crate::oracle::{Moment, Oracle, Reader};
 
-/// One task makes all the requests of a writer, so each server gets several writers.
-const WRITERS_PER_SERVER: usize = 4;
+/// One task makes all the requests of a writer, so each core cell gets several writers.
+const WRITERS_PER_CORE_CELL: usize = 4;
 
 pub async fn run(options: &Options) -> Result<Measured> {
-    let core_tag = Tag::Core(rand::random());
-    let recipe = Recipe { keys_per_tag: options.keys.into(), small_items_only: false, core_tag, seed: rand::random() };
-    let oracle = Arc::new(Oracle::default());
-    let writer_count = options.address.len() * WRITERS_PER_SERVER;
+    let run = rand::random_range(1..=u32::MAX);
+    let recipe = Recipe { keys_per_tag: options.keys.into(), small_items_only: false, run, seed: rand::random() };
+    let (oracle, server_count) = (Arc::new(Oracle::default()), options.address.len());
+    let writer_count = server_count * if options.first_field.is_some() { 1 } else { WRITERS_PER_CORE_CELL };
     let load = |writer: usize| {
-        let name = options.address[writer % options.address.len()].clone();
-        Load { oracle: Arc::clone(&oracle), cell: writer as u16, name, holds_its_keys: false, read_pool_size: 0 }
+        let (name, holds_its_keys) = (options.address[writer % server_count].clone(), options.first_field.is_some());
+        Load { oracle: Arc::clone(&oracle), cell: writer as u16, name, holds_its_keys, read_pool_size: 0 }
     };
     let connect =
         |writer| options.connect_all(iter::repeat_n(writer, (options.connections as usize).div_ceil(writer_count)));
 
-    let mut total =
-        load(0).run(connect(0).await?, recipe.seed_writes(core_tag).map(Operation::with_command), None).await?;
+    let mut total = Tally::default();
+    let tags = (0..server_count).flat_map(|server| tags_at(options, server).into_iter().map(move |tag| (server, tag)));
+    for (server, tag) in tags.unique_by(|(_, tag)| *tag).collect_vec() {
+        let writes = recipe.seed_writes(tag).map(Operation::with_command);
+        total.absorb(load(server).run(connect(server).await?, writes, None).await?);
+    }
     let missing = check_everything(options, &oracle).await?;
     ensure!(missing.count == 0, "the first data did not arrive: {missing}");
     oracle.note_settled();
 
     let mut preloads = JoinSet::new();
     for writer in 0..writer_count {
-        let (load, clients, mut mix) = (load(writer), connect(writer).await?, Mix::new(recipe, writer as u16, None));
+        let (load, clients) = (load(writer), connect(writer).await?);
+        let mut mix = Mix::new(recipe, writer as u16, field_at(options, writer % server_count));
         let mut bytes_left = options.preload.as_u64() as usize / writer_count;
         preloads.spawn(async move {
             let writes = iter::from_fn(|| {
@@ -55,6 +62,9 @@ pub async fn run(options: &Options) -> Result<Measured> {
         ready.push((connect(load.cell.into()).await?, load, mix));
     }
 
+    if let Some(start_at) = options.start_at {
+        sleep(start_at.duration_since(SystemTime::now()).context("--start-at passed while the data was loaded")?).await;
+    }
     let start = Instant::now();
     let (end, rate) = (start + options.duration, options.rate.map(|rate| f64::from(rate) / writer_count as f64));
     let writers: JoinSet<_> = (ready.into_iter())
@@ -69,19 +79,28 @@ pub async fn run(options: &Options) -> Result<Measured> {
     }
     let elapsed = start.elapsed();
     measured.reads.absorb(&measured.writes);
-    // With no fault to excuse it, a refusal is a failure too.
-    for findings in [total.refusals, measured.wrong, measured.refusals, check_everything(options, &oracle).await?] {
-        total.wrong.absorb(findings);
-    }
-    Ok(Measured::new(Test::Mix, &measured.reads, elapsed, total.wrong))
+    let latencies = measured.reads.clone();
+    total.absorb(measured);
+    total.wrong.absorb(check_everything(options, &oracle).await?);
+    Ok(Measured { refusals: total.refusals, ..Measured::new(Test::Mix, &latencies, elapsed, total.wrong) })
 }
 
-/// Reads every key at every server, and reports the first batch at each that does not come right.
+/// The index of a server among the field cells, if it is one.
+fn field_at(options: &Options, server: usize) -> Option<u16> {
+    options.first_field.map(|first| first - 1 + server as u16)
+}
+
+fn tags_at(options: &Options, server: usize) -> Vec<Tag> {
+    field_at(options, server).map_or(vec![Tag::Core], |field| Tag::held_by(field).into())
+}
+
+/// Reads every key at every server that has its tag, and reports the first batch at each that does not come right.
 async fn check_everything(options: &Options, oracle: &Oracle) -> Result<Findings> {
     let mut wrong = Findings::default();
     let keys = oracle.keys_written(&(0..Moment::NEVER));
     for (server, address) in options.address.iter().enumerate() {
-        for batch in keys.chunks(BATCH_KEYS) {
+        let tags = tags_at(options, server);
+        for batch in keys.iter().filter(|key| tags.contains(&key.tag)).copied().collect_vec().chunks(BATCH_KEYS) {
             let check = || async {
                 let contents = read_keys(&mut options.connect(server).await?, batch).await?;
                 let expect = |key| oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });

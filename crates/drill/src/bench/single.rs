@@ -39,7 +39,7 @@ pub struct Single {
 
 impl Single {
     pub fn new(test: Test, options: &Options) -> Result<Arc<Self>> {
-        let document = |number| document::text(Key { tag: Tag::Stock, model: Model::Document, number });
+        let document = |number| document::text(Key { tag: Tag::Stock, run: 0, model: Model::Document, number });
         let pool_bytes = POOL_PLACES + options.value_size.as_u64() as usize;
         Ok(Arc::new(Self {
             test,

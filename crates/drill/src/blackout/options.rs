@@ -134,7 +134,7 @@ impl Options {
     }
 
     pub(super) fn recipe(&self) -> Recipe {
-        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, core_tag: Tag::Core(1), seed: self.seed }
+        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, run: 0, seed: self.seed }
     }
 
     pub(super) fn shape(&self) -> Shape {

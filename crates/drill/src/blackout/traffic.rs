@@ -47,7 +47,7 @@ impl Drill {
     /// Writes the data that every tag starts with, through the first core cell.
     pub(super) fn start_seeding(self: &Arc<Self>) -> Running {
         let recipe = self.options.recipe();
-        let tags = (0..self.options.field).flat_map(Tag::held_by).chain([recipe.core_tag]).unique().collect_vec();
+        let tags = (0..self.options.field).flat_map(Tag::held_by).chain([Tag::Core]).unique().collect_vec();
         let mut running = Running::default();
         let writes = tags.into_iter().flat_map(move |tag| recipe.seed_writes(tag));
         running.cells.spawn(Arc::clone(self).load(0, writes.map(Operation::with_command), None));

@@ -124,7 +124,7 @@ mod tests {
     use super::*;
     use crate::mix::{Model, Tag};
 
-    const KEY: Key = Key { tag: Tag::Stock, model: Model::Document, number: 1 };
+    const KEY: Key = Key { tag: Tag::Stock, run: 0, model: Model::Document, number: 1 };
 
     #[test]
     fn a_document_reads_back_and_one_changed_word_shows() {

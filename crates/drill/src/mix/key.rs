@@ -9,8 +9,8 @@ pub const REGION_CELLS: u16 = 6;
 /// Who holds a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Tag {
-    /// Only the core. These keys have no hash tag, so they spread over the ring. The number keeps runs apart.
-    Core(u32),
+    /// Only the core. These keys have no hash tag, so they spread over the ring.
+    Core,
     /// One field cell, counted from 0.
     Own(u16),
     /// The field cells of one region.
@@ -29,7 +29,7 @@ impl Tag {
 impl fmt::Display for Tag {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Core(run) => write!(formatter, "depot-{run}"),
+            Self::Core => write!(formatter, "depot"),
             Self::Own(field) => write!(formatter, "{{field-{}}}", field + 1),
             Self::Region(region) => write!(formatter, "{{region-{}}}", region + 1),
             Self::Stock => write!(formatter, "{{stock}}"),
@@ -50,6 +50,8 @@ pub enum Model {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {
     pub tag: Tag,
+    /// Keeps the keys of runs on one cluster apart. The drill has a cluster to itself, and uses 0.
+    pub run: u32,
     pub model: Model,
     pub number: u64,
 }
@@ -63,7 +65,10 @@ impl fmt::Display for Key {
             Model::Ranking => "priority",
             Model::Graph => "route",
         };
-        write!(formatter, "{}:{subject}:{}", self.tag, self.number)
+        match self.run {
+            0 => write!(formatter, "{}:{subject}:{}", self.tag, self.number),
+            run => write!(formatter, "{}-{run:x}:{subject}:{}", self.tag, self.number),
+        }
     }
 }
 

@@ -42,7 +42,8 @@ pub struct Recipe {
     pub keys_per_tag: u64,
     /// Leaves out new documents.
     pub small_items_only: bool,
-    pub core_tag: Tag,
+    /// See [`Key::run`].
+    pub run: u32,
     pub seed: u64,
 }
 
@@ -61,7 +62,12 @@ impl Recipe {
     pub fn seed_writes(self, tag: Tag) -> impl Iterator<Item = Operation> {
         let models = [Model::Document, Model::Counter, Model::Set, Model::Ranking, Model::Graph];
         let keys = models.into_iter().flat_map(move |model| {
-            (0..self.key_count(tag, model).min(SEEDED_KEYS_MAX)).map(move |number| Key { tag, model, number })
+            (0..self.key_count(tag, model).min(SEEDED_KEYS_MAX)).map(move |number| Key {
+                tag,
+                run: self.run,
+                model,
+                number,
+            })
         });
         keys.flat_map(|key| {
             let items: Vec<_> = match key.model {
@@ -189,7 +195,7 @@ impl Mix {
     }
 
     fn tag(&mut self, model: Model) -> Tag {
-        let Some([own, region, stock]) = self.field.map(Tag::held_by) else { return self.recipe.core_tag };
+        let Some([own, region, stock]) = self.field.map(Tag::held_by) else { return Tag::Core };
         if model == Model::Counter && self.random.random_bool(STOCK_SHARE) {
             stock
         } else if self.random.random_bool(REGION_SHARE) {
@@ -214,7 +220,8 @@ impl Mix {
 
     fn key(&self, tag: Tag, model: Model, index: u64) -> Key {
         let is_own = index >= self.recipe.key_count(tag, model);
-        Key { tag, model, number: index + if is_own { u64::from(self.cell + 1) * DOCUMENTS_PER_CELL } else { 0 } }
+        let number = index + if is_own { u64::from(self.cell + 1) * DOCUMENTS_PER_CELL } else { 0 };
+        Key { tag, run: self.recipe.run, model, number }
     }
 }
 
@@ -224,11 +231,7 @@ mod tests {
 
     #[test]
     fn the_shares_are_those_of_the_relief_mix() {
-        let mut mix = Mix::new(
-            Recipe { keys_per_tag: 500, small_items_only: false, core_tag: Tag::Core(1), seed: 1 },
-            3,
-            Some(0),
-        );
+        let mut mix = Mix::new(Recipe { keys_per_tag: 500, small_items_only: false, run: 0, seed: 1 }, 3, Some(0));
         let operations: Vec<_> = (0..500_000).map(|_| mix.next(READS_PER_WRITE)).collect();
         let thousands =
             |wanted: fn(&Operation) -> bool| (operations.iter().filter(|op| wanted(op)).count() + 500) / 1000;
