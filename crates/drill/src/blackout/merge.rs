@@ -8,23 +8,25 @@ use anyhow::Result;
 use cellmesh_harness::{Cut, Traffic};
 use futures_util::future::try_join_all;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 
 use super::Drill;
 use super::floor::floor;
-use super::report::{Link, ProgressPoint};
+use super::report::{Link, LinkPoint, ProgressPoint};
 use super::watch::take_sample;
 use crate::load::Tally;
 use crate::mix::Tag;
 
 /// How long a flapping link stays down.
 const FLAP_OUTAGE: Duration = Duration::from_millis(200);
+const LINK_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Merge {
     /// When it was seen to end, and when every key had been read; `None` if it never ended.
     pub seconds: Option<(f64, f64)>,
     pub return_ns: u64,
     pub progress: Vec<ProgressPoint>,
+    pub link_progress: Vec<LinkPoint>,
     /// From the cut to the end of the foreground load.
     pub written_ns: Range<u64>,
     /// What each dark cell's link carried from its return until the sample had merged.
@@ -40,9 +42,11 @@ impl Drill {
 
         let (traffic_before, return_ns) = (self.traffic().await?, self.restore_links().await?);
         let foreground = self.start_foreground(self.cells());
+        let mut counts = Vec::new();
         let sampled = tokio::select! {
             sampled = self.watch(sample, return_ns) => sampled?,
             never = self.flap() => match never {},
+            Err(error) = self.count_traffic(&mut counts) => return Err(error),
         };
         self.cluster.relay.heal();
         let (sampled_ns, traffic_after) = (self.oracle.now_ns(), self.traffic().await?);
@@ -56,18 +60,31 @@ impl Drill {
             seconds = confirmed.is_complete.then(|| (since_return(ended_ns), since_return(confirmed_ns)));
         }
         let point = |(time_ns, merged_share)| ProgressPoint { seconds: since_return(time_ns), merged_share };
-        let difference = |(before, after): (Traffic, Traffic)| Traffic {
+        let difference = |(before, after): (&Traffic, Traffic)| Traffic {
             sent_bytes: after.sent_bytes - before.sent_bytes,
             received_bytes: after.received_bytes - before.received_bytes,
         };
+        let carried = |after: Vec<Traffic>| traffic_before.iter().zip(after).map(difference).collect();
+        let link_point = |(time_ns, count)| LinkPoint { seconds: since_return(time_ns), carried: carried(count) };
         Ok(Merge {
             seconds,
             return_ns,
             progress: sampled.progress.into_iter().map(point).collect(),
+            link_progress: counts.into_iter().map(link_point).collect(),
             written_ns: dark_ns..sampled_ns,
-            carried: traffic_before.into_iter().zip(traffic_after).map(difference).collect(),
+            carried: carried(traffic_after),
             foreground,
         })
+    }
+
+    /// Notes what the links have carried, again and again. Where they idle shows what a merge waits for.
+    async fn count_traffic(&self, counts: &mut Vec<(u64, Vec<Traffic>)>) -> Result<std::convert::Infallible> {
+        let mut ticks = interval(LINK_COUNT_INTERVAL);
+        loop {
+            ticks.tick().await;
+            let count = self.traffic().await?;
+            counts.push((self.oracle.now_ns(), count));
+        }
     }
 
     async fn flap(&self) -> std::convert::Infallible {

@@ -134,6 +134,7 @@ impl Drill {
             items_checked: checked.items,
             items_checked_exactly: checked.exact_items,
             merge_progress: merge.progress,
+            link_progress: merge.link_progress,
             total_seconds: self.elapsed().as_secs_f64(),
         })
     }

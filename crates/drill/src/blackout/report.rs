@@ -42,6 +42,7 @@ pub struct Report {
     /// Items for which the known order of writes leaves one legal outcome.
     pub(super) items_checked_exactly: usize,
     pub(super) merge_progress: Vec<ProgressPoint>,
+    pub(super) link_progress: Vec<LinkPoint>,
     pub(super) total_seconds: f64,
 }
 
@@ -79,6 +80,13 @@ impl fmt::Display for ReadingAhead {
 pub struct ProgressPoint {
     pub seconds: f64,
     pub merged_share: f64,
+}
+
+/// What each returning cell's link had carried at some time after its return.
+#[derive(Debug, Serialize)]
+pub struct LinkPoint {
+    pub seconds: f64,
+    pub carried: Vec<Traffic>,
 }
 
 /// Open-loop latencies, counted from when each request was due.

@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Runs `cellmesh drill` with each field cell behind a line that caps, delays and loses real packets.
+
+The core cells and the drill share one network namespace, and each field cell has its own. The drill's clients reach a
+field cell beside its line. Options that this script does not know go to the drill. It needs root and iproute2.
+"""
+
+import argparse
+import contextlib
+import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
+
+from packets import LINKS, Line, ip, namespace
+
+CORE_ADDRESS = "198.51.100.1"
+# Addresses are taken from one block of 256, four for each field cell.
+FIELD_CELLS_MAX = 63
+
+
+def carry(line: Line, cut_flag: str) -> None:
+    # A line that waits for a processor would count against the cells.
+    os.nice(-10)
+    while True:
+        is_cut = os.path.exists(cut_flag)
+        for _ in range(1 if is_cut else 8):
+            line.carry(is_cut)
+
+
+def join_clients(core: str, field: str, number: int) -> str:
+    """Joins the namespaces with no line between them. Returns the field cell's address on that way."""
+    near, far = (f"203.0.113.{4 * number + end}" for end in (1, 2))
+    ip(core, f"link add clients{number} type veth peer name clients netns {field}")
+    for host, device, address in ((core, f"clients{number}", near), (field, "clients", far)):
+        ip(host, f"address add {address}/30 dev {device}")
+        ip(host, f"link set {device} up")
+    return far
+
+
+def parse() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("link", choices=LINKS)
+    parser.add_argument("--core", type=int, default=6)
+    parser.add_argument("--field", type=int, default=6, choices=range(1, FIELD_CELLS_MAX + 1), metavar="N")
+    parser.add_argument("--loss", type=float, default=0.01, help="the share of packets lost each way")
+    parser.add_argument("--queue", type=float, default=0.1, help="the seconds of packets that wait before the cap")
+    parser.add_argument("--serve", default="--threads 2 --memory 512MiB", help="the options of each cell")
+    parser.add_argument("--program", default="target/release/cellmesh", help="runs the drill")
+    parser.add_argument("--cells", help="runs the cells, if another program should")
+    return parser.parse_known_args()
+
+
+def main() -> int:
+    options, drill_options = parse()
+    shape = LINKS[options.link]._replace(loss=options.loss, queue=options.queue)
+    cells = options.cells or options.program
+    with contextlib.ExitStack() as stack:
+        folder, core = stack.enter_context(tempfile.TemporaryDirectory()), stack.enter_context(namespace("core"))
+        places = {f"core-{number + 1}": (core, CORE_ADDRESS) for number in range(options.core)}
+        for number in range(options.field):
+            field = stack.enter_context(namespace(f"field{number + 1}"))
+            line = Line((core, CORE_ADDRESS), (field, f"198.51.100.{number + 2}"), shape)
+            carrier = multiprocessing.get_context("fork").Process(target=carry, args=(line, f"{folder}/cut"))
+            carrier.start()
+            stack.callback(carrier.kill)
+            places[f"field-{number + 1}"] = (field, join_clients(core, field, number))
+
+        drill = [options.program, "drill", "--core", str(options.core), "--field", str(options.field)]
+        drill += ["--hosts", ",".join(address for _, address in places.values()), "--password", "lossy-drill"]
+        with open(f"{folder}/cluster.toml", "w") as file:
+            subprocess.check_call([*drill, "--print-cluster"], stdout=file)
+        subprocess.check_output([cells, "provision", file.name, "--out", folder])
+        for name, (host, _) in places.items():
+            serve = ["ip", "netns", "exec", host, cells, "serve", "--dir", f"{folder}/{name}", *options.serve.split()]
+            cell = stack.enter_context(subprocess.Popen(serve, stdout=subprocess.DEVNULL))
+            stack.callback(cell.kill)
+
+        drill += ["--link-mbit", str(shape.rate / 1e6), "--cut", f"touch {folder}/cut", "--restore", f"rm {folder}/cut"]
+        return subprocess.call(["ip", "netns", "exec", core, *drill, *drill_options])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

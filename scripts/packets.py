@@ -1,0 +1,104 @@
+"""Network namespaces, and lines between them that cap, delay and lose real packets at an MTU of 1,500.
+
+It needs root and iproute2.
+"""
+
+import collections
+import contextlib
+import fcntl
+import os
+import random
+import select
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
+# A device holds this many packets for a line that is late to take them, so that only the line's own queue drops any.
+DEVICE_QUEUE_PACKETS = 10_000
+IDLE_SECONDS = 0.05
+
+
+class Shape(NamedTuple):
+    """One way of a line. Times are in seconds."""
+
+    rate: float
+    """In bits a second."""
+    round_trip: float
+    loss: float = 0.01
+    queue: float = 0.1
+    """The longest wait in front of the cap. Later packets are dropped."""
+
+
+LINKS = {"orbit": Shape(50e6, 0.05), "lte": Shape(14e6, 0.07), "vsat": Shape(2e6, 0.6), "bgan": Shape(400e3, 0.8)}
+
+
+def ip(host: str, arguments: str) -> None:
+    subprocess.check_call(["ip", "-n", host, *arguments.split()])
+
+
+@contextlib.contextmanager
+def namespace(label: str) -> Iterator[str]:
+    """Yields the name of a new namespace, which reaches nothing but itself."""
+    name = f"cm{os.getpid()}{label}"
+    subprocess.check_call(["ip", "netns", "add", name])
+    try:
+        ip(name, "link set lo up")
+        yield name
+    finally:
+        subprocess.check_call(["ip", "netns", "delete", name])
+
+
+def open_device(host: str, address: str, peer_address: str) -> int:
+    """Returns the descriptor of a new TUN device, over which the namespace reaches the peer."""
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    name = f"cm{os.getpid()}t{device}"
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name.encode(), TUN_WITHOUT_HEADER))
+    subprocess.check_call(["ip", "link", "set", name, "netns", host])
+    ip(host, f"address add {address} peer {peer_address} dev {name}")
+    ip(host, f"link set {name} mtu 1500 txqueuelen {DEVICE_QUEUE_PACKETS} up")
+    return device
+
+
+class Direction:
+    """One way of a line: the queue, then the cap, the loss and the delay."""
+
+    def __init__(self, sink: int, shape: Shape) -> None:
+        self.sink, self.shape = sink, shape
+        self.random, self.free_at, self.carried_bytes = random.Random(), 0.0, 0
+        self.flying: collections.deque[tuple[float, bytes]] = collections.deque()
+
+    def send(self, packet: bytes, now: float) -> None:
+        if self.free_at - now > self.shape.queue:
+            return
+        self.carried_bytes += len(packet)
+        self.free_at = max(self.free_at, now) + len(packet) * 8 / self.shape.rate
+        if self.random.random() >= self.shape.loss:
+            self.flying.append((self.free_at + self.shape.round_trip / 2, packet))
+
+    def deliver(self, now: float) -> float:
+        """Returns the seconds until the next packet lands."""
+        while self.flying and self.flying[0][0] <= now:
+            os.write(self.sink, self.flying.popleft()[1])
+        return self.flying[0][0] - now if self.flying else IDLE_SECONDS
+
+
+class Line:
+    """Joins two ends, each a namespace and its address."""
+
+    def __init__(self, one: tuple[str, str], other: tuple[str, str], shape: Shape) -> None:
+        near, far = open_device(*one, other[1]), open_device(*other, one[1])
+        self.ways = {near: Direction(far, shape), far: Direction(near, shape)}
+
+    def carry(self, is_cut: bool) -> None:
+        """Moves the packets that are due, and waits a moment for more. A cut line swallows them."""
+        pause = min(way.deliver(time.time()) for way in self.ways.values())
+        for source in select.select(list(self.ways), [], [], pause)[0]:
+            packet = os.read(source, 2048)
+            if not is_cut:
+                self.ways[source].send(packet, time.time())
+
+    def carried_bytes(self) -> int:
+        return sum(way.carried_bytes for way in self.ways.values())
