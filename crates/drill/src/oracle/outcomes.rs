@@ -24,14 +24,8 @@ pub struct Outcomes {
     may_be_absent: bool,
     /// The assignments that may have won, with 0 for increments that stand on none.
     bases: BTreeSet<i64>,
-    totals: Totals,
-}
-
-/// What the surviving increments may add up to.
-#[derive(Clone, Debug, PartialEq, Eq)]
-enum Totals {
-    OneOf(BTreeSet<i64>),
-    Between(i64, i64),
+    /// What the surviving increments may add up to, as the ends of each unbroken stretch of sums, in order.
+    totals: Vec<(i64, i64)>,
 }
 
 impl Outcomes {
@@ -79,35 +73,27 @@ impl Outcomes {
 
     pub fn allows(&self, value: Option<i64>) -> bool {
         let Some(value) = value else { return self.may_be_absent };
-        self.bases.iter().any(|base| match &self.totals {
-            Totals::OneOf(totals) => totals.contains(&value.wrapping_sub(*base)),
-            Totals::Between(least, most) => (*least..=*most).contains(&value.wrapping_sub(*base)),
-        })
+        let is_total = |total| self.totals.iter().any(|(least, most)| (*least..=*most).contains(&total));
+        self.bases.iter().any(|base| is_total(value.wrapping_sub(*base)))
     }
 
     /// Whether only one outcome is legal.
     pub fn is_exact(&self) -> bool {
-        matches!(&self.totals, Totals::OneOf(totals) if self.bases.len() * totals.len() + usize::from(self.may_be_absent) == 1)
+        let total_count: i64 = self.totals.iter().map(|(least, most)| most - least + 1).sum();
+        self.bases.len() * total_count as usize + usize::from(self.may_be_absent) == 1
     }
 
     /// One legal value, unless the item must be absent.
     pub fn example(&self) -> Option<i64> {
-        let total = match &self.totals {
-            Totals::OneOf(totals) => totals.last()?,
-            Totals::Between(_, most) => most,
-        };
-        Some(self.bases.last()? + total)
+        Some(self.bases.last()? + self.totals.last()?.1)
     }
 }
 
 impl fmt::Display for Outcomes {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN_MAX: usize = 8;
-        let mut choices: Vec<_> = (self.bases.iter())
-            .flat_map(|base| match &self.totals {
-                Totals::OneOf(totals) => totals.iter().map(|total| (base + total).to_string()).collect(),
-                Totals::Between(least, most) => vec![format!("{} to {}", base + least, base + most)],
-            })
+        let mut choices: Vec<_> = (self.bases.iter().cartesian_product(&self.totals))
+            .map(|(base, (least, most))| [base + least, base + most].iter().dedup().join(" to "))
             .collect();
         if choices.len() > SHOWN_MAX {
             choices.splice(SHOWN_MAX - 1..choices.len() - 1, ["…".to_owned()]);
@@ -143,17 +129,31 @@ impl Increments {
         self.maybe_replaced.values().flatten().chain(&self.maybe_unseen).copied()
     }
 
-    fn totals(&self) -> Totals {
+    /// This runs for most reads under load, whose latency would include it. Sums soon merge into a few stretches, so
+    /// the work follows the number of increments and not the number of sums.
+    fn totals(&self) -> Vec<(i64, i64)> {
         let certain: i64 = self.certain.iter().sum();
         if self.doubtful().count() > LISTED_INCREMENTS_MAX {
             let (down, up): (Vec<_>, Vec<_>) = self.doubtful().partition(|amount| *amount < 0);
-            return Totals::Between(certain + down.iter().sum::<i64>(), certain + up.iter().sum::<i64>());
+            return vec![(certain + down.iter().sum::<i64>(), certain + up.iter().sum::<i64>())];
         }
         let runs = self.maybe_replaced.values().map(Vec::as_slice).chain(self.maybe_unseen.chunks(1));
-        Totals::OneOf(runs.fold(BTreeSet::from([certain]), |totals, run| {
-            let last_few = (0..=run.len()).map(|first| run[first..].iter().sum::<i64>());
-            last_few.cartesian_product(&totals).map(|(rest, total)| rest + total).collect()
-        }))
+        let (mut totals, mut shifted) = (vec![(certain, certain)], Vec::new());
+        for run in runs {
+            let mut last_few = 0;
+            for amount in run.iter().rev() {
+                last_few += amount;
+                shifted.extend(totals.iter().map(|(least, most)| (least + last_few, most + last_few)));
+            }
+            totals.append(&mut shifted);
+            totals.sort_unstable();
+            totals.dedup_by(|later, earlier| {
+                let touches = later.0 <= earlier.1 + 1;
+                earlier.1 = if touches { earlier.1.max(later.1) } else { earlier.1 };
+                touches
+            });
+        }
+        totals
     }
 }
 
@@ -195,6 +195,19 @@ mod tests {
         assert_eq!(outcomes(false, &[(0, Add(2)), (1, Add(3))]), "15");
         assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Assign(2))]), "2");
         assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Remove)]), "1 or nothing");
-        assert_eq!(outcomes(false, &[(0, Add(1)), (0, Add(4)), (1, Assign(100))]), "100 or 104 or 105");
+        assert_eq!(outcomes(false, &[(0, Add(1)), (0, Add(4)), (1, Assign(100))]), "100 or 104 to 105");
+    }
+
+    #[test]
+    fn the_totals_are_exactly_the_sums_that_can_occur() {
+        for amounts in [[2, 4, -6, 8, 2, 9], [1, 1, 9, 9, -3, 5], [7, -7, 7, 3, 3, 3]] {
+            let (replaced, unseen) = amounts.split_at(3);
+            let maybe_replaced = BTreeMap::from([(0, replaced.to_vec())]);
+            let totals = Increments { certain: vec![10], maybe_replaced, maybe_unseen: unseen.to_vec() }.totals();
+            let sums = (0..=3).cartesian_product(unseen.iter().powerset());
+            let sums = sums.map(|(first, seen)| 10 + replaced[first..].iter().chain(seen).sum::<i64>());
+            let listed = totals.iter().flat_map(|(least, most)| *least..=*most).collect_vec();
+            assert_eq!(listed, sums.sorted().dedup().collect_vec());
+        }
     }
 }
