@@ -94,6 +94,9 @@ pub struct Options {
     /// A shell command that ends as the links come back
     #[arg(long, requires = "cut", help_heading = REMOTE)]
     pub restore: Option<String>,
+    /// A core cell that you will stop and start again during the merge. It gets no foreground load of its own
+    #[arg(long, value_name = "CELL", requires = "hosts", help_heading = REMOTE)]
+    pub outage: Option<String>,
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,

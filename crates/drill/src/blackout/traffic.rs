@@ -57,7 +57,7 @@ impl Drill {
     /// Sends the mix to `cells` at their foreground rates until it is stopped.
     pub(super) fn start_foreground(self: &Arc<Self>, cells: impl Iterator<Item = u16>) -> Running {
         let mut running = Running::default();
-        for cell in cells {
+        for cell in cells.filter(|cell| !self.has_outage(*cell)) {
             let stop = Arc::clone(&running.stop);
             let drill = Arc::clone(self);
             let requests = iter::from_fn(move || (!stop.load(Relaxed)).then(|| drill.next(cell, READS_PER_WRITE)));
@@ -85,6 +85,10 @@ impl Drill {
             running.cells.spawn(Arc::clone(self).load(cell, requests, None));
         }
         running
+    }
+
+    pub(super) fn has_outage(&self, cell: u16) -> bool {
+        self.options.outage.as_ref() == Some(&self.names[usize::from(cell)])
     }
 
     fn next(&self, cell: u16, reads_per_write: u32) -> (Operation, Command) {

@@ -95,12 +95,19 @@ impl Drill {
     }
 
     async fn poll(self: Arc<Self>, cell: u16, keys: Vec<Key>, before_ns: u64, counters: Arc<Counters>) -> Result<()> {
-        let mut client = self.cluster.connect_local(&self.names[usize::from(cell)]).await?;
+        let name = &self.names[usize::from(cell)];
+        let connect = || self.cluster.wait_for("a cell to listen", || self.cluster.connect_local(name));
+        let mut client = connect().await?;
         let mut queue: VecDeque<_> = keys.into_iter().map(|key| (key, false)).collect();
         let mut batch_size = POLL_KEYS;
         while !queue.is_empty() {
             let (keys, were_missing): (Vec<_>, Vec<_>) = queue.drain(..batch_size.min(queue.len())).unzip();
-            let contents = read_keys(&mut client, &keys).await?;
+            let contents = loop {
+                match read_keys(&mut client, &keys).await {
+                    Err(_) if self.has_outage(cell) => client = connect().await?,
+                    contents => break contents?,
+                }
+            };
             let (answered_ns, queued_before) = (self.oracle.now_ns(), queue.len());
             for ((key, was_missing), contents) in keys.into_iter().zip(were_missing).zip(contents) {
                 let expected = self.oracle.expect(key, None, Reader::Merged { before_ns });
