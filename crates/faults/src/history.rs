@@ -22,8 +22,8 @@ pub struct Cell {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// One connection to the cell with this index.
-    Session { cell: usize, opened: Time },
+    /// One connection to the cell with this index. It may have asked for `MESH READS STRICT`.
+    Session { cell: usize, opened: Time, is_strict: bool },
     /// A read that gave the same at every replica, after a round.
     AllReplicas,
 }
@@ -35,6 +35,10 @@ pub enum Outcome {
         is_copied: bool,
     },
     Read(Shown),
+    /// A saved `MESH ONCE` request was sent again, and got its first reply or another.
+    Repeated {
+        is_same: bool,
+    },
     /// `NOREPLICA`, `TRYAGAIN`, `LOADING` or `CROSSSLOT`: it was not applied.
     Refused(Box<str>),
     /// An edit that found no document, and was not applied.
@@ -65,6 +69,10 @@ impl Event {
         }
     }
 
+    pub fn is_strict(&self) -> bool {
+        matches!(self.source, Source::Session { is_strict: true, .. })
+    }
+
     pub fn is_saved(&self) -> bool {
         matches!(self.outcome, Outcome::Saved { .. })
     }
@@ -81,7 +89,9 @@ impl Event {
 
     pub fn describe(&self, cells: &[Cell]) -> String {
         let source = match self.source {
-            Source::Session { cell, opened } => format!("{} (session of {opened:.6?})", cells[cell].name),
+            Source::Session { cell, opened, is_strict } => {
+                format!("{} ({}session of {opened:.6?})", cells[cell].name, if is_strict { "strict " } else { "" })
+            }
             Source::AllReplicas => "all replicas".to_owned(),
         };
         format!("{:.3?} to {:.3?} at {source}: {:?}, {}", self.sent, self.answered, self.action, self.outcome)
@@ -94,6 +104,8 @@ impl fmt::Display for Outcome {
             Self::Saved { is_copied: true } => write!(formatter, "saved on two disks"),
             Self::Saved { is_copied: false } => write!(formatter, "saved"),
             Self::Read(shown) => write!(formatter, "shows [{}]", each(shown.elements).join(" ")),
+            Self::Repeated { is_same: true } => write!(formatter, "repeated"),
+            Self::Repeated { is_same: false } => write!(formatter, "repeated, with another reply"),
             Self::Refused(text) | Self::Nonsense(text) => write!(formatter, "{text}"),
             Self::NoDocument => write!(formatter, "no document"),
             Self::Uncertain => write!(formatter, "uncertain"),
@@ -111,4 +123,24 @@ pub struct Conditions {
     pub outages: Vec<(usize, Range<Time>)>,
     /// Every cell was running and linked.
     pub calm: Vec<Range<Time>>,
+    pub backlogs: Vec<Backlog>,
+    /// Somebody else causes the faults, so a cell may be gone for any time.
+    pub are_unknown: bool,
+}
+
+/// A cell came back with much to merge, and no other fault was on.
+#[derive(Clone, Debug)]
+pub struct Backlog {
+    /// From here on every cell could reach every other.
+    pub linked: Time,
+    /// A read in this period owes all writes from before `linked`, unless it is refused or counted as stale.
+    pub watched: Range<Time>,
+    /// How far the cells' `stale_reads` rose in that period, together.
+    pub counted_stale: u64,
+}
+
+impl Backlog {
+    pub fn watches(&self, event: &Event) -> bool {
+        self.watched.contains(&event.sent) && self.watched.contains(&event.answered)
+    }
 }

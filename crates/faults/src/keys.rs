@@ -20,6 +20,12 @@ const LIFE: Duration = Duration::from_millis(300);
 pub const LIFE_MAX: Duration = LIFE.saturating_add(Duration::from_secs(1));
 /// Makes a document large enough to be stored apart from its key, and a few seconds of darkness enough for a backlog.
 const DOCUMENT_PADDING_BYTES: usize = 5000;
+/// The keys of one run have numbers from one multiple of this to the next.
+pub const NUMBERS_PER_RUN: u64 = 1_000_000;
+/// One key in this many has each [`Fate`] but the first, since a removal excuses the loss of what came before it.
+const FATED_ONE_IN: u64 = 10;
+/// With these beside each element, a large collection has tens of thousands of members within minutes.
+const LARGE_FILLERS: i64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Tag {
@@ -67,8 +73,34 @@ pub enum Model {
     Counter,
     FieldCounter,
     ScoreCounter,
+    FloatCounter,
+    /// A number in a document. Element 0 makes the document.
+    DocumentCounter,
     Text,
     Document,
+    /// A few members of a collection that all such keys of a tag share.
+    Within(Large),
+    /// A counter that is only used in transactions, together with its [`Key::receipt`].
+    Debit,
+    Receipt,
+}
+
+/// The type of a collection that grows all through the run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Large {
+    Set,
+    Hash,
+    Ranking,
+    Graph,
+}
+
+/// What may befall a key as a whole.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Lasts,
+    Cleared,
+    Expires,
+    Reset,
 }
 
 /// How the elements of a key combine.
@@ -83,7 +115,8 @@ pub enum Family {
 }
 
 impl Model {
-    pub const ALL: [Self; 11] = [
+    /// The models that stand alone. Their count shares no factor with that of the fates, so each meets every fate.
+    pub const ALL: [Self; 17] = [
         Self::Counter,
         Self::Set,
         Self::Text,
@@ -95,17 +128,29 @@ impl Model {
         Self::Graph,
         Self::Object,
         Self::Array,
+        Self::Within(Large::Set),
+        Self::FloatCounter,
+        Self::Within(Large::Ranking),
+        Self::Within(Large::Hash),
+        Self::DocumentCounter,
+        Self::Within(Large::Graph),
     ];
 
     /// Whether a removal takes just what it saw. Removing an array also takes later appends that had not seen that.
     pub fn allows_removal(self) -> bool {
-        self != Self::Array && self.family() != Family::Assignments
+        self != Self::Array && self.family() != Family::Assignments && !self.is_paired()
+    }
+
+    pub fn is_paired(self) -> bool {
+        matches!(self, Self::Debit | Self::Receipt)
     }
 
     pub fn family(self) -> Family {
         match self {
             Self::Set | Self::Hash | Self::Ranking | Self::Graph | Self::Object | Self::Array => Family::Members,
+            Self::Within(_) | Self::Receipt => Family::Members,
             Self::Counter | Self::FieldCounter | Self::ScoreCounter => Family::Increments,
+            Self::FloatCounter | Self::DocumentCounter | Self::Debit => Family::Increments,
             Self::Text | Self::Document => Family::Assignments,
         }
     }
@@ -133,7 +178,20 @@ pub enum Action {
     Clear,
     /// Gives the key a short life. A key gets this at most once, so nothing can lengthen that life.
     Expire,
+    /// Assigns 1 to a counter, which is element 0 in place of all that the cell had seen.
+    Reset,
     Read,
+}
+
+impl Action {
+    /// The element that it writes, if any.
+    pub fn adds(self) -> Elements {
+        match self {
+            Self::Add(element) => 1 << element,
+            Self::Reset => 1,
+            _ => 0,
+        }
+    }
 }
 
 /// What a read showed.
@@ -145,11 +203,38 @@ pub struct Shown {
 }
 
 impl Key {
+    pub fn fate(&self) -> Fate {
+        match (self.number % FATED_ONE_IN, self.model) {
+            (_, Model::Within(_)) => Fate::Lasts,
+            (0, model) if model.allows_removal() => Fate::Cleared,
+            (1, model) if model.allows_removal() => Fate::Expires,
+            (2 | 3, Model::Counter | Model::FieldCounter | Model::ScoreCounter | Model::FloatCounter) => Fate::Reset,
+            _ => Fate::Lasts,
+        }
+    }
+
+    /// The set that gets each element of this debit, in the same transaction.
+    pub fn receipt(&self) -> Self {
+        Self { model: Model::Receipt, ..*self }
+    }
+
+    /// The name that cells know it by.
+    pub fn name(&self) -> String {
+        match self.model {
+            Model::Within(_) => Self { number: self.number - self.number % NUMBERS_PER_RUN, ..*self }.to_string(),
+            _ => self.to_string(),
+        }
+    }
+
     pub fn command(&self, action: Action) -> Command {
         match (action, self.model) {
+            (_, Model::Within(large)) => self.command_within(large, action),
+            (Action::Reset, Model::FieldCounter) => command!["HSET", self, "count", 1],
+            (Action::Reset, Model::ScoreCounter) => command!["ZADD", self, 1, "count"],
+            (Action::Reset, _) => command!["SET", self, 1],
             (Action::Clear, _) => command!["DEL", self],
             (Action::Expire, _) => command!["PEXPIRE", self, LIFE.as_millis()],
-            (Action::Add(element), Model::Set) => {
+            (Action::Add(element), Model::Set | Model::Receipt) => {
                 command!["SADD", self, element, filler(element, 1), filler(element, 2)]
             }
             (Action::Add(element), Model::Hash) => command!["HSET", self, element, "x"],
@@ -159,7 +244,12 @@ impl Key {
             (Action::Add(element), Model::Object) => command!["JSON.SET", self, format!("$['{element}']"), 1],
             (Action::Add(0), Model::Array) => command!["JSON.SET", self, "$", "[0]"],
             (Action::Add(element), Model::Array) => command!["JSON.ARRAPPEND", self, "$", element],
-            (Action::Add(element), Model::Counter) => command!["INCRBY", self, amount(element)],
+            (Action::Add(element), Model::Counter | Model::Debit) => command!["INCRBY", self, amount(element)],
+            (Action::Add(element), Model::FloatCounter) => command!["INCRBYFLOAT", self, amount(element)],
+            (Action::Add(0), Model::DocumentCounter) => command!["JSON.SET", self, "$", r#"{"count":1}"#],
+            (Action::Add(element), Model::DocumentCounter) => {
+                command!["JSON.NUMINCRBY", self, ".count", amount(element)]
+            }
             (Action::Add(element), Model::FieldCounter) => command!["HINCRBY", self, "count", amount(element)],
             (Action::Add(element), Model::ScoreCounter) => command!["ZINCRBY", self, amount(element), "count"],
             (Action::Add(element), Model::Text) => command!["SET", self, element],
@@ -172,22 +262,57 @@ impl Key {
             (Action::Remove(element), Model::Graph) => command!["EDGE.DEL", self, "hub", element],
             (Action::Remove(element), Model::Object) => command!["JSON.DEL", self, format!("$['{element}']")],
             (Action::Remove(element), _) => command!["SREM", self, element],
-            (Action::Read, Model::Set) => command!["SMEMBERS", self],
+            (Action::Read, Model::Set | Model::Receipt) => command!["SMEMBERS", self],
             (Action::Read, Model::Hash) => command!["HKEYS", self],
             (Action::Read, Model::Ranking) => command!["ZRANGE", self, 0, -1],
             (Action::Read, Model::Graph) => command!["EDGE.OUT", self, "hub"],
             (Action::Read, Model::Object) => command!["JSON.OBJKEYS", self, "."],
             (Action::Read, Model::Array) => command!["JSON.GET", self],
-            (Action::Read, Model::Counter | Model::Text) => command!["GET", self],
+            (Action::Read, Model::Counter | Model::FloatCounter | Model::Debit | Model::Text) => command!["GET", self],
+            (Action::Read, Model::DocumentCounter) => command!["JSON.GET", self, ".count"],
             (Action::Read, Model::FieldCounter) => command!["HGET", self, "count"],
             (Action::Read, Model::ScoreCounter) => command!["ZSCORE", self, "count"],
             (Action::Read, Model::Document) => command!["JSON.GET", self, "$[0]"],
         }
     }
 
+    /// Ranges of scores and incoming edges are read from indexes, which a cell must keep up as it merges.
+    fn command_within(&self, large: Large, action: Action) -> Command {
+        let (name, number) = (self.name(), self.number % NUMBERS_PER_RUN);
+        let member = |element: i64| format!("{number}:{element}");
+        let score = |element: i64| number as i64 * i64::from(ELEMENTS_MAX) + element;
+        let (hub, is_outgoing) = (format!("hub-{number}"), number.is_multiple_of(2));
+        let edge = |element: Element| if is_outgoing { command![hub, element] } else { command![element, hub] };
+        let each_member =
+            |start: Command| (0..ELEMENTS_MAX).map(|element| member(element.into())).fold(start, Command::with);
+        match (action, large) {
+            (Action::Add(element), Large::Graph) => command!["EDGE.ADD", name].followed_by(&edge(element)).with("1"),
+            (Action::Add(element), _) => {
+                let fillers = (1..=LARGE_FILLERS).map(|nth| -LARGE_FILLERS * i64::from(element) - nth);
+                let (verb, arguments): (_, &dyn Fn(i64) -> Command) = match large {
+                    Large::Set => ("SADD", &|mark| command![member(mark)]),
+                    Large::Hash => ("HSET", &|mark| command![member(mark), mark]),
+                    _ => ("ZADD", &|mark| command![if mark < 0 { mark } else { score(mark) }, member(mark)]),
+                };
+                fillers
+                    .chain([element.into()])
+                    .fold(command![verb, name], |all, mark| all.followed_by(&arguments(mark)))
+            }
+            (Action::Remove(element), Large::Set) => command!["SREM", name, member(element.into())],
+            (Action::Remove(element), Large::Hash) => command!["HDEL", name, member(element.into())],
+            (Action::Remove(element), Large::Ranking) => command!["ZREM", name, member(element.into())],
+            (Action::Remove(element), Large::Graph) => command!["EDGE.DEL", name].followed_by(&edge(element)),
+            (_, Large::Set) => each_member(command!["SMISMEMBER", name]),
+            (_, Large::Hash) => each_member(command!["HMGET", name]),
+            (_, Large::Ranking) => command!["ZRANGEBYSCORE", name, score(0), score(i64::from(ELEMENTS_MAX) - 1)],
+            (_, Large::Graph) => command![if is_outgoing { "EDGE.OUT" } else { "EDGE.IN" }, name, hub],
+        }
+    }
+
     /// Whether this action gets an error at a cell that has not heard of the key's document.
     pub fn needs_document(&self, action: Action) -> bool {
-        matches!(self.model, Model::Object | Model::Array) && matches!(action, Action::Add(1..))
+        matches!(self.model, Model::Object | Model::Array | Model::DocumentCounter)
+            && matches!(action, Action::Add(1..))
     }
 
     /// What the reply to [`Action::Read`] shows.
@@ -195,6 +320,23 @@ impl Key {
         let numbers: Vec<i64> = match (self.model.family(), reply) {
             (_, Reply::Null | Reply::NullArray) => Vec::new(),
             (Family::Members, _) if self.model == Model::Array => reply.json()?,
+            (Family::Members, _) if self.model == Model::Within(Large::Set) => (0..)
+                .zip(reply.elements()?)
+                .filter(|(_, flag)| flag.as_integer() == Some(1))
+                .map(|(at, _)| at)
+                .collect(),
+            (Family::Members, _) if self.model == Model::Within(Large::Hash) => {
+                reply.elements()?.iter().filter(|value| **value != Reply::Null).map(Reply::number).try_collect()?
+            }
+            (Family::Members, _) if self.model == Model::Within(Large::Ranking) => {
+                let own = format!("{}:", self.number % NUMBERS_PER_RUN);
+                let element = |member: &Reply| {
+                    anyhow::Ok(
+                        member.text()?.strip_prefix(&own).context("a member has another's score")?.parse::<i64>()?,
+                    )
+                };
+                reply.elements()?.iter().map(element).try_collect()?
+            }
             (Family::Members, _) => {
                 let name = |member: &Reply| member.as_list().and_then(<[_]>::first).unwrap_or(member).number();
                 reply.elements()?.iter().map(name).filter_ok(|number| *number >= 0).try_collect()?

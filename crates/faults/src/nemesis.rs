@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
+use crate::backlog;
 use crate::history::Time;
 use crate::keys::Tag;
 use crate::rounds::Suite;
@@ -63,6 +64,8 @@ pub enum Fault {
     Wipe,
     /// Put an earlier copy of one cell's disk back
     OldDisk,
+    /// For a round of its own: a field cell goes dark, and returns with a backlog that outlasts the round
+    Backlog,
 }
 
 const PROCESS_FAULTS: [Fault; 6] =
@@ -97,6 +100,8 @@ pub enum Weather {
     Stormy,
     /// One disk is lost, and then it is stormy. With one loss to a round, a write on two disks is safe.
     DiskLoss(Fault),
+    /// One long backlog and no other fault, so that it is plain what each read owes.
+    Backlog,
 }
 
 impl<'a> Nemesis<'a> {
@@ -106,8 +111,12 @@ impl<'a> Nemesis<'a> {
     }
 
     pub fn forecast(&self, round: usize) -> Weather {
-        use Weather::{Calm, DiskLoss, Stormy};
-        match [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm][round % 5] {
+        use Weather::{Backlog, Calm, DiskLoss, Stormy};
+        let has_storms =
+            self.suite.options.only.iter().any(|fault| *fault != Fault::Backlog && !MAP_FAULTS.contains(fault));
+        match [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Backlog][round % 6] {
+            _ if !has_storms && self.suite.options.only.contains(&Fault::Backlog) => Backlog,
+            Backlog if !self.is_enabled(Fault::Backlog) => Stormy,
             DiskLoss(fault) if !self.is_enabled(fault) => Stormy,
             weather => weather,
         }
@@ -120,6 +129,12 @@ impl<'a> Nemesis<'a> {
             if weather == Weather::Calm {
                 self.suite.conditions.lock().calm.push(start..end);
                 return Ok(());
+            }
+            if weather == Weather::Backlog {
+                let field = self.pick(&(self.suite.options.core.into()..self.suite.cells.len()).collect_vec());
+                let cut = self.pick(&[Cut::Reset, Cut::Stall, Cut::BlackHole]);
+                self.announce(Fault::Backlog, &format!("{} ({cut:?})", self.name(field)));
+                return backlog::cause(self.suite, self.cluster, field, cut).await;
             }
             self.linger(1500).await;
             if let Weather::DiskLoss(fault) = weather {

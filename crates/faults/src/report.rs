@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use crate::checker::Promise;
-use crate::history::{Event, Outcome, Source};
+use crate::history::{Backlog, Event, Outcome, Source};
 use crate::nemesis::Fault;
 
 /// The result of one run.
@@ -27,12 +27,14 @@ pub struct Report {
 }
 
 impl Report {
-    pub(crate) fn count(&mut self, event: &Event) {
+    pub(crate) fn count(&mut self, event: &Event, backlogs: &[Backlog]) {
         let kind = match event.outcome {
             _ if event.source == Source::AllReplicas => "reads of all replicas",
             Outcome::Saved { is_copied: false } => "saved",
             Outcome::Saved { is_copied: true } => "saved and confirmed by WAIT",
+            Outcome::Read(_) if backlogs.iter().any(|backlog| backlog.watches(event)) => "reads behind a backlog",
             Outcome::Read(_) => "reads",
+            Outcome::Repeated { .. } => "saved and sent again with MESH ONCE",
             Outcome::Refused(_) => "refused",
             Outcome::NoDocument => "edits of no document",
             Outcome::Uncertain => "uncertain",

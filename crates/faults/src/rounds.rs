@@ -20,16 +20,18 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::{Cell, Conditions, Event, Time};
-use crate::keys::{ELEMENTS_MAX, Element, Key, Model, Tag};
+use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
-use crate::session::Session;
+use crate::session::{Habits, Session};
 use crate::settle::Breach;
-use crate::workload::TURN_REQUESTS_MAX;
+use crate::workload::{PAIR_LANE, TURN_REQUESTS_MAX};
 use crate::{Options, Report};
 
 const SESSIONS_PER_CELL: usize = 16;
 /// One session in this many waits for a second copy of each write.
 const WAITING_ONE_IN: usize = 4;
+/// In a round with a long backlog, one session in this many asks for strict reads.
+const STRICT_ONE_IN: usize = 3;
 
 pub struct Suite {
     pub options: Options,
@@ -77,12 +79,13 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
 
 impl Suite {
     fn new(options: Options, cells: Vec<Cell>) -> Result<Arc<Self>> {
-        let first_number = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * 1_000_000;
+        let first_number = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * NUMBERS_PER_RUN;
+        let conditions = Conditions { are_unknown: !options.against.is_empty(), ..Conditions::default() };
         Ok(Arc::new(Self {
             options,
             cells,
             history: Mutex::default(),
-            conditions: Mutex::default(),
+            conditions: Mutex::new(conditions),
             is_loading: AtomicBool::default(),
             tokens_are_safe: AtomicBool::default(),
             repeats_answered: AtomicU64::default(),
@@ -97,13 +100,17 @@ impl Suite {
         let mut report = Report::default();
         let mut breaches = Vec::new();
         while breaches.is_empty() && self.now() < self.options.duration {
+            let began = self.now();
             self.load(report.rounds, nemesis.as_ref()).await?;
             cluster.map_or(Ok(()), Cluster::check_alive)?;
             report.rounds += 1;
             let stopped = self.now();
-            breaches = self.check_round(stopped).await;
+            breaches = self.check_round(began, stopped).await;
             report.slowest_agreement_seconds =
                 report.slowest_agreement_seconds.max((self.now() - stopped).as_secs_f64());
+            if breaches.is_empty() {
+                breaches = self.check_large_collections(stopped + self.options.patience).await;
+            }
         }
         let keys = self.supply.lock().keys.clone();
         report.keys = keys.len();
@@ -111,9 +118,13 @@ impl Suite {
             self.log(format_args!("checking all {} keys once more", keys.len()));
             breaches = self.settle(keys, self.now() + self.options.patience).await;
         }
+        if breaches.is_empty() {
+            breaches = self.check_scan(self.now() + self.options.patience).await;
+        }
         report.passed = breaches.is_empty();
         breaches.into_iter().for_each(|(promise, words)| report.broken.entry(promise).or_default().add(words));
-        self.history.lock().values().flatten().for_each(|event| report.count(event));
+        let backlogs = self.conditions.lock().backlogs.clone();
+        self.history.lock().values().flatten().for_each(|event| report.count(event, &backlogs));
         report.requests.insert("answered on a second try with MESH ONCE", self.repeats_answered.load(Relaxed));
         report.faults = nemesis.map(|nemesis| nemesis.counts.into_inner()).unwrap_or_default();
         report.seconds = self.now().as_secs_f64();
@@ -122,8 +133,8 @@ impl Suite {
 
     async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
         self.log(format_args!("round {}", round + 1));
-        let loses_disk = nemesis.is_some_and(|nemesis| matches!(nemesis.forecast(round), Weather::DiskLoss(_)));
-        self.tokens_are_safe.store(!loses_disk, Relaxed);
+        let weather = nemesis.map(|nemesis| nemesis.forecast(round));
+        self.tokens_are_safe.store(!matches!(weather, Some(Weather::DiskLoss(_))), Relaxed);
         self.is_loading.store(true, Relaxed);
         let start = self.now();
         let session_count = self.cells.len() * SESSIONS_PER_CELL;
@@ -131,8 +142,11 @@ impl Suite {
         let pause = Duration::from_secs_f64(requests_per_turn / f64::from(self.options.rate));
         let session = |index: usize| {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
-            let waits_for_copies = index.is_multiple_of(WAITING_ONE_IN);
-            Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, waits_for_copies, random).run(pause)
+            let habits = Habits {
+                waits_for_copies: index.is_multiple_of(WAITING_ONE_IN),
+                is_strict: weather == Some(Weather::Backlog) && index.is_multiple_of(STRICT_ONE_IN),
+            };
+            Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, habits, random).run(pause)
         };
         let sessions: JoinSet<_> = (0..session_count).map(session).collect();
         match nemesis {
@@ -144,10 +158,10 @@ impl Suite {
         Ok(())
     }
 
-    async fn check_round(&self, stopped: Time) -> Vec<Breach> {
+    async fn check_round(&self, began: Time, stopped: Time) -> Vec<Breach> {
         let keys = std::mem::take(&mut *self.touched.lock()).into_iter().collect_vec();
         self.log(format_args!("all is healed and writes have stopped; checking {} keys", keys.len()));
-        let breaches = self.check_record(&keys);
+        let breaches = self.check_record(&keys, began);
         if breaches.is_empty() { self.settle(keys, stopped + self.options.patience).await } else { breaches }
     }
 
@@ -184,7 +198,8 @@ impl Suite {
 
     /// Any key of the run so far with this tag, if a few draws find one.
     pub fn any_key(&self, tag: Tag, random: &mut SmallRng) -> Option<Key> {
-        self.supply.lock().keys.sample(random, Tag::COMMON.len()).find(|key| key.tag == tag).copied()
+        let suits = |key: &&Key| key.tag == tag && !key.model.is_paired();
+        self.supply.lock().keys.sample(random, Tag::COMMON.len()).find(suits).copied()
     }
 }
 
@@ -196,9 +211,10 @@ impl Supply {
         }
         self.lanes.entry((tag, lane)).or_insert_with(|| {
             let index = self.keys.len();
-            let key =
-                Key { tag, model: Model::ALL[index % Model::ALL.len()], number: self.first_number + index as u64 };
+            let model = if lane == PAIR_LANE { Model::Debit } else { Model::ALL[index % Model::ALL.len()] };
+            let key = Key { tag, model, number: self.first_number + index as u64 };
             self.keys.push(key);
+            self.keys.extend((lane == PAIR_LANE).then(|| key.receipt()));
             (key, 0)
         })
     }

@@ -1,14 +1,15 @@
 //! One client of one cell: sends its workload, connects again when it must, and records every answer.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cellmesh_harness::{Client, Command, Reply, ReplyExt, command, render};
+use cellmesh_harness::{Command, PATIENCE, Replies, Reply, ReplyExt, Requests, command, render};
 use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
 
-use crate::history::{Event, Outcome, Source};
+use crate::history::{Event, Outcome, Source, Time};
 use crate::keys::{Action, Key};
 use crate::rounds::Suite;
 use crate::workload::{Request, Workload};
@@ -16,45 +17,72 @@ use crate::workload::{Request, Workload};
 const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// A session whose last write went with a disk is refused for good, so it starts anew after this many refusals.
 const REFUSALS_MAX: usize = 200;
+/// A session keeps this many saved `MESH ONCE` requests. It sends them again on a new connection, or once it has them all.
+const SAVED_KEPT: usize = 8;
+
+type Connection = (Requests, Replies);
+
+#[derive(Clone, Copy)]
+pub struct Habits {
+    /// Sends `WAIT` after each turn.
+    pub waits_for_copies: bool,
+    /// Asks for `MESH READS STRICT`.
+    pub is_strict: bool,
+}
 
 pub struct Session {
     suite: Arc<Suite>,
     cell: usize,
     workload: Workload,
-    /// Sends `WAIT` after each turn.
-    waits_for_copies: bool,
+    habits: Habits,
     /// `MESH ONCE` requests whose answers were lost.
     unanswered: Vec<(Request, Event)>,
+    /// `MESH ONCE` requests that were saved, with their replies. The cell cannot know that these arrived.
+    saved: Vec<(Request, Reply)>,
 }
 
 impl Session {
-    pub fn new(suite: Arc<Suite>, cell: usize, waits_for_copies: bool, random: SmallRng) -> Self {
+    pub fn new(suite: Arc<Suite>, cell: usize, habits: Habits, random: SmallRng) -> Self {
         let workload = Workload::new(&suite.cells[cell].holds, random);
-        Self { suite, cell, workload, waits_for_copies, unanswered: Vec::new() }
+        Self { suite, cell, workload, habits, unanswered: Vec::new(), saved: Vec::new() }
     }
 
     pub async fn run(mut self, pause: Duration) {
         while self.suite.is_loading.load(Relaxed) {
-            if let Ok(mut client) = self.suite.connect(self.cell).await {
-                self.send_again(&mut client).await;
-                self.converse(client, pause).await;
+            if let Ok(mut connection) = self.connect().await
+                && self.send_again(&mut connection).await.is_ok()
+                && self.repeat_saved(&mut connection).await.is_ok()
+            {
+                self.converse(connection, pause).await;
             }
             sleep(RECONNECT_PAUSE).await;
         }
         self.unanswered.into_iter().for_each(|(request, event)| self.suite.record(request.key, event));
     }
 
-    async fn converse(&mut self, mut client: Client, pause: Duration) {
-        let source = Source::Session { cell: self.cell, opened: self.suite.now() };
+    async fn connect(&self) -> anyhow::Result<Connection> {
+        let mut client = self.suite.connect(self.cell).await?;
+        if self.habits.is_strict {
+            client.run("MESH READS STRICT").await?;
+        }
+        Ok(client.split())
+    }
+
+    fn source(&self, opened: Time) -> Source {
+        Source::Session { cell: self.cell, opened, is_strict: self.habits.is_strict }
+    }
+
+    async fn converse(&mut self, mut connection: Connection, pause: Duration) {
+        let (source, waits_for_copies) = (self.source(self.suite.now()), self.habits.waits_for_copies);
         let mut refusal_count = 0;
         while self.suite.is_loading.load(Relaxed) && refusal_count < REFUSALS_MAX && self.unanswered.is_empty() {
             let turn = self.workload.next_turn(&self.suite);
             let mut commands = turn.commands();
-            commands.extend(self.waits_for_copies.then(|| command!["WAIT", 1, 500]));
+            commands.extend(waits_for_copies.then(|| command!["WAIT", 1, 500]));
             let sent = self.suite.now();
-            let mut replies = self.exchange(&mut client, &commands).await;
+            let mut replies = self.exchange(&mut connection, &commands).await;
             let answered = self.suite.now();
-            let confirmation = replies.as_mut().ok().and_then(|replies| replies.pop_if(|_| self.waits_for_copies));
+            let confirmation = replies.as_mut().ok().and_then(|replies| replies.pop_if(|_| waits_for_copies));
             let is_copied = confirmation.as_ref().and_then(Reply::as_integer) >= Some(1);
             let replies = replies.map(|replies| turn.unpack(replies));
             for (index, request @ Request { key, action, may_repeat }) in turn.requests.into_iter().enumerate() {
@@ -63,13 +91,17 @@ impl Session {
                 refusal_count += usize::from(matches!(outcome, Outcome::Refused(_)));
                 self.workload.remember(request, &outcome);
                 let event = Event { source, action, sent, answered, outcome };
+                if may_repeat && let (true, Ok(all)) = (event.is_saved(), &replies) {
+                    self.saved.push((request, all[index].clone()));
+                }
                 if may_repeat && event.outcome == Outcome::Uncertain {
                     self.unanswered.push((request, event));
                 } else {
                     self.suite.record(key, event);
                 }
             }
-            if replies.is_err() {
+            if replies.is_err() || (self.saved.len() >= SAVED_KEPT && self.repeat_saved(&mut connection).await.is_err())
+            {
                 return;
             }
             sleep(pause).await;
@@ -77,24 +109,91 @@ impl Session {
     }
 
     /// A refusal of the second try says nothing about the first, so only success changes the outcome.
-    async fn send_again(&mut self, client: &mut Client) {
+    async fn send_again(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
         let commands: Vec<_> = self.unanswered.iter().map(|(request, _)| request.command()).collect();
-        let replies = self.exchange(client, &commands).await.unwrap_or_default();
-        for (index, (request, mut event)) in self.unanswered.drain(..).enumerate() {
-            if replies.get(index).is_some_and(|reply| !reply.is_error()) {
+        let replies = self.exchange(connection, &commands).await;
+        for (index, (request, mut event)) in take(&mut self.unanswered).into_iter().enumerate() {
+            if replies.as_ref().is_ok_and(|all| !all[index].is_error()) {
                 (event.outcome, event.answered) = (Outcome::Saved { is_copied: false }, self.suite.now());
                 // The first session was told `UNCERTAIN`, so it is owed nothing. This is a session of one request.
-                event.source = Source::Session { cell: self.cell, opened: event.sent };
+                event.source = self.source(event.sent);
                 self.suite.repeats_answered.fetch_add(1, Relaxed);
+            } else if replies == Err(Outcome::Silence) {
+                event.outcome = Outcome::Silence;
             }
             self.suite.record(request.key, event);
         }
+        replies.map(drop)
+    }
+
+    /// Each repeat must change nothing and get the first reply, or else be refused.
+    async fn repeat_saved(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
+        let commands: Vec<_> = self.saved.iter().map(|(request, _)| request.command()).collect();
+        let sent = self.suite.now();
+        let replies = self.exchange(connection, &commands).await;
+        for (index, (Request { key, action, .. }, first)) in take(&mut self.saved).into_iter().enumerate() {
+            let outcome = match replies.as_ref().map(|all| (&all[index], outcome(key, action, &all[index], false))) {
+                Ok((reply, Outcome::Saved { .. } | Outcome::NoDocument)) => {
+                    Outcome::Repeated { is_same: *reply == first }
+                }
+                Ok((_, Outcome::Refused(_))) => continue,
+                Ok((_, outcome)) => outcome,
+                Err(outcome) => outcome.clone(),
+            };
+            let event = Event { source: self.source(sent), action, sent, answered: self.suite.now(), outcome };
+            self.suite.record(key, event);
+        }
+        replies.map(drop)
     }
 
     /// The replies, or else the outcome of every one of the commands.
-    async fn exchange(&self, client: &mut Client, commands: &[Command]) -> Result<Vec<Reply>, Outcome> {
-        let replies = timeout(self.suite.options.reply_patience, client.pipeline(commands)).await;
-        replies.map_err(|_| Outcome::Silence)?.map_err(|_| Outcome::Uncertain)
+    async fn exchange(
+        &self,
+        (requests, replies): &mut Connection,
+        commands: &[Command],
+    ) -> Result<Vec<Reply>, Outcome> {
+        let mut received = Vec::new();
+        commands.iter().for_each(|command| requests.push(command));
+        let exchange = async {
+            requests.flush().await?;
+            while received.len() < commands.len() {
+                received.push(replies.next().await?);
+            }
+            anyhow::Ok(())
+        };
+        match timeout(self.suite.options.reply_patience, exchange).await {
+            Ok(Ok(())) => Ok(received),
+            Ok(Err(_)) => Err(Outcome::Uncertain),
+            Err(_) => {
+                if self.suite.options.against.is_empty() {
+                    self.look_into_silence(replies, commands, &received).await;
+                }
+                Err(Outcome::Silence)
+            }
+        }
+    }
+
+    /// Logs what tells a stuck cell from a stuck link or session, and a late reply from none.
+    async fn look_into_silence(&self, replies: &mut Replies, commands: &[Command], received: &[Reply]) {
+        let name = &self.suite.cells[self.cell].name;
+        let reply = |index: usize| received.get(index).map_or_else(|| "no reply".to_owned(), render);
+        let line = |(index, command)| format!("\n    {:.120}: {:.120}", format!("{command:?}"), reply(index));
+        self.suite.log(format_args!("{name} is silent:{}", commands.iter().enumerate().map(line).collect::<String>()));
+        let status = async {
+            let status = async { self.suite.connect(self.cell).await?.show("MESH STATUS").await }.await;
+            self.suite
+                .log(format_args!("{name} tells a new session {}", status.unwrap_or_else(|error| error.to_string())));
+        };
+        let late = async {
+            let late = timeout(PATIENCE, replies.next())
+                .await
+                .map(|reply| reply.as_ref().map(render).map_err(ToString::to_string));
+            self.suite.log(format_args!(
+                "{name} answers {:.120} at last: {late:?}",
+                format!("{:?}", commands.get(received.len()))
+            ));
+        };
+        tokio::join!(status, late);
     }
 }
 

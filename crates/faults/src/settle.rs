@@ -10,8 +10,8 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use crate::checker::{Checker, Promise, Violation};
-use crate::history::{Event, Outcome, Source, Time};
-use crate::keys::{Action, Key};
+use crate::history::{Backlog, Event, Outcome, Source, Time};
+use crate::keys::{Action, Key, Model};
 use crate::rounds::Suite;
 use crate::session::outcome;
 
@@ -23,22 +23,56 @@ const CONTEXT_EVENTS_MAX: usize = 8;
 pub type Breach = (Promise, String);
 
 impl Suite {
-    /// Checks the requests to `keys`.
-    pub fn check_record(&self, keys: &[Key]) -> Vec<Breach> {
+    /// Checks the requests to `keys`, which are all those used in the round that began at `began`.
+    pub fn check_record(&self, keys: &[Key], began: Time) -> Vec<Breach> {
         let mut history = self.history.lock();
-        let check = |key: &Key| {
-            let events = history.get_mut(key)?;
+        let (mut breaches, mut stale_reads) = (Vec::new(), Vec::new());
+        for key in keys {
+            let events = history.entry(*key).or_default();
             // The sort is stable, so the requests of one pipeline stay in order.
             events.sort_by_key(|event| event.sent);
-            self.check_key(*key, events).err()
+            match self.check_key(*key, events) {
+                Ok(stale) => {
+                    let of_this_round = stale.into_iter().map(|index| &events[index]).filter(|read| read.sent >= began);
+                    stale_reads.extend(of_this_round.map(|read| format!("{key}: {}", read.describe(&self.cells))));
+                }
+                Err(breach) => breaches.push(breach),
+            }
+        }
+        let backlog = self.conditions.lock().backlogs.last().filter(|backlog| backlog.linked >= began).cloned();
+        if let Some(Backlog { counted_stale, .. }) = backlog {
+            let tally = format!("{} default reads were stale, and {counted_stale} were counted", stale_reads.len());
+            self.log(format_args!("{tally}"));
+            if stale_reads.len() as u64 > counted_stale {
+                let examples = stale_reads.iter().take(CONTEXT_EVENTS_MAX).join("\n      ");
+                breaches.push((Promise::ReadsAreRightOrCounted, format!("{tally}, such as\n      {examples}")));
+            }
+        }
+        breaches
+    }
+
+    /// Checks the transactions on those of `keys` that come in pairs.
+    fn check_pairs(&self, keys: &[Key]) -> Vec<Breach> {
+        let (history, conditions) = (self.history.lock(), self.conditions.lock());
+        let check = |key: &Key| {
+            let (events, receipt) = (history.get(key)?, history.get(&key.receipt())?);
+            let checker = Checker { key: *key, events, cells: &self.cells, conditions: &conditions };
+            checker.check_pair(receipt).err().map(|violation| self.explain(*key, events, &violation))
         };
-        keys.iter().filter_map(check).collect()
+        keys.iter().filter(|key| key.model == Model::Debit).filter_map(check).collect()
     }
 
     /// Waits until `deadline` for all replicas of each key to show one legal value, and records that value.
-    pub async fn settle(&self, mut keys: Vec<Key>, deadline: Time) -> Vec<Breach> {
+    pub async fn settle(&self, keys: Vec<Key>, deadline: Time) -> Vec<Breach> {
+        let mut unsettled = keys.clone();
+        let breaches = self.insist(deadline, async || self.try_settling(&mut unsettled).await).await;
+        if breaches.is_empty() { self.check_pairs(&keys) } else { breaches }
+    }
+
+    /// Repeats a check of the replicas until it finds nothing, or `deadline` has passed.
+    pub async fn insist(&self, deadline: Time, mut check: impl AsyncFnMut() -> Result<Vec<Breach>>) -> Vec<Breach> {
         loop {
-            let breaches = match self.try_settling(&mut keys).await {
+            let breaches = match check().await {
                 Ok(breaches) => breaches,
                 Err(error) => vec![(Promise::ReplicasAgree, format!("{error:#}"))],
             };
@@ -54,7 +88,7 @@ impl Suite {
         let mut clients = try_join_all((0..self.cells.len()).map(|cell| self.connect_caught_up(cell))).await?;
         let (mut unsettled, mut breaches) = (Vec::new(), Vec::new());
         for batch in keys.chunks(BATCH_KEYS) {
-            let locations = clients[0].locate_all(batch.iter().map(Key::to_string)).await?;
+            let locations = clients[0].locate_all(batch.iter().map(Key::name)).await?;
             let sent = self.now();
             let reads = clients.iter_mut().zip(&self.cells).map(async |(client, cell)| {
                 let kept = batch.iter().zip(&locations).filter(|(_, location)| location.replicas.contains(&cell.name));
@@ -87,7 +121,7 @@ impl Suite {
         Ok(breaches)
     }
 
-    async fn connect_caught_up(&self, cell: usize) -> Result<Client> {
+    pub async fn connect_caught_up(&self, cell: usize) -> Result<Client> {
         let mut client = self.connect(cell).await?;
         ensure!(client.status().await?.caught_up, "{} has not caught up", self.cells[cell].name);
         client.run("MESH READS LOCAL").await?;
@@ -98,24 +132,24 @@ impl Suite {
         let mut history = self.history.lock();
         let events = history.entry(key).or_default();
         events.push(event);
-        self.check_key(key, events).inspect_err(|_| _ = events.pop())
+        self.check_key(key, events).map(drop).inspect_err(|_| _ = events.pop())
     }
 
-    fn check_key(&self, key: Key, events: &[Event]) -> Result<(), Breach> {
+    fn check_key(&self, key: Key, events: &[Event]) -> Result<Vec<usize>, Breach> {
         let checker = Checker { key, events, cells: &self.cells, conditions: &self.conditions.lock() };
-        checker.check().map_err(|violation| (violation.promise, self.explain(key, events, &violation)))
+        checker.check().map_err(|violation| self.explain(key, events, &violation))
     }
 
     /// The request at fault, then the earlier ones that bear on it.
-    fn explain(&self, key: Key, events: &[Event], violation: &Violation) -> String {
+    fn explain(&self, key: Key, events: &[Event], violation: &Violation) -> Breach {
         let culprit = &events[violation.event];
         let bears_on_it = |event: &&Event| match event.action {
             Action::Add(element) | Action::Remove(element) => violation.elements >> element & 1 == 1,
-            Action::Clear | Action::Expire => true,
+            Action::Clear | Action::Expire | Action::Reset => true,
             Action::Read => event.source == culprit.source || event.source == Source::AllReplicas,
         };
         let earlier = events[..violation.event].iter().filter(bears_on_it).tail(CONTEXT_EVENTS_MAX);
         let earlier = earlier.map(|event| format!("\n      after {}", event.describe(&self.cells))).join("");
-        format!("{key}: {}: {}{earlier}", culprit.describe(&self.cells), violation.detail)
+        (violation.promise, format!("{key}: {}: {}{earlier}", culprit.describe(&self.cells), violation.detail))
     }
 }

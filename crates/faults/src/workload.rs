@@ -12,16 +12,16 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_distr::Zipf;
 
 use crate::history::Outcome;
-use crate::keys::{Action, Element, Elements, Family, Key, Model, Tag, each};
+use crate::keys::{Action, Element, Elements, Family, Fate, Key, Model, Tag, each};
 use crate::rounds::Suite;
 
 pub const TURN_REQUESTS_MAX: usize = 8;
 const RECENT_KEYS: usize = 32;
 /// Keys being filled under each tag. The busiest takes a moment, the quietest minutes.
 const LANES: f64 = 512.0;
-/// One key in this many is ever deleted, since a deletion excuses the loss of what came before it.
-const CLEARED_ONE_IN: u64 = 10;
-/// As many keys again get an expiry in place of this element.
+/// The lane of the keys that come in pairs. The others count from 1.
+pub const PAIR_LANE: usize = 0;
+/// A key that is to expire gets its expiry in place of this element.
 const EXPIRY_TURN: Element = 6;
 
 #[derive(Clone, Copy)]
@@ -111,6 +111,7 @@ impl Workload {
         let tag = self.tag();
         let (packing, requests) = match self.random.random_range(0..20) {
             0..2 => (Packing::Transaction, (0..count).map(|_| self.request(suite, tag)).collect()),
+            4 | 5 => (Packing::Transaction, self.around_a_pair(suite, tag, count / 2)),
             2 => {
                 let mut keys =
                     self.text_lanes(suite, tag).into_iter().map(|lane| suite.key_in(tag, lane)).collect_vec();
@@ -129,6 +130,21 @@ impl Workload {
         if requests.is_empty() { self.next_turn(suite) } else { Turn { requests, packing } }
     }
 
+    /// Writes or reads both keys of a pair, with `count` other requests between them.
+    fn around_a_pair(&mut self, suite: &Suite, tag: Tag, count: usize) -> Vec<Request> {
+        let (debit, action) = if self.random.random_bool(0.5) {
+            (suite.key_in(tag, PAIR_LANE), Action::Read)
+        } else {
+            let (debit, element) = suite.next_element(tag, PAIR_LANE);
+            (debit, Action::Add(element))
+        };
+        let between = (0..count).map(|_| self.request(suite, tag));
+        iter::once(Request::plain(debit, action))
+            .chain(between)
+            .chain([Request::plain(debit.receipt(), action)])
+            .collect()
+    }
+
     fn repeatable_request(&mut self, suite: &Suite) -> Request {
         let tag = self.tag();
         let request = self.request(suite, tag);
@@ -143,19 +159,18 @@ impl Workload {
         let recent = self.recent.iter().copied().filter(|(key, _)| key.tag == tag).choose(&mut self.random);
         let (key, action) = match (self.random.random_range(0..100), recent) {
             (0..35, Some((key, _))) => (key, Action::Read),
-            (35..37, Some((key, _))) if key.model.allows_removal() && key.number.is_multiple_of(CLEARED_ONE_IN) => {
-                (key, Action::Clear)
-            }
+            (35..37, Some((key, _))) if key.fate() == Fate::Cleared => (key, Action::Clear),
+            (35..40, Some((key, _))) if key.fate() == Fate::Reset => (key, Action::Reset),
             (35..45, Some((key, seen))) if key.model.allows_removal() && key.model.family() == Family::Members => {
                 (key, each(seen).choose(&mut self.random).map_or(Action::Read, Action::Remove))
             }
             (45..55, _) if let Some(key) = suite.any_key(tag, &mut self.random) => (key, Action::Read),
             (55..65, _) => (suite.key_in(tag, self.lane()), Action::Read),
-            _ => {
-                let (key, element) = suite.next_element(tag, self.lane());
-                let expires = key.model.allows_removal() && key.number % CLEARED_ONE_IN == 1 && element == EXPIRY_TURN;
-                (key, if expires { Action::Expire } else { Action::Add(element) })
-            }
+            _ => match suite.next_element(tag, self.lane()) {
+                (key, EXPIRY_TURN) if key.fate() == Fate::Expires => (key, Action::Expire),
+                (key, 0) if key.fate() == Fate::Reset => (key, Action::Reset),
+                (key, element) => (key, Action::Add(element)),
+            },
         };
         Request::plain(key, action)
     }
@@ -176,6 +191,7 @@ impl Workload {
 
     pub fn remember(&mut self, request: Request, outcome: &Outcome) {
         let seen = match (request.action, outcome) {
+            _ if request.key.model.is_paired() => return,
             (_, Outcome::Read(shown)) => shown.elements,
             (Action::Add(element), Outcome::Saved { .. }) => 1 << element,
             _ => return,

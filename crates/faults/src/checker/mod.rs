@@ -4,13 +4,15 @@
 //! sessions of that cell, and from the last time that all replicas agreed. A read must show all of that, and may show
 //! only what somebody sent.
 
+mod backlog;
 #[cfg(test)]
 mod tests;
+mod transactions;
 
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::history::{Cell, Conditions, Event, Outcome, Source};
+use crate::history::{Cell, Conditions, Event, Outcome, Source, Time};
 use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Shown, each};
 
 /// The promises, as `docs/guarantees.md` words them.
@@ -26,6 +28,11 @@ pub enum Promise {
     HeldKeysAreServed,
     RefusedMeansNotApplied,
     RepliesMakeSense,
+    RequestsAreAnswered,
+    RepeatsGetTheFirstReply,
+    TransactionsAreWhole,
+    ReadsAreRightOrCounted,
+    ListingsAreComplete,
 }
 
 pub struct Violation {
@@ -66,20 +73,34 @@ pub struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// The first violation, if any.
-    pub fn check(&self) -> Result<(), Violation> {
+    /// The first violation, if any. Otherwise, the indexes of the default reads that were stale behind a backlog.
+    pub fn check(&self) -> Result<Vec<usize>, Violation> {
+        let mut stale_reads = Vec::new();
         // What each earlier request did or showed.
         let mut effects = Vec::with_capacity(self.events.len());
         let mut ranking = Ranking::default();
         for (index, event) in self.events.iter().enumerate() {
-            let duties = self.duties(event, &effects);
+            let duties = self.duties(event, &effects, None);
             let known = duties.settled.join(duties.session).join(duties.pool).added;
             let verdict = match &event.outcome {
-                Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking),
+                Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking).and_then(|()| {
+                    let verdict = self.check_behind_backlog(event, *shown, &effects, &ranking);
+                    if verdict.is_err() && !event.is_strict() {
+                        stale_reads.push(index);
+                        return Ok(());
+                    }
+                    verdict
+                }),
                 Outcome::NoDocument => self.check_read(event, Shown::default(), duties, &ranking),
                 Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),
                 Outcome::Refused(_) | Outcome::Silence if self.must_be_served(event) => {
                     Err((Promise::HeldKeysAreServed, "the cell holds this key", 0))
+                }
+                Outcome::Silence if !self.conditions.are_unknown => {
+                    Err((Promise::RequestsAreAnswered, "no fault lasts that long", 0))
+                }
+                Outcome::Repeated { is_same: false } if !self.first_try_may_be_lost(event) => {
+                    Err((Promise::RepeatsGetTheFirstReply, "the first try was saved", event.action.adds()))
                 }
                 _ => Ok(()),
             };
@@ -93,16 +114,18 @@ impl Checker<'_> {
                 (Action::Add(element), Outcome::Saved { .. }) => Past { added: 1 << element, removed: 0 },
                 (Action::Remove(element), Outcome::Saved { .. }) => Past { added: 0, removed: known & 1 << element },
                 (Action::Clear | Action::Expire, Outcome::Saved { .. }) => Past { added: 0, removed: known },
+                (Action::Reset, Outcome::Saved { .. }) => Past { added: 1, removed: known & !1 },
                 (_, Outcome::Read(shown)) => Past { added: shown.elements, removed: known & !shown.elements },
                 _ => Past::default(),
             };
             ranking.place(effect.added, known);
             effects.push(effect);
         }
-        Ok(())
+        Ok(stale_reads)
     }
 
-    fn duties(&self, event: &Event, effects: &[Past]) -> Duties {
+    /// Writes that were saved before `also_before` count as settled too.
+    fn duties(&self, event: &Event, effects: &[Past], also_before: Option<Time>) -> Duties {
         let earlier = || self.events.iter().zip(effects.iter().copied());
         let is_settling = event.source == Source::AllReplicas;
         let last_settling = earlier().rev().find(|(other, _)| other.source == Source::AllReplicas);
@@ -117,7 +140,7 @@ impl Checker<'_> {
             } else if other.source == event.source {
                 duties.session = duties.session.join(effect);
             } else if other.is_saved() && !self.may_be_lost(other) {
-                if Some(other.answered) < settled_at {
+                if Some(other.answered) < settled_at.max(also_before) {
                     duties.settled = duties.settled.join(effect);
                 } else if self.shares_pool(other, event) {
                     duties.pool = duties.pool.join(effect);
@@ -135,10 +158,11 @@ impl Checker<'_> {
             periods.filter(|(_, period)| period.start <= read.answered)
         };
         for (action, period) in possible() {
+            sent |= action.adds();
             let Action::Add(element) = action else { continue };
-            let removes =
-                |action| matches!(action, Action::Clear | Action::Expire) || action == Action::Remove(element);
-            sent |= 1 << element;
+            let removes = |action| {
+                matches!(action, Action::Clear | Action::Expire | Action::Reset) || action == Action::Remove(element)
+            };
             if possible().any(|(action, removal)| removes(action) && period.start <= removal.end) {
                 removable |= 1 << element;
             }
@@ -173,22 +197,29 @@ impl Checker<'_> {
             && self.conditions.lost_disks.iter().any(|(lost, period)| overlaps(period) && may_have_run_at(*lost))
     }
 
+    fn first_try_may_be_lost(&self, repeat: &Event) -> bool {
+        self.events.iter().any(|first| first.action == repeat.action && first.is_saved() && self.may_be_lost(first))
+    }
+
     /// Whether `request` must see `write` because both went to one cell. A write that was forwarded may be out of reach.
     fn shares_pool(&self, write: &Event, request: &Event) -> bool {
-        let Some(cell) = write.cell().filter(|cell| request.cell() == Some(*cell)) else { return false };
         let is_calm =
             self.conditions.calm.iter().any(|calm| calm.contains(&write.sent) && calm.contains(&request.answered));
-        let ran_here = self.holds_key(cell) && !self.is_in_outage(write);
-        write.answered < request.sent && (is_calm || ran_here)
+        write.cell() == request.cell() && write.answered < request.sent && (is_calm || self.ran_at_its_cell(write))
     }
 
     fn must_be_served(&self, event: &Event) -> bool {
+        // A strict read may be refused, and takes its transaction with it.
+        self.ran_at_its_cell(event) && !event.is_strict()
+    }
+
+    fn ran_at_its_cell(&self, event: &Event) -> bool {
         event.cell().is_some_and(|cell| self.holds_key(cell)) && !self.is_in_outage(event)
     }
 
     /// Whether the session was open during an outage of its cell, when it may have been forwarded for any key.
     fn is_in_outage(&self, event: &Event) -> bool {
-        let Source::Session { cell, opened } = event.source else { return false };
+        let Source::Session { cell, opened, .. } = event.source else { return false };
         let mut outages = self.conditions.outages.iter();
         outages.any(|(other, period)| *other == cell && opened < period.end && period.start < event.answered)
     }

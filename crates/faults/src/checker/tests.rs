@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::Promise::*;
 use super::*;
-use crate::keys::Action::{Add, Clear, Read, Remove};
+use crate::history::Backlog;
+use crate::keys::Action::{Add, Clear, Read, Remove, Reset};
 use crate::keys::{Model, Tag};
 
 const CORE: Source = session(0, 0);
@@ -15,25 +16,38 @@ const ALL: Source = Source::AllReplicas;
 const SAVED: Outcome = Outcome::Saved { is_copied: false };
 
 const fn session(cell: usize, opened_ns: u64) -> Source {
-    Source::Session { cell, opened: Duration::from_nanos(opened_ns) }
+    Source::Session { cell, opened: Duration::from_nanos(opened_ns), is_strict: false }
 }
 
 fn shows(elements: Elements) -> Outcome {
     Outcome::Read(Shown { elements, repeated: 0 })
 }
 
-fn broken_under(conditions: &Conditions, model: Model, steps: &[(Source, Action, Outcome)]) -> Option<Promise> {
+type Step = (Source, Action, Outcome);
+
+/// The steps, one in each second from the first.
+fn events(steps: &[Step]) -> Vec<Event> {
     let event = |(second, (source, action, outcome))| {
         let sent = Duration::from_secs(second);
         Event { source, action, sent, answered: sent + Duration::from_millis(1), outcome }
     };
-    let events: Vec<_> = (1..).zip(steps.iter().cloned()).map(event).collect();
-    let cells = [vec![], vec![Tag::Stock]].map(|holds| Cell { name: String::new(), address: String::new(), holds });
-    let key = Key { tag: Tag::Stock, model, number: 0 };
-    Checker { key, events: &events, cells: &cells, conditions }.check().err().map(|violation| violation.promise)
+    (1..).zip(steps.iter().cloned()).map(event).collect()
 }
 
-fn broken(steps: &[(Source, Action, Outcome)]) -> Option<Promise> {
+fn with_checker<T>(conditions: &Conditions, model: Model, steps: &[Step], check: impl Fn(Checker<'_>) -> T) -> T {
+    let cells = [vec![], vec![Tag::Stock]].map(|holds| Cell { name: String::new(), address: String::new(), holds });
+    check(Checker { key: Key { tag: Tag::Stock, model, number: 0 }, events: &events(steps), cells: &cells, conditions })
+}
+
+fn broken_under(conditions: &Conditions, model: Model, steps: &[Step]) -> Option<Promise> {
+    with_checker(conditions, model, steps, |checker| checker.check().err().map(|violation| violation.promise))
+}
+
+fn lost_core_disk() -> Conditions {
+    Conditions { lost_disks: vec![(0, Duration::ZERO..Duration::MAX)], ..Conditions::default() }
+}
+
+fn broken(steps: &[Step]) -> Option<Promise> {
     broken_under(&Conditions::default(), Model::Set, steps)
 }
 
@@ -48,7 +62,7 @@ fn a_saved_write_must_arrive_and_an_uncertain_one_may() {
 
 #[test]
 fn a_lost_disk_excuses_only_writes_that_it_alone_may_have_had() {
-    let conditions = Conditions { lost_disks: vec![(0, Duration::ZERO..Duration::MAX)], ..Conditions::default() };
+    let conditions = lost_core_disk();
     let lose =
         |source, outcome| broken_under(&conditions, Model::Set, &[(source, Add(0), outcome), (ALL, Read, shows(0))]);
     assert_eq!(lose(CORE, SAVED), None);
@@ -104,4 +118,52 @@ fn refusals_and_repeats_show() {
     assert_eq!(broken(&[(FIELD, Add(0), refused)]), Some(HeldKeysAreServed));
     let twice = Outcome::Read(Shown { elements: 1, repeated: 1 });
     assert_eq!(broken(&[(CORE, Add(0), SAVED), (ALL, Read, twice)]), Some(IncrementsCountOnce));
+}
+
+#[test]
+fn a_reset_takes_what_it_saw_and_stays() {
+    let broken = |steps: &[Step]| broken_under(&Conditions::default(), Model::Counter, steps);
+    let ending = |elements| {
+        broken(&[(CORE, Add(1), SAVED), (CORE, Reset, SAVED), (CORE, Add(2), SAVED), (ALL, Read, shows(elements))])
+    };
+    assert_eq!(ending(0b101), None);
+    assert_eq!(ending(0b111), Some(RemovalsStay));
+    assert_eq!(ending(0b100), Some(SavedWritesSurvive));
+    assert_eq!(ending(0b001), Some(SavedWritesSurvive));
+}
+
+#[test]
+fn every_request_is_answered_and_a_repeat_as_at_first() {
+    assert_eq!(broken(&[(CORE, Add(0), Outcome::Silence)]), Some(RequestsAreAnswered));
+    let repeat = |is_same| [(CORE, Add(0), SAVED), (CORE_AGAIN, Add(0), Outcome::Repeated { is_same })];
+    assert_eq!(broken(&repeat(true)), None);
+    assert_eq!(broken(&repeat(false)), Some(RepeatsGetTheFirstReply));
+    assert_eq!(broken_under(&lost_core_disk(), Model::Counter, &repeat(false)), None);
+}
+
+#[test]
+fn behind_a_backlog_a_strict_read_is_right_and_a_default_one_is_tallied() {
+    let linked = Duration::from_millis(1500);
+    let backlogs = vec![Backlog { linked, watched: linked..Duration::MAX, counted_stale: 0 }];
+    let conditions = Conditions { backlogs, ..Conditions::default() };
+    let check = |reader, outcome| {
+        let steps = [(CORE, Add(0), SAVED), (CORE, Add(1), SAVED), (reader, Read, outcome)];
+        with_checker(&conditions, Model::Set, &steps, |checker| checker.check().map_err(|violation| violation.promise))
+    };
+    let strict = Source::Session { cell: 1, opened: Duration::ZERO, is_strict: true };
+    assert_eq!(check(strict, shows(1)), Ok(vec![]));
+    assert_eq!(check(strict, Outcome::Refused("TRYAGAIN".into())), Ok(vec![]));
+    assert_eq!(check(strict, shows(0)), Err(ReadsAreRightOrCounted));
+    assert_eq!(check(FIELD, shows(0)), Ok(vec![2]));
+}
+
+#[test]
+fn a_transaction_is_whole_where_it_ran_and_in_the_end() {
+    let is_torn = |conditions: &Conditions, writer, reader| {
+        let steps = |elements| [(writer, Add(0), Outcome::Uncertain), (reader, Read, shows(elements))];
+        with_checker(conditions, Model::Debit, &steps(1), |checker| checker.check_pair(&events(&steps(0))).is_err())
+    };
+    let plain = Conditions::default();
+    assert!(is_torn(&plain, FIELD, FIELD_AGAIN) && is_torn(&plain, CORE, ALL));
+    assert!(!is_torn(&plain, CORE, FIELD) && !is_torn(&lost_core_disk(), CORE, ALL));
 }
