@@ -27,6 +27,22 @@ keys costs under 100 keys, or one key if it hits a blob.
 In the log, a bad block with a sound one after it cannot be a torn end, since each block is synced before the next is
 written. The state before it is exactly an old copy of the disk, which the design already handles.
 
+## The last block
+
+A bad block with nothing after it was taken for a torn write, so after `kill -9` one flipped bit silently cost a saved
+write. Only something written after the sync can say that the sync happened.
+
+| option | what it costs | what it misses |
+| --- | --- | --- |
+| Sync a receipt before each reply | a second sync for each commit | nothing |
+| Call every bad last block damage | each loss of power under load stops a dark ship until an operator consents | a block that reads as zeros |
+| A checksum in each sector, since a torn block has only old and new sectors | a new log format | a lost sector or file, and it trusts the disk never to tear a sector |
+| An empty block once the log is quiet | a page and a device write, which a lone client's next commit waits for | a kill before it, and a lost segment |
+| Write `progress` to the page cache before each reply, and sync it once the log is quiet (chosen) | one `pwrite` for each commit | a loss of power within 100 ms, together with damage to that block |
+
+Only the last was built. It also took over the check for a store that opens without its last flush, which had been a
+second path outside the replica, where the simulator could not reach it.
+
 ## Not done
 
 The entries after a damaged log block are given up. They could be replayed for all positions that the lost block did not

@@ -4,7 +4,6 @@ use std::io::{self, IsTerminal};
 use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::time::Duration;
 use std::{panic, process, thread};
 
@@ -13,14 +12,18 @@ use bytesize::ByteSize;
 use cellmesh_server::{Cell, Options};
 use cellmesh_settings::CellFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Tasks end at once, but a thread that waits on standard input or a name server may never.
+/// Tasks end at once, but a thread that waits for a disk may not.
 const TASKS_END_TIME_MAX: Duration = Duration::from_millis(250);
 /// The allocator gives freed pages back only while it is in use, so a cell that has gone idle must prompt it.
 const TIDY_PERIOD: Duration = Duration::from_secs(5);
+/// Room in the blocking pool for the map, Raft's file and a fetch, while links take the rest.
+const SPARE_BLOCKING_THREADS: usize = 3;
 
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
@@ -66,12 +69,29 @@ pub fn run(arguments: Arguments) -> Result<()> {
         memory_bytes: arguments.memory.as_u64(),
         accept_data_loss: arguments.accept_data_loss,
     };
-    // Clients and syncing have threads of their own, so a large machine needs fewer of these, and each costs memory.
-    let workers = threads.min(8).max(threads / 4);
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let runtime = runtime(threads)?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
     runtime.shutdown_timeout(TASKS_END_TIME_MAX);
     result.inspect(|()| tracing::info!("stopped"))
+}
+
+fn runtime(threads: usize) -> io::Result<Runtime> {
+    // Clients and syncing have threads of their own, so a large machine needs fewer workers, and each costs memory.
+    let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.worker_threads(threads.min(8).max(threads / 4));
+    // Unbounded, the pool would grow by two threads for each link that has work.
+    builder.max_blocking_threads(threads + SPARE_BLOCKING_THREADS).enable_all().build()
+}
+
+/// Returns what resolves when standard input ends. Reading it would keep a thread of the runtime's pool for good.
+fn watch_stdin() -> Result<oneshot::Receiver<()>> {
+    let (ended, end) = oneshot::channel();
+    let read = move || {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        drop(ended);
+    };
+    thread::Builder::new().name("stdin".into()).spawn(read).context("cannot start a thread")?;
+    Ok(end)
 }
 
 async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
@@ -79,7 +99,7 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
     let cell = Cell::start(options).await?;
-    let mut stdin_ended = pin!(async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await });
+    let mut stdin_ended = if stop_with_stdin { watch_stdin()? } else { oneshot::channel().1 };
     let mut tidying = tokio::time::interval(TIDY_PERIOD);
     let cause = loop {
         tokio::select! {

@@ -7,12 +7,11 @@ use std::{fs, io};
 use cellmesh_crdt::Actor;
 use cellmesh_replica::{Config, LogDevice, Refusal, Replica, StorageError};
 
+use crate::StoreConfig;
 use crate::rocks::RocksStore;
 use crate::segment_files::{SegmentFiles, sync_folder};
-use crate::{StoreConfig, progress};
 
 const STORE: &str = "store";
-const LOG: &str = "log";
 /// While this file is there, the store is known to be damaged.
 const DAMAGE_FLAG: &str = "store.is-damaged";
 /// The copy that a salvage makes. Once there is no store beside it, it is complete.
@@ -62,24 +61,14 @@ impl Disk {
         store_config: &StoreConfig,
         actor: Actor,
     ) -> Result<Self, StorageError> {
-        let log = Arc::new(SegmentFiles::open(&folder.join(LOG))?);
+        let log = Arc::new(SegmentFiles::open(folder)?);
         let store = Arc::new(RocksStore::open(&folder.join(STORE), store_config)?);
         if !folder.join(BALLAST).exists() && log.has_room() {
             fs::write(folder.join(BALLAST), vec![0; BALLAST_BYTES])?;
         }
         // The new folders' own names must be durable before anything in them counts as saved.
         folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
-        let open = || Replica::open(config.clone(), store.clone(), log.clone(), actor);
-        let mut replica = open()?;
-        if progress::noted(folder) > Some(replica.synced()) {
-            tracing::error!("the data has fallen back to an earlier state; all ranges wait to be refilled");
-            // Else a note in the log could be replayed over the mark.
-            replica.write_back().map_err(|refusal| StorageError::Failed(refusal.to_string()))?;
-            drop(replica);
-            cellmesh_replica::mark_all_damaged(&*store)?;
-            replica = open()?;
-        }
-        progress::note(folder, replica.synced());
+        let replica = Replica::open(config.clone(), store.clone(), log, actor)?;
         Ok(Self { replica: Arc::new(replica), store, folder: folder.to_owned() })
     }
 
@@ -91,11 +80,6 @@ impl Disk {
     /// Has the next [`Disk::open`] salvage the store.
     pub fn flag_damage(&self, cause: &str) -> io::Result<()> {
         flag_damage(&self.folder, cause)
-    }
-
-    /// Notes how far the log has come. Call it after a trim, which may leave no entry that shows it.
-    pub fn note_progress(&self) {
-        progress::note(&self.folder, self.replica.synced());
     }
 
     /// Gives back the space of dropped ranges and of deleted large keys. It blocks.

@@ -63,6 +63,8 @@ fn database(config: &StoreConfig) -> Options {
     // A flush that syncs as it goes does not stall the log's syncs with one large one at its end.
     options.set_bytes_per_sync(MIB as u64);
     options.set_max_open_files(512);
+    // The default starts sixteen threads for each table, and aborts the process if it cannot.
+    options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);
     // An idle cell stays small and quiet.
     options.set_manifest_preallocation_size(64 * KIB);

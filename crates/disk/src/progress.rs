@@ -1,26 +1,62 @@
-//! A small file with a place that the log has reached, which shows when the store has fallen back to an earlier state.
+//! A small file with the place up to which the log was synced. Data that opens at an earlier one has lost saved writes.
 //!
-//! RocksDB takes a manifest whose last record is damaged for one that a crash tore, and opens without that flush. If
-//! the log has no entry left, nothing else would tell.
+//! Nothing else tells a damaged last block of the log from one that a crash tore. Nor does anything else show that
+//! RocksDB has taken a damaged last record of its manifest for a torn one, and has opened without that flush.
 
-use std::fs;
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use cellmesh_replica::Lsn;
+use cellmesh_replica::{Lsn, StorageError};
+use xxhash_rust::xxh3::xxh3_64;
 
 const FILE: &str = "progress";
+const FORMAT_VERSION: u8 = 2;
 
-/// Any earlier place, or none, is also true. So the file needs no sync, and a failed write only leaves a warning.
-pub(crate) fn note(folder: &Path, synced: Lsn) {
-    if let Err(error) = fs::write(folder.join(FILE), [synced.0, !synced.0].map(u64::to_le_bytes).as_flattened()) {
-        tracing::warn!(%error, "cannot note how far the log has come");
+pub(crate) struct Progress {
+    file: File,
+    /// What the file said when it was opened, if it was whole.
+    pub found: Option<Lsn>,
+}
+
+impl Progress {
+    pub fn open(folder: &Path) -> Result<Self, StorageError> {
+        let mut file =
+            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(folder.join(FILE))?;
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let found = decode(&bytes)?;
+        if found.is_none() {
+            file.set_len(0)?;
+        }
+        Ok(Self { file, found })
+    }
+
+    /// Overwrites the file in the page cache, which outlives the process.
+    pub fn note(&self, synced: Lsn) -> io::Result<()> {
+        let mut bytes = [FORMAT_VERSION; 17];
+        bytes[1..9].copy_from_slice(&synced.0.to_le_bytes());
+        let checksum = xxh3_64(&bytes[..9]);
+        bytes[9..].copy_from_slice(&checksum.to_le_bytes());
+        self.file.write_all_at(&bytes, 0)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
     }
 }
 
-/// The place that was last noted, if the file is whole.
-pub(crate) fn noted(folder: &Path) -> Option<Lsn> {
-    let bytes = fs::read(folder.join(FILE)).ok()?;
-    let ([place, inverted], []) = bytes.as_chunks() else { return None };
-    let place = u64::from_le_bytes(*place);
-    (place == !u64::from_le_bytes(*inverted)).then_some(Lsn(place))
+fn decode(bytes: &[u8]) -> Result<Option<Lsn>, StorageError> {
+    let Some((content, check)) = bytes.split_last_chunk() else { return Ok(None) };
+    let check = u64::from_le_bytes(*check);
+    let place = |bytes: &[u8]| bytes.try_into().ok().map(u64::from_le_bytes).map(Lsn);
+    match content {
+        [FORMAT_VERSION, rest @ ..] if xxh3_64(content) == check => Ok(place(rest)),
+        [found, ..] if xxh3_64(content) == check => {
+            Err(StorageError::Format { what: "progress file", found: *found, supported: FORMAT_VERSION })
+        }
+        // Version 1 is the place and its complement.
+        _ => Ok(place(content).filter(|place| place.0 == !check)),
+    }
 }

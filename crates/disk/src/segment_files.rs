@@ -5,9 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cellmesh_replica::{LogDevice, StorageError};
+use cellmesh_replica::{LogDevice, Lsn, StorageError};
 use parking_lot::Mutex;
 
+use crate::progress::Progress;
+
+const FOLDER: &str = "log";
 const EXTENSION: &str = "segment";
 /// A write of whole pages never has to read one first, and never rewrites a block that is already synced.
 const PAGE_BYTES: usize = 4096;
@@ -24,6 +27,7 @@ pub(crate) struct SegmentFiles {
     folder: PathBuf,
     /// The segment that was last written.
     open: Mutex<Option<(u64, Writer)>>,
+    progress: Progress,
 }
 
 /// A segment that is open for writing, past the page cache where the file system allows it.
@@ -60,10 +64,11 @@ pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
 }
 
 impl SegmentFiles {
-    /// Uses this folder, which is made if it is missing.
-    pub fn open(folder: &Path) -> io::Result<Self> {
-        fs::create_dir_all(folder)?;
-        Ok(Self { folder: folder.to_owned(), open: Mutex::default() })
+    /// Opens the log in this data folder, or makes an empty one.
+    pub fn open(data_folder: &Path) -> Result<Self, StorageError> {
+        let folder = data_folder.join(FOLDER);
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder, open: Mutex::default(), progress: Progress::open(data_folder)? })
     }
 
     fn path(&self, segment: u64) -> PathBuf {
@@ -131,6 +136,22 @@ impl LogDevice for SegmentFiles {
 
     fn sync(&self, segment: u64) -> Result<(), StorageError> {
         Ok(self.with_writer(segment, |writer| writer.file.sync_data())?)
+    }
+
+    fn progress(&self) -> Option<Lsn> {
+        self.progress.found
+    }
+
+    fn note_progress(&self, synced: Lsn) {
+        if let Err(error) = self.progress.note(synced) {
+            tracing::debug!(%error, "cannot note how far the log has come");
+        }
+    }
+
+    fn sync_progress(&self) {
+        if let Err(error) = self.progress.sync() {
+            tracing::warn!(%error, "cannot save how far the log has come");
+        }
     }
 
     fn has_room(&self) -> bool {

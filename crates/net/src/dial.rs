@@ -3,11 +3,14 @@
 //! Attempts overlap. One that went into a silently cut link may hang for a long time, and so may a good one on a slow
 //! link; rather than guess which is which, a new attempt starts every second or so while the older ones go on.
 
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -69,7 +72,7 @@ pub(crate) async fn dial(network: &Arc<Shared>, peer: &CellId, backoff: &mut Bac
 
 async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
     let address = network.address_of(&peer).ok_or_else(|| NetError::Refused("it has no address to dial".into()))?;
-    let socket = Socket::new(TcpStream::connect(&address).await?, network.traffic.clone())?;
+    let socket = Socket::new(TcpStream::connect(&resolve(&address).await?[..]).await?, network.traffic.clone())?;
     let started = Instant::now();
     let (stream, identity) = network.tls().connect(socket).await?;
     if identity.name != peer {
@@ -77,4 +80,16 @@ async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError
     }
     network.admit(&identity).map_err(NetError::Refused)?;
     Ok(Secured { stream, peer: identity, round_trip: started.elapsed() })
+}
+
+/// A name server that is out of reach holds a lookup for many seconds, which the runtime's few blocking threads cannot spare.
+async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(address) = address.parse() {
+        return Ok(vec![address]);
+    }
+    let (name, (found, result)) = (address.to_owned(), oneshot::channel());
+    std::thread::Builder::new()
+        .name("resolve".into())
+        .spawn(move || found.send(name.to_socket_addrs().map(Vec::from_iter)))?;
+    result.await.map_err(io::Error::other)?
 }

@@ -42,15 +42,17 @@ pub struct Config {
 impl Config {
     /// Limits that keep the replica's own memory within this budget.
     pub fn for_memory(bytes: usize) -> Self {
+        // Each commit takes a page of log however little it holds, so a small cell's log would be most of its disk.
+        let log_trim_bytes = (bytes / 2).clamp(6 * MIB, 192 * MIB);
         Self {
             shards: 1024,
             cache_bytes: bytes / 16 * 9,
             unwritten_bytes_max: (bytes / 8).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             history_bytes: (bytes / 8).min(256 * MIB),
-            log_trim_bytes: 192 * MIB,
-            segment_bytes_min: MIB,
-            segment_bytes_max: 32 * MIB,
+            log_trim_bytes,
+            segment_bytes_min: 256 * KIB,
+            segment_bytes_max: log_trim_bytes / 6,
             units_per_row_max: 32,
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Actor, Blob};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Config, LogDevice, Replica, RowVisitor, Rows, StorageError, Store, Table};
+use crate::{Batch, Config, LogDevice, Lsn, Replica, RowVisitor, Rows, StorageError, Store, Table};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -45,6 +45,8 @@ struct State {
     tables: Tables,
     flushed: Tables,
     segments: BTreeMap<u64, Segment>,
+    progress: Option<Lsn>,
+    synced_progress: Option<Lsn>,
     fault: Fault,
 }
 
@@ -89,6 +91,10 @@ impl MemoryDisk {
                 }
             }
         }
+        if one_in(2) {
+            state.progress = state.synced_progress;
+        }
+        state.synced_progress = state.progress;
     }
 
     /// Flips one bit of the log. `offset` counts through the written bytes of all segments, and wraps around.
@@ -228,6 +234,19 @@ impl LogDevice for MemoryDisk {
         let found = state.segments.get_mut(&segment).ok_or_else(|| missing(segment))?;
         found.unsynced.drain(..).for_each(|(offset, bytes)| overwrite(&mut found.durable, offset, &bytes));
         Ok(())
+    }
+
+    fn progress(&self) -> Option<Lsn> {
+        self.0.lock().progress
+    }
+
+    fn note_progress(&self, synced: Lsn) {
+        self.0.lock().progress = Some(synced);
+    }
+
+    fn sync_progress(&self) {
+        let state = &mut *self.0.lock();
+        state.synced_progress = state.progress;
     }
 
     fn has_room(&self) -> bool {

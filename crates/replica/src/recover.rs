@@ -31,6 +31,9 @@ impl Replica {
         let mut replay = Replay { replica: &replica, lsn, rises: BTreeMap::new(), unneeded: Vec::new() };
         replay.run(listed)?;
         let lsn = replay.lsn;
+        // After damage the place has gone back, and the next start must not take that for new damage.
+        replica.segments.device.note_progress(lsn);
+        replica.sync_progress();
 
         replica.synced.store(lsn.0, Ordering::Release);
         replica.lock_tail().resume_after(lsn);
@@ -69,6 +72,10 @@ impl Replay<'_> {
             if !self.segment(number, bytes)? {
                 return self.give_up_the_rest();
             }
+        }
+        if self.replica.segments.device.progress() > Some(self.lsn) {
+            probe!("the log ends before a place that was synced");
+            return self.give_up_the_rest();
         }
         self.raise_knowledge();
         let Replica { segments, config, .. } = self.replica;

@@ -90,6 +90,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Makes the note of how far the log is synced outlive a loss of power. Call it when the log has gone quiet.
+    ///
+    /// While commits follow each other, each block shows that the one before it was synced.
+    pub fn sync_progress(&self) {
+        self.segments.device.sync_progress();
+    }
+
     /// Whether the log has grown enough for [`Replica::trim_log`].
     pub fn is_trim_due(&self) -> bool {
         self.segments.closed_bytes() > self.config.log_trim_bytes
@@ -115,6 +122,8 @@ impl Replica {
         let _trimming = self.trimming.lock();
         self.write_back()?;
         let lsn = self.stored.lock().lsn;
+        // A trim may leave no block that shows how far the store has come.
+        self.sync_progress();
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
         self.relieve(self.tail.lock());

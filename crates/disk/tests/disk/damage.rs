@@ -105,7 +105,6 @@ fn a_store_that_opens_without_its_last_flush_is_not_served() {
     let disk = open(folder.path(), 1);
     write(disk.replica(), 0..STORED);
     disk.replica().shrink_log().expect("the log shrinks");
-    disk.note_progress();
     drop(disk);
     let store_files = files(&folder.path().join("store"));
     let manifest = store_files.iter().find(|file| file.to_string_lossy().contains("MANIFEST")).expect("there is one");
@@ -119,4 +118,23 @@ fn a_store_that_opens_without_its_last_flush_is_not_served() {
     disk.replica().settle().expect("the log syncs");
     drop(disk);
     assert!(open(folder.path(), 3).replica().damaged().is_empty());
+}
+
+#[test]
+fn a_killed_cell_notices_that_its_last_block_is_gone() {
+    let (folder, killed) = (tempfile::tempdir().expect("a folder"), tempfile::tempdir().expect("a folder"));
+    let disk = open(folder.path(), 1);
+    write(disk.replica(), 1..2);
+    write(disk.replica(), 2..3);
+    copy(folder.path(), killed.path());
+    for segment in files(&killed.path().join("log")) {
+        let mut bytes = fs::read(&segment).expect("the segment is read");
+        let last_used = bytes.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        bytes[last_used / 4096 * 4096..].fill(0);
+        fs::write(segment, bytes).expect("the segment is written");
+    }
+
+    let disk = open(killed.path(), 2);
+    assert_eq!([1, 2].map(|index| read(disk.replica(), index)), [Ok(Some(value(1))), Ok(None)]);
+    assert_eq!(disk.replica().damaged(), Spans::from_iter([RING.clone()]));
 }

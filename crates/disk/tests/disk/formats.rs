@@ -7,7 +7,9 @@ use std::path::Path;
 use std::process::Command;
 
 use cellmesh_crdt::{Actor, Border, Dot, Frame, Key, KeyDelta, Now, Part, Position, RING, Unit, Vector, Version};
-use cellmesh_replica::{Access, Note, Replica, Source};
+use cellmesh_disk::Disk;
+use cellmesh_replica::{Access, Note, Replica, Source, StorageError};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::{EVERYWHERE, copy, open, read, value, write};
 
@@ -101,4 +103,25 @@ fn version_1_opens_whole() {
     assert_eq!((replica.latest(&RING).0, replica.damaged().is_empty()), (expected, true));
     replica.write_back().unwrap();
     assert_eq!(replica.scan_keys(EVERYWHERE, 100).unwrap().keys.len(), 42);
+}
+
+#[test]
+fn the_progress_file_is_read_in_both_versions_and_a_later_one_is_refused() {
+    let is_behind = |progress: &[u8]| {
+        let folder = tempfile::tempdir().unwrap();
+        tar(["-xzf", ARCHIVE], folder.path(), &[]);
+        std::fs::write(folder.path().join("progress"), progress).unwrap();
+        let disk = Disk::open(folder.path(), &Default::default(), &Default::default(), Actor(2));
+        disk.map(|disk| !disk.replica().damaged().is_empty())
+    };
+    let versioned = |version: u8, place: u64| {
+        let content = [&[version][..], &place.to_le_bytes()].concat();
+        [&content[..], &xxh3_64(&content).to_le_bytes()].concat()
+    };
+    for (place, expected) in [(2, false), (1000_u64, true)] {
+        assert_eq!(is_behind([place, !place].map(u64::to_le_bytes).as_flattened()), Ok(expected));
+        assert_eq!(is_behind(&versioned(2, place)), Ok(expected));
+    }
+    assert_eq!(is_behind(&versioned(2, 1000)[1..]), Ok(false));
+    assert!(matches!(is_behind(&versioned(3, 2)), Err(StorageError::Format { found: 3, .. })));
 }

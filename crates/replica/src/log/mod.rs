@@ -15,7 +15,7 @@ use crate::StorageError;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
 
-/// Numbered files for the log. Only [`LogDevice::write`] is not durable when it returns.
+/// Numbered files for the log. Only [`LogDevice::write`] and [`LogDevice::note_progress`] are not durable when they return.
 pub trait LogDevice: Send + Sync {
     /// The numbers and sizes of all segments, in any order.
     fn list(&self) -> Result<Vec<(u64, usize)>, StorageError>;
@@ -40,6 +40,17 @@ pub trait LogDevice: Send + Sync {
 
     /// Makes all writes to a segment durable.
     fn sync(&self, segment: u64) -> Result<(), StorageError>;
+
+    /// The place that an earlier run last noted, if that has survived.
+    fn progress(&self) -> Option<Lsn>;
+
+    /// Notes, apart from the segments, that the log is synced up to here. The note outlives the process.
+    ///
+    /// Any earlier place is true as well, so a failure is no error.
+    fn note_progress(&self, synced: Lsn);
+
+    /// Makes that note outlive a loss of power.
+    fn sync_progress(&self);
 
     /// Whether the disk has room to finish the writes that are under way and take more.
     fn has_room(&self) -> bool;

@@ -94,6 +94,7 @@ impl Segments {
         self.device.write(segment.number, *offset, block.seal(segment.number, *offset, alignment_bytes))?;
         // After a failed sync the kernel may have dropped the pages, so that a second sync would pass without them.
         self.device.sync(segment.number).map_err(|error| StorageError::Failed(format!("the log's sync: {error}")))?;
+        self.device.note_progress(block.last);
         *offset += bytes;
         (segment.bytes, segment.last) = (segment.bytes.max(*offset), block.last);
         Ok(overflows)

@@ -1,6 +1,6 @@
 //! Torn writes, full and failing disks, and damage.
 
-use cellmesh_crdt::{Actor, Border, Position, RING};
+use cellmesh_crdt::{Actor, Border, Position, RING, Spans};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Refusal, StorageError};
 
@@ -87,6 +87,30 @@ fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
         }
     }
     assert!(reported > 1000, "only {reported} flips hit a block");
+}
+
+#[test]
+fn damage_to_the_last_block_is_not_taken_for_a_torn_write() {
+    for (offset, loses_power) in (512..512 + 300).step_by(3).flat_map(|offset| [(offset, false), (offset, true)]) {
+        let mut cell = Cell::new(1);
+        for key in ["first", "last"] {
+            cell.put(key, "", &"v".repeat(300));
+            cell.write_log().unwrap();
+        }
+        if loses_power {
+            cell.sync_progress();
+            cell.disk.crash(offset as u64);
+        }
+        cell.disk.damage_log(offset);
+        cell = Cell::open(cell.disk.clone(), tiny(), 2);
+        assert_eq!(["first", "last"].map(|key| cell.show(key).len()), [1, 0]);
+        assert_eq!(cell.damaged(), Spans::from_iter([RING.clone()]), "offset {offset}");
+
+        cell.mark_refilled(&RING).unwrap();
+        cell.write_log().unwrap();
+        cell.crash(offset as u64, 3);
+        assert!(cell.damaged().is_empty(), "the same damage was found twice");
+    }
 }
 
 #[test]

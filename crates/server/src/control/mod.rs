@@ -46,26 +46,30 @@ impl Control {
         remove_checkpoint(&folder.data_path().join(CHECKPOINT_FOLDER))?;
         let listener =
             UnixListener::bind_addr(&protocol::address(folder)?).context("cannot open the control socket")?;
+        listener.set_nonblocking(true)?;
         let (folder, storage) = (folder.clone(), storage.clone());
         let control =
             Arc::new(Self { folder, storage, view, clock, runtime: Handle::current(), turn: Mutex::default() });
-        std::thread::Builder::new().name("control".into()).spawn(move || control.accept_all(&listener))?;
+        tokio::spawn(control.accept_all(listener.try_into()?));
         Ok(())
     }
 
-    fn accept_all(self: Arc<Self>, listener: &UnixListener) {
+    async fn accept_all(self: Arc<Self>, listener: tokio::net::UnixListener) {
         loop {
-            match listener.accept().map_err(Into::into).and_then(|(stream, _)| Channel::accept(stream)) {
-                Ok(channel) => {
-                    let control = self.clone();
-                    std::thread::spawn(move || control.answer(channel));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "refused a control connection");
-                    std::thread::sleep(crate::listen::PAUSE_AFTER_ACCEPT_ERROR);
-                }
+            if let Err(error) = self.clone().admit_next(&listener).await {
+                tracing::warn!(%error, "refused a control connection");
+                tokio::time::sleep(crate::listen::PAUSE_AFTER_ACCEPT_ERROR).await;
             }
         }
+    }
+
+    /// A request may take hours, so it gets a thread outside the runtime's small pool.
+    async fn admit_next(self: Arc<Self>, listener: &tokio::net::UnixListener) -> Result<()> {
+        let stream = listener.accept().await?.0.into_std()?;
+        stream.set_nonblocking(false)?;
+        let channel = Channel::accept(stream)?;
+        std::thread::Builder::new().name("control".into()).spawn(move || self.answer(channel))?;
+        Ok(())
     }
 
     fn answer(&self, mut channel: Channel) {

@@ -1,0 +1,138 @@
+//! Drives the replica: opens it, runs its steps, and tells the other drivers what they wait for.
+
+mod bell;
+mod chore;
+mod steps;
+
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use cellmesh_crdt::{Actor, CellId};
+use cellmesh_disk::{Disk, StoreConfig};
+use cellmesh_replica::{Config, Lsn, Refusal, Replica, StorageError};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+
+use self::chore::Chore;
+use self::steps::{Bells, Rare};
+
+/// What a busy cell takes whatever its caches hold: its code, and its threads' stacks, heaps and buffers.
+const FIXED_MEMORY_BYTES: u64 = 128 << 20;
+
+type SyncListener = Box<dyn Fn() + Send + Sync>;
+
+struct Shared {
+    replica: Arc<Replica>,
+    disk: Disk,
+    memory_bytes: usize,
+    bells: Bells,
+    chores: [Chore; Rare::ALL.len()],
+    synced: watch::Sender<Lsn>,
+    published: watch::Sender<()>,
+    writable: watch::Sender<()>,
+    sync_listeners: RwLock<Vec<SyncListener>>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+/// A replica on its disk, with the threads that keep it going.
+#[derive(Clone)]
+pub struct Storage(Arc<Shared>);
+
+impl Storage {
+    /// Opens the data folder, replays its log, and starts the threads. It blocks until the replica is ready.
+    pub fn start(folder: &Path, cell: &CellId, memory_bytes: u64, threads: usize) -> Result<Self> {
+        let started = Instant::now();
+        // The last third of the rest is for connections, links and the allocator's slack.
+        let memory_bytes = usize::try_from(memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2))?;
+        let config = Config::for_memory(memory_bytes / 2);
+        let store_config = StoreConfig { memory_bytes: memory_bytes / 6, background_jobs: (threads / 2).clamp(2, 8) };
+        let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
+            .with_context(|| format!("cannot open the data in {}", folder.display()))?;
+        let replica = disk.replica().clone();
+        if !replica.damaged().is_empty() {
+            tracing::warn!(spans = ?replica.damaged(), "damage took data here; it is served again once it is refilled");
+        }
+        tracing::info!(lsn = replica.synced().0, took = ?started.elapsed(), "opened the data");
+
+        let shared = Arc::new(Shared {
+            synced: watch::Sender::new(replica.synced()),
+            replica,
+            disk,
+            memory_bytes,
+            bells: Bells::default(),
+            chores: Default::default(),
+            published: watch::Sender::default(),
+            writable: watch::Sender::default(),
+            sync_listeners: RwLock::default(),
+            threads: Mutex::default(),
+        });
+        let observer = Arc::downgrade(&shared);
+        shared.replica.observe(move |event| Weak::upgrade(&observer).iter().for_each(|shared| shared.handle(event)));
+        // A full disk is known before the first write comes.
+        let _ = shared.replica.prepare_log();
+        shared.start_threads()?;
+        Ok(Self(shared))
+    }
+
+    /// The cell's data.
+    pub fn replica(&self) -> &Arc<Replica> {
+        &self.0.replica
+    }
+
+    /// Waits until the log is on disk up to this place. After an error it is unknown whether it is.
+    pub async fn synced(&self, lsn: Lsn) -> Result<(), Refusal> {
+        let replica = self.replica();
+        let stopped = || replica.health().err().filter(|refusal| matches!(refusal, Refusal::Stopped(_)));
+        if replica.synced() < lsn {
+            drop(self.0.synced.subscribe().wait_for(|synced| *synced >= lsn || stopped().is_some()).await);
+        }
+        stopped().filter(|_| replica.synced() < lsn).map_or(Ok(()), Err)
+    }
+
+    /// Waits until a write would no longer be refused as [`Refusal::Busy`].
+    pub async fn relieved(&self) {
+        drop(self.0.writable.subscribe().wait_for(|()| self.replica().check_writable() != Err(Refusal::Busy)).await);
+    }
+
+    /// Waits until damage is found, and then marks the folder so that the next start salvages it.
+    pub async fn found_damage(&self) -> Result<()> {
+        let mut changes = self.0.writable.subscribe();
+        loop {
+            if let Err(Refusal::Stopped(StorageError::Damaged(cause))) = self.replica().health() {
+                return self.0.disk.flag_damage(&cause).context("cannot mark the data as damaged");
+            }
+            changes.changed().await?;
+        }
+    }
+
+    /// Changes whenever more of the log is on disk, and when the disk fails.
+    pub fn watch_synced(&self) -> watch::Receiver<Lsn> {
+        self.0.synced.subscribe()
+    }
+
+    /// Changes whenever there is more history or published knowledge.
+    pub fn watch_published(&self) -> watch::Receiver<()> {
+        self.0.published.subscribe()
+    }
+
+    /// Calls the listener whenever more of the log is on disk, writes are let in again, or the disk's health changes.
+    ///
+    /// The next commit waits for it, so it must only wake others.
+    pub fn listen(&self, listener: impl Fn() + Send + Sync + 'static) {
+        self.0.sync_listeners.write().push(Box::new(listener));
+    }
+
+    /// Writes a data folder with all that was saved before the call, while the cell goes on. It blocks.
+    pub fn checkpoint(&self, folder: &Path) -> Result<()> {
+        Ok(self.0.disk.checkpoint(folder)?)
+    }
+
+    /// Ends the threads and flushes the store, so that the next start has no log to replay. It blocks.
+    pub fn stop(&self) -> Result<()> {
+        self.0.end_threads()?;
+        Ok(self.replica().shrink_log()?)
+    }
+}

@@ -1,0 +1,188 @@
+//! When each of the replica's steps runs, and on which thread.
+//!
+//! The steps' errors are dropped here: the replica keeps them as its health, and reports each change of that.
+
+use std::sync::Arc;
+use std::thread::Builder;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use cellmesh_replica::{Event, Refusal};
+
+use super::Shared;
+use super::bell::Bell;
+use crate::allow_huge_pages;
+
+/// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
+const HUGE_PAGES_CACHE_BYTES: usize = 8 << 20;
+const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 << 20;
+/// The time between two publications, within which writes share their records. It grows with what a publication
+/// costs, which is mostly a record for each stretch of knowledge that a write has raised.
+const PUBLISH_GAP_MIN: Duration = Duration::from_millis(2);
+const PUBLISH_GAP_MAX: Duration = Duration::from_millis(20);
+/// How long a change may stay out of the store. A key that changes again meanwhile is written once.
+const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
+/// How long after the last write-back the log is trimmed and its spare space given back.
+const QUIET_TIME: Duration = Duration::from_secs(5);
+/// How long after a write the cell raises its own entry over all that it serves.
+const RAISE_DELAY: Duration = Duration::from_secs(60);
+/// How often a full disk is tried again.
+const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
+
+/// How long after the last commit the note of it is synced. No reply waits for that.
+const PROGRESS_SYNC_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Bells {
+    log: Bell,
+    publish: Bell,
+    changed: Bell,
+    write_back_due: Bell,
+}
+
+/// A thread's name and its loop, which ends when its bell is closed.
+type Thread = (&'static str, fn(&Arc<Shared>) -> Option<()>);
+
+const THREADS: [Thread; 3] =
+    [("log", |shared| shared.write_log()), ("publish", |shared| shared.publish()), ("write-back", Shared::write_back)];
+
+/// The steps that are chores.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Rare {
+    Spare,
+    Trim,
+    Reclaim,
+}
+
+impl Rare {
+    pub const ALL: [Self; 3] = [Self::Spare, Self::Trim, Self::Reclaim];
+}
+
+impl Shared {
+    pub(super) fn start_threads(self: &Arc<Self>) -> Result<()> {
+        self.bells.changed.ring();
+        for (name, run) in THREADS {
+            let own = self.clone();
+            let thread = Builder::new().name(name.into()).spawn(move || _ = run(&own));
+            self.threads.lock().push(thread.context("cannot start a thread")?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn end_threads(&self) -> Result<()> {
+        let Bells { log, publish, changed, write_back_due } = &self.bells;
+        [log, publish, changed, write_back_due].into_iter().for_each(Bell::close);
+        let chores = self.chores.each_ref().map(|chore| chore.close());
+        let mut threads = std::mem::take(&mut *self.threads.lock()).into_iter().chain(chores.into_iter().flatten());
+        threads.try_for_each(|thread| thread.join().map_err(|_| anyhow!("a storage thread panicked")))
+    }
+
+    pub(super) fn handle(self: &Arc<Self>, event: Event) {
+        match event {
+            Event::LogPending => self.bells.log.ring(),
+            Event::Synced(lsn) => {
+                self.tell_listeners();
+                self.synced.send_replace(lsn);
+                self.bells.publish.ring();
+            }
+            Event::Published => self.published.send_replace(()),
+            Event::Changed => self.bells.changed.ring(),
+            Event::WriteBackDue => self.bells.write_back_due.ring(),
+            Event::SpareNeeded => self.request(Rare::Spare),
+            Event::TrimDue => self.request(Rare::Trim),
+            Event::Relieved => {
+                self.tell_listeners();
+                self.writable.send_replace(());
+            }
+            Event::HealthChanged => {
+                match self.replica.health() {
+                    Ok(()) => tracing::info!("the disk has room again"),
+                    Err(refusal) => tracing::error!("{refusal}"),
+                }
+                self.tell_listeners();
+                self.synced.send_modify(|_| ());
+                self.writable.send_replace(());
+                [&self.bells.log, &self.bells.changed, &self.bells.write_back_due].into_iter().for_each(Bell::ring);
+            }
+        }
+    }
+
+    fn tell_listeners(&self) {
+        self.sync_listeners.read().iter().for_each(|listener| listener());
+    }
+
+    fn write_log(&self) -> Option<()> {
+        let mut noted = self.replica.synced();
+        loop {
+            let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
+            let synced = self.replica.synced();
+            let timeout = is_full.then_some(FULL_DISK_RETRY).or((synced > noted).then_some(PROGRESS_SYNC_DELAY));
+            if !self.bells.log.wait(timeout)? && synced > noted {
+                self.replica.sync_progress();
+                noted = synced;
+            }
+        }
+    }
+
+    fn publish(&self) -> Option<()> {
+        let mut awaits_huge_pages = self.memory_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN;
+        loop {
+            self.bells.publish.wait(None)?;
+            let started = Instant::now();
+            self.replica.publish();
+            if awaits_huge_pages && self.replica.cache_bytes() >= HUGE_PAGES_CACHE_BYTES {
+                awaits_huge_pages = false;
+                allow_huge_pages(true);
+            }
+            std::thread::sleep((started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX));
+        }
+    }
+
+    fn write_back(self: &Arc<Self>) -> Option<()> {
+        let [mut raise_at, mut quiet_at, mut retry_at] = [None::<Instant>; 3];
+        let has_come = |at: &mut Option<Instant>| at.take_if(|at| *at <= Instant::now()).is_some();
+        loop {
+            let wake_at = [raise_at, quiet_at, retry_at].into_iter().flatten().min();
+            if self.bells.changed.wait(wake_at.map(|at| at.saturating_duration_since(Instant::now())))? {
+                raise_at.get_or_insert(Instant::now() + RAISE_DELAY);
+                self.bells.write_back_due.wait(Some(WRITE_BACK_DELAY))?;
+                let _ = self.replica.write_back();
+                quiet_at = Some(Instant::now() + QUIET_TIME);
+                if self.replica.is_trim_due() {
+                    self.request(Rare::Trim);
+                }
+            }
+            if has_come(&mut raise_at) {
+                let _ = self.replica.raise_own_entry();
+            }
+            if has_come(&mut quiet_at) {
+                let _ = self.replica.shrink_log();
+                self.request(Rare::Reclaim);
+            }
+            retry_at = (self.replica.prepare_log() == Err(Refusal::DiskFull)).then(|| Instant::now() + FULL_DISK_RETRY);
+            Rare::ALL.into_iter().filter(|step| self.chores[*step as usize].adopt()).for_each(|step| self.run(step));
+        }
+    }
+
+    /// If the system has no thread to give, the step runs after the next write-back, on its thread.
+    fn request(self: &Arc<Self>, step: Rare) {
+        let own = self.clone();
+        let spawn = || Builder::new().name(format!("{step:?}").to_lowercase()).spawn(move || own.run(step));
+        if let Err(error) = self.chores[step as usize].request(spawn) {
+            tracing::debug!(%error, ?step, "cannot start a thread");
+            self.bells.changed.ring();
+        }
+    }
+
+    fn run(self: &Arc<Self>, step: Rare) {
+        self.chores[step as usize].work_off(|| match step {
+            Rare::Spare => _ = self.replica.prepare_log(),
+            Rare::Trim if self.replica.is_trim_due() => {
+                let _ = self.replica.trim_log();
+                self.request(Rare::Reclaim);
+            }
+            Rare::Trim => {}
+            Rare::Reclaim => self.disk.reclaim(),
+        });
+    }
+}
