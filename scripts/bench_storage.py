@@ -1,6 +1,6 @@
 """Measures what a cell's storage costs: memory, disk, restart time, and latency on data far larger than memory.
 
-Run it as `PYTHONPATH=examples python3 scripts/bench_storage.py idle`, or with `memory`, `space`, `restart` or `large`.
+Run it as `PYTHONPATH=examples python3 scripts/bench_storage.py memory`, or with `space`, `restart` or `large`.
 Each cell gets four cores and the load gets the rest. `restart` needs 15 GB of disk, and `large` 60 GB.
 """
 
@@ -42,13 +42,37 @@ class Cell:
         self.process.kill()
         self.process.wait()
 
+    def crash(self, is_cold: bool) -> float:
+        """Kills the cell and starts it again. Returns how many seconds the start took."""
+        self.kill()
+        for path in (self.folder / "data").rglob("*") if is_cold else []:
+            if path.is_file():
+                with path.open("rb") as file:
+                    os.fsync(file)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        started = time.monotonic()
+        self.start()
+        self.wait_until_serving()
+        return time.monotonic() - started
+
+    def wait_until_quiet(self) -> None:
+        """Waits for the flush that follows the last write, and for the compactions after that."""
+        before = -1.0
+        while (now := self.cpu_seconds()) - before > 0.2:
+            before = now
+            time.sleep(8)
+
+    def written_bytes(self) -> int:
+        lines = Path(f"/proc/{self.process.pid}/io").read_text().splitlines()
+        return next(int(line.split()[1]) for line in lines if line.startswith("write_bytes"))
+
     def memory_mib(self, field: str) -> int:
         lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith(field)) >> 10
 
     def cpu_seconds(self) -> float:
-        threads = Path(f"/proc/{self.process.pid}/task").glob("*/schedstat")
-        return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+        user, system = Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15]
+        return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
     def disk_mib(self, part: str = "") -> int:
         usage = subprocess.run(["du", "-sk", self.folder / "data" / part], capture_output=True, text=True)
@@ -56,16 +80,21 @@ class Cell:
 
 
 @contextlib.contextmanager
-def cluster(count: int, memory: str) -> Iterator[list[Cell]]:
+def cluster(count: int, memory: str, has_ship: bool = False) -> Iterator[list[Cell]]:
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
         ports = [free_ports(1)[0] for _ in range(count)]
         entry = '[[cell]]\nname = "c{}"\ntier = "core"\npeer = "127.0.0.1:{}"\nclient = "127.0.0.1:{}"\n'
         file = Path(folder, "cluster.toml")
-        file.write_text("".join(entry.format(index, free_ports(1)[0], port) for index, port in enumerate(ports)))
+        text = "".join(entry.format(index, free_ports(1)[0], port) for index, port in enumerate(ports))
+        names = [f"c{index}" for index in range(count)]
+        if has_ship:
+            names, ports = [*names, "ship"], [*ports, *free_ports(1)]
+            text += f'[[cell]]\nname = "ship"\ntier = "field"\nclient = "127.0.0.1:{ports[-1]}"\nholds = ["16383-16383"]\n'
+        file.write_text(text)
         subprocess.check_output([PROGRAM, "provision", file, "--out", folder])
         cells = []
-        for index, port in enumerate(ports):
-            cells.append(Cell(Path(folder, f"c{index}"), port, CPUS[index * CORES :][:CORES], memory))
+        for index, (name, port) in enumerate(zip(names, ports, strict=True)):
+            cells.append(Cell(Path(folder, name), port, CPUS[index * CORES :][:CORES], memory))
             stack.callback(cells[-1].kill)
         for cell in cells:
             cell.wait_until_serving()
@@ -84,18 +113,6 @@ def send_all(cell: Cell, commands: Iterator[bytes]) -> None:
             link.sendall(b"\r\n".join([*batch, b""]))
             if refusals := [reply for _ in batch if (reply := replies.readline()).startswith(b"-")]:
                 raise SystemExit(refusals[0])
-
-
-def idle(_: argparse.Namespace) -> None:
-    with cluster(3, "1GiB") as cells:
-        time.sleep(15)
-        before = [cell.cpu_seconds() for cell in cells]
-        time.sleep(20)
-        for cell, earlier in zip(cells, before, strict=True):
-            share = (cell.cpu_seconds() - earlier) / 20
-            print(
-                f"idle: {cell.memory_mib('VmRSS')} MiB of memory, {cell.disk_mib()} MiB of disk, {share:.2%} of a core"
-            )
 
 
 def memory(options: argparse.Namespace) -> None:
@@ -130,19 +147,17 @@ def restart(options: argparse.Namespace) -> None:
             for size in ["4KiB", "256B"]:
                 sizes = ["--value-size", size, "--keys", 10**7, "--skew", 0, "--pipeline", 16]
                 subprocess.check_output(load(cells, "--tests", "set", *sizes))
-        for test in ["set", "incr", "sadd", "mix"]:
+        for is_cold, test in itertools.product([False, True], ["set", "incr", "sadd", "mix"]):
             sizes = ["--pipeline", 16, "--duration", "60s", *(["--keys", 10**7, "--skew", 0] if test != "mix" else [])]
             writer = subprocess.Popen(
                 load(cells, "--tests", test, *sizes), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             )
             time.sleep(12)
-            cell.kill()
+            stored, took = cell.disk_mib("store"), cell.crash(is_cold)
             writer.kill()
             writer.wait()
-            stored, started = cell.disk_mib("store"), time.monotonic()
-            cell.start()
-            cell.wait_until_serving()
-            print(f"killed under {test} with {stored} MiB stored: serving after {time.monotonic() - started:.2f} s")
+            cache = "cold" if is_cold else "warm"
+            print(f"killed under {test} with {stored} MiB stored, page cache {cache}: serving after {took:.2f} s")
 
 
 def large(options: argparse.Namespace) -> None:
@@ -156,7 +171,7 @@ def large(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    cases = {case.__name__: case for case in [idle, memory, space, restart, large]}
+    cases = {case.__name__: case for case in [memory, space, restart, large]}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--gib", type=int, default=10, help="how much data `restart` and `large` store")
