@@ -18,15 +18,15 @@ from packets import LINKS, Line, ip, namespace
 CORE_ADDRESS = "198.51.100.1"
 # Addresses are taken from one block of 256, four for each field cell.
 FIELD_CELLS_MAX = 63
+# No connection outlasts a real blackout, so none may outlast this one.
+DARK_SECONDS_MIN = 10
 
 
 def carry(line: Line, cut_flag: str) -> None:
     # A line that waits for a processor would count against the cells.
     os.nice(-10)
     while True:
-        is_cut = os.path.exists(cut_flag)
-        for _ in range(1 if is_cut else 8):
-            line.carry(is_cut)
+        line.carry(lambda: os.path.exists(cut_flag))
 
 
 def join_clients(core: str, field: str, number: int) -> str:
@@ -77,7 +77,8 @@ def main() -> int:
             cell = stack.enter_context(subprocess.Popen(serve, stdout=subprocess.DEVNULL))
             stack.callback(cell.kill)
 
-        drill += ["--link-mbit", str(shape.rate / 1e6), "--cut", f"touch {folder}/cut", "--restore", f"rm {folder}/cut"]
+        drill += ["--link-mbit", str(shape.rate / 1e6), "--cut", f"touch {folder}/cut"]
+        drill += ["--restore", f"sleep {DARK_SECONDS_MIN}; rm {folder}/cut"]
         return subprocess.call(["ip", "netns", "exec", core, *drill, *drill_options])
 
 

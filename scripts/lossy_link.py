@@ -64,9 +64,8 @@ def run(options: Options, link: str, load: str, seconds: int, cuts: Cuts = ()) -
 def carry(line: Line, asker: subprocess.Popen[bytes], cuts: Cuts) -> tuple[float, int]:
     started, warm_bytes = time.time(), 0
     while asker.poll() is None:
-        elapsed = time.time() - started
-        line.carry(is_cut=any(start <= elapsed < start + length for start, length in cuts))
-        if elapsed < WARM_UP_SECONDS:
+        line.carry(lambda: any(start <= time.time() - started < start + length for start, length in cuts))
+        if time.time() - started < WARM_UP_SECONDS:
             warm_bytes = line.carried_bytes()
     return started, line.carried_bytes() - warm_bytes
 

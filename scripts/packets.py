@@ -12,7 +12,7 @@ import select
 import struct
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
@@ -92,12 +92,12 @@ class Line:
         near, far = open_device(*one, other[1]), open_device(*other, one[1])
         self.ways = {near: Direction(far, shape), far: Direction(near, shape)}
 
-    def carry(self, is_cut: bool) -> None:
-        """Moves the packets that are due, and waits a moment for more. A cut line swallows them."""
+    def carry(self, is_cut: Callable[[], bool]) -> None:
+        """Moves the packets that are due, and waits a moment for more. A cut line swallows each that it is given."""
         pause = min(way.deliver(time.time()) for way in self.ways.values())
         for source in select.select(list(self.ways), [], [], pause)[0]:
             packet = os.read(source, 2048)
-            if not is_cut:
+            if not is_cut():
                 self.ways[source].send(packet, time.time())
 
     def carried_bytes(self) -> int:
