@@ -74,11 +74,13 @@ B adds `n` in the dark, under a 10 s deadline. A extends that to 100 s and then 
 longer life, so `n` ended after 10 s: a saved write lost. The same happened when the two deadlines were concurrent and
 either was deleted. Only the deleting cell knows of the longer life, so it has to leave something after all.
 
-| option (reasoned, not built, but for the last) | fault |
+| option (the notes were built, the rest reasoned) | fault |
 | --- | --- |
 | a tombstone for each deleted line | the 26,000 above |
 | one vector of replaced deadlines for each key | it cannot tell a line's last deadline from a replaced one once a later line is noted, so expired data comes back |
-| exact notes, at most 16 (chosen) | beyond 16, the write ends at the deadline it was made under |
+| exact notes, at most 16 (0.1.0) | beyond 16, the write ends at the deadline it was made under: a saved write lost |
+| the same, but sparing every write that no note explains | expired data comes back |
+| exact notes, all of them, in tiers (chosen) | about 50 bytes for each changed-then-deleted life while a replica is dark |
 
 A deadline that is the first and only one of its line leaves no note, which covers `SET EX` and fixed windows. A note
 goes when every replica has reported from beyond the latest time in its line, since no write can be made under it after
@@ -94,9 +96,42 @@ first write: the `EXPIRE` that usually follows would replace it and adopt the de
 deadline or claim leaves a claim for each stretch of dots that the cell has not yet seen over the whole key. Once its
 time has passed such a claim names no line, and nothing revives it. Before that, a longer life still overrules it.
 
-## Known limits
+## No bounded summary is exact
 
-- The 16 notes, above.
-- A claim does not make marks due. If a deadline is removed ahead of a run that went on concurrently with it, the whole
-  run outlives it, and not just the concurrent part.
-- `TTL` gives one time for a key. It cannot show a write's own deadline beside writes that outlive it.
+The deleting cell cannot know which of the key's deadlines a dark cell last heard of, since it may have heard through a
+neighbour. For each one, the answer depends on whether it was replaced or was the last of its line. That is a bit for
+each life at the least, so the cap had to go. What could be bounded is the work. Notes lie in tiers of 8, 32, 128 and so
+on, each a part, so a new note rewrites a few hundred bytes on average, and the large tiers are stored apart from the
+row. A `DEL` of a small collection removes it member by member, because clearing the key would send all notes again. A
+claim reads the notes only if no live deadline decides it.
+
+## Three smaller wrong answers
+
+- A deadline that was removed ahead of its members left claims, but claims did not make marks due. A mark carries the
+  dot of its `EXPIRE`, which such a claim covers, so a mark is now also due when its own dot has ended.
+- A key that held only a write with its own time showed that time in `TTL`, and the next write made it -1. That write now
+  joins the claim's line and time. Setting a real deadline there was weighed: it would count as an `EXPIRE`, and spare
+  a third cell's writes under the old one.
+- `SET 100` ‖ `DECRBY 3` gave 97, and then 100 at the old deadline, while `TTL` said -1. `SET` is now a `PERSIST` first.
+  `SET … EX` is not treated so: it would keep one line for a cache key's whole life, whose deadline lists every actor that
+  ever refreshed it.
+
+What is left is a rule and not a fault: after `DEL`, `SADD x` ‖ `SADD y` under the old deadline, `y` ends and the key does not.
+
+## Folding under a deadline
+
+A fold counts while its anchor is live, so it is enough that the anchor ends when the runs would have.
+
+| option | result |
+| --- | --- |
+| the keeper claims the anchor, like any write | Built. A test that plays one random history with and without rounds failed within 140 seeds: a claim that met a `DEL` lingered and tied the next deadline to the old line. |
+| the anchor names one run's dot, and ends with it or with its own (chosen) | It writes nothing to the deadlines. |
+| two folds, for what ends and what outlives | Not built. It would also fold a counter that was raised concurrently with its only `EXPIRE`. |
+
+The failure of the first option was a fault without rounds too. A new deadline took over the roots of claims that had
+been spared, so the note of an old `PERSIST` spared writes under the new deadline.
+
+The same test then failed once in 10,000 histories, and once in 20,000. First, an `EXPIRE` did not note the deadlines that
+its claims named, and had seen them only by way of a stub that a round removes. Second, the keeper judged a number by its
+own latest deadline, while a dark cell still had an earlier one that had missed the anchor. So the judging moved to a
+pass of its own before the last roll call, which hands that state to every replica.

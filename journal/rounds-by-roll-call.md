@@ -35,8 +35,22 @@ once for each link. Only a later report replaces one, which ends cycles among ne
 The choice has a trap: each new way to carry frames must carry closings too. Courier files did not at first. Nothing
 failed, because closings only matter for disks from beyond the horizon.
 
-Closings are whole vectors and are never deleted. Keeping only the last few was considered. A late fold that counts nothing
-would then begin to count when its closing aged out, so a collection would change an answer.
+## Deleting closings
+
+A fold needs the closing of its own round for as long as it lives, to tell a run that it took in from an old disk's new one.
+
+| option | fault |
+| --- | --- |
+| keep all, as diffs | Smaller, but it still grows for ever. |
+| keep the last few | A late fold that counts nothing would begin to count when its closing aged out, and conflicts would vanish. |
+| fold every number anew now and then | Each cold counter crosses every link again. |
+| a later closing stands in, once a survey has found that nothing rests on the earlier ones (chosen) | A number in doubt pins its range's closings until it is set or deleted. |
+
+Only a run that is older than a fold beside it, or a number in doubt, reads differently under a later closing. Both come
+from old disks alone. The stand-in must be a closing that the survey had seen: a newer one could cover an old disk's run
+that arrived after the survey, and set it aside unlisted. The summary is itself a closing, with an impossible round entry
+in its vector, so it travels in frames, notes and courier files as they are. It removes only closings that it had seen,
+like any other write.
 
 ## Finding work
 

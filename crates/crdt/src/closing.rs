@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dot, Vector};
+use crate::{Actor, Dot, Vector};
 
 /// What a home knew when it closed a round. Reads use it to spot work that an old disk brought in too late.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,27 @@ pub struct Closing {
     pub known: Vector,
 }
 
-/// A range's closings, in order of round. Clones share their memory, and an empty list costs nothing to clone.
+impl Closing {
+    /// What a *summary* knows: a second closing of the same round, which stands in for all earlier ones that the first
+    /// had seen. It is told apart by a round entry that no round has, so that stored closings keep their form.
+    pub fn summary_of(known: &Vector) -> Vector {
+        known.with(Dot { actor: Actor::ROUND, sequence: u64::MAX })
+    }
+
+    /// Whether [`Closing::summary_of`] made its knowledge.
+    pub fn is_summary(&self) -> bool {
+        self.known.get(Actor::ROUND) == u64::MAX
+    }
+
+    /// Whether the other closing is no longer needed beside this one.
+    pub fn stands_in_for(&self, other: &Self) -> bool {
+        self.is_summary() && other.round < self.round && self.known.has(other.dot)
+    }
+}
+
+/// A range's closings, in order of round, less those that a summary stands in for.
+///
+/// Clones share their memory, and an empty list costs nothing to clone.
 #[derive(Clone, Debug, Default, Eq)]
 pub struct Closings(Option<Arc<[Closing]>>);
 
@@ -40,6 +60,8 @@ impl Deref for Closings {
 impl FromIterator<Closing> for Closings {
     fn from_iter<I: IntoIterator<Item = Closing>>(closings: I) -> Self {
         let mut closings = Vec::from_iter(closings);
+        let summaries = Vec::from_iter(closings.iter().filter(|closing| closing.is_summary()).cloned());
+        closings.retain(|closing| !summaries.iter().any(|summary| summary.stands_in_for(closing)));
         closings.sort_by_key(|closing| (closing.round, closing.dot));
         Self((!closings.is_empty()).then(|| closings.into()))
     }

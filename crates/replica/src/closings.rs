@@ -1,9 +1,9 @@
-//! The closings of collection rounds. A range keeps every one, and they travel with the knowledge that covers them.
+//! The closings of collection rounds. They travel with the knowledge that covers them, until a summary stands in.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Closing, Closings, Dot, Knowledge, Position, Span, Vector, overlap};
+use cellmesh_crdt::{Border, Closing, Closings, Dot, Knowledge, Position, Span, Vector, overlap, probe};
 use rangemap::RangeMap;
 use smallvec::smallvec;
 
@@ -43,6 +43,20 @@ impl ClosingLedger {
     fn pieces(&self) -> impl Iterator<Item = (Span, Closing)> {
         self.0.iter().flat_map(|(&(dot, round), known)| pieces_of(round, dot, known))
     }
+
+    /// Forgets closings wherever a summary stands in for them, and returns the notes that say so.
+    fn prune(&mut self) -> Vec<Note> {
+        let (summaries, mut notes) = (Vec::from_iter(self.pieces().filter(|(_, one)| one.is_summary())), Vec::new());
+        self.0.retain(|&(dot, round), known| {
+            let (closing, before) = (Closing { round, dot, known: Vector::default() }, known.clone());
+            for (span, _) in summaries.iter().filter(|(_, summary)| summary.stands_in_for(&closing)) {
+                known.set(span.clone(), Vector::default());
+            }
+            notes.extend((*known != before).then(|| note_of(round, dot, known)));
+            known.iter().next().is_some()
+        });
+        notes
+    }
 }
 
 fn pieces_of(round: u64, dot: Dot, known: &Knowledge) -> impl Iterator<Item = (Span, Closing)> {
@@ -53,7 +67,7 @@ fn note_of(round: u64, dot: Dot, known: &Knowledge) -> Note {
     let (mut name, mut value) = (NOTE_PREFIX.to_vec(), vec![FORMAT_VERSION]);
     put(&mut name, &(dot, round));
     put(&mut value, known);
-    Note { name: name.into(), value: Some(value.into()) }
+    Note { name: name.into(), value: known.iter().next().map(|_| value.into()) }
 }
 
 impl Replica {
@@ -97,6 +111,7 @@ impl Replica {
             self.put_notes(changed.iter().map(|(&(dot, round), known)| note_of(round, dot, known)).collect())?;
             ledger.0.extend(changed);
             self.index_closings(closings.iter().cloned());
+            self.prune_closings(&mut ledger)?;
         }
         Ok(())
     }
@@ -116,10 +131,45 @@ impl Replica {
         if known.iter().any(|(piece, _)| matches!(&piece.start, Border::At { unit, .. } if !unit.is_empty())) {
             return Ok(false);
         }
+        self.write_closing(&mut ledger, range, round, known).map(|()| true)
+    }
+
+    /// Lets the last closing over a served range stand in for those before it, if there are any and `surveyed` had it.
+    ///
+    /// No number may have rested on the earlier ones when the range was surveyed.
+    pub fn sum_up_closings(&self, range: &Positions, surveyed: &Knowledge) -> Result<(), Refusal> {
+        let (mut ledger, span) = (self.closings.write(), Border::around(range.clone()));
+        let over_range = Vec::from_iter(ledger.pieces().filter(|(piece, _)| overlap(piece, &span).is_some()));
+        let closings = || over_range.iter().map(|(_, closing)| closing);
+        let Some(last) = closings().max_by_key(|closing| (closing.round, closing.is_summary())) else { return Ok(()) };
+        let has_earlier = closings().any(|closing| closing.round < last.round);
+        if last.is_summary() || !has_earlier || !surveyed.covers(&span, &Vector::from_iter([last.dot])) {
+            return Ok(());
+        }
+        let known = ledger.0[&(last.dot, last.round)].within(&span);
+        let known = known.iter().map(|(piece, known)| (piece.clone(), Closing::summary_of(known)));
+        let (round, known) = (last.round, Knowledge::from(Vec::from_iter(known)));
+        probe!("rounds: summed up the closings");
+        self.write_closing(&mut ledger, range, round, known)?;
+        self.prune_closings(&mut ledger)
+    }
+
+    fn write_closing(
+        &self,
+        ledger: &mut ClosingLedger,
+        range: &Positions,
+        round: u64,
+        known: Knowledge,
+    ) -> Result<(), Refusal> {
         let dot = self.write_notes_with_dot(range, |dot| vec![note_of(round, dot, &known)])?;
         self.index_closings(pieces_of(round, dot, &known));
         ledger.0.insert((dot, round), known);
-        Ok(true)
+        Ok(())
+    }
+
+    fn prune_closings(&self, ledger: &mut ClosingLedger) -> Result<(), Refusal> {
+        let notes = ledger.prune();
+        if notes.is_empty() { Ok(()) } else { self.put_notes(notes).map(drop) }
     }
 
     fn write_notes_with_dot(

@@ -1,9 +1,11 @@
 //! Removing a unit or a whole key. Only numbers and deadlines leave anything behind.
 
+use std::ops::ControlFlow;
+
 use cellmesh_crdt::{Blob, Dot, Key};
 use smallvec::SmallVec;
 
-use crate::kind::{Tags, for_each_unit};
+use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
 use crate::{expiry, number};
 
@@ -25,9 +27,13 @@ pub(crate) fn remove_plain_versions(key: &mut dyn Key, unit_name: &[u8], is_chos
 
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
-    if !tags.has_collection() {
+    let few_units = match tags.has_collection() {
+        true => units_cheaper_than_notes(key, tags),
+        false => Some(tags.kinds().map(|kind| Blob::new(&[kind.tag()])).collect()),
+    };
+    if let Some(unit_names) = few_units {
         expiry::leaving_traces(key, expiry::remove_deadlines);
-        return tags.kinds().for_each(|kind| remove_unit(key, &[kind.tag()]));
+        return unit_names.iter().for_each(|name| remove_unit(key, name));
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
     let mut remains = MemoryKey::beside(key);
@@ -47,4 +53,16 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
             }
         }
     }
+}
+
+/// The names of all units of a collection, if removing each takes fewer bytes than writing its expiry's notes again.
+fn units_cheaper_than_notes(key: &mut dyn Key, tags: Tags) -> Option<SmallVec<[Blob; 1]>> {
+    let mut bytes_left = tags.has_expiry().then(|| expiry::note_bytes(key)).filter(|bytes| *bytes > 0)?;
+    let mut names = SmallVec::new();
+    let has_too_many = scan_prefix(key, b"", |unit| {
+        names.extend(Kind::of(unit).map(|_| unit.name.clone()));
+        bytes_left = bytes_left.saturating_sub(unit.name.len());
+        if bytes_left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    (!has_too_many).then_some(names)
 }

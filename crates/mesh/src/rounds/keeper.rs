@@ -25,6 +25,8 @@ pub(super) struct Keeper {
     waiting_since: Duration,
     next_survey_at: Duration,
     next_round_at: Duration,
+    /// The last round whose anchors this run has reviewed.
+    reviewed_round: Option<u64>,
     /// What the last survey found.
     surveyed: Option<Findings>,
 }
@@ -82,6 +84,7 @@ impl Mesh {
             waiting_since: self.now.uptime,
             next_survey_at: self.now.uptime + self.config.rounds.survey_gap,
             next_round_at: self.started_at + self.config.rounds.rest,
+            reviewed_round: None,
             surveyed: None,
         }
     }
@@ -209,8 +212,11 @@ impl Mesh {
                 return self.call_roll(range, Purpose::Anchor);
             }
             Some(Progress { waited: None, .. }) => return self.call_roll(range, Purpose::Wait),
-            Some(Progress { waited: Some(waited), .. }) if *waited >= self.config.rounds.horizon => {
-                return self.call_roll(range, Purpose::Close);
+            Some(Progress { waited: Some(waited), round, .. }) if *waited >= self.config.rounds.horizon => {
+                return match keeper.reviewed_round == Some(*round) {
+                    true => self.call_roll(range, Purpose::Close),
+                    false => Ok(self.begin_pass(range, Work::Review { round: *round })),
+                };
             }
             _ => {}
         }
@@ -262,10 +268,17 @@ impl Mesh {
 
     pub(super) fn end_pass(&mut self, keeper: &mut Keeper, pass: Pass) {
         match (pass.work, &mut keeper.progress) {
-            (Work::Survey, _) => keeper.surveyed = Some(pass.findings),
+            (Work::Survey, _) => {
+                if !pass.findings.needs_old_closings {
+                    // If this is refused, a later survey does it.
+                    let _ = self.replica.sum_up_closings(&keeper.stretch.positions(), &pass.findings.known);
+                }
+                keeper.surveyed = Some(pass.findings);
+            }
             (Work::Anchor { .. }, Some(progress)) => {
                 progress.stable = Some(self.replica.latest(&keeper.stretch.span()).0)
             }
+            (Work::Review { round }, _) => keeper.reviewed_round = Some(round),
             (Work::Fold { .. }, _) => {
                 (keeper.progress, keeper.surveyed) = (None, None);
                 keeper.next_round_at = self.now.uptime + self.config.rounds.rest;

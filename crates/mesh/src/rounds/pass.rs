@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, probe};
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
 use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired};
@@ -28,6 +28,9 @@ pub(super) enum Work {
     Anchor {
         round: u64,
     },
+    Review {
+        round: u64,
+    },
     Fold {
         round: u64,
         stable: Knowledge,
@@ -41,6 +44,8 @@ pub(super) struct Findings {
     pub known: Knowledge,
     pub round_due_ms: Option<u64>,
     pub deadline_ms: Option<u64>,
+    /// Whether some number rests on a closing before the last.
+    pub needs_old_closings: bool,
     /// Whether expired keys were looked for since.
     pub is_acted_on: bool,
 }
@@ -52,8 +57,8 @@ pub(super) struct Pass {
     /// What is left to walk.
     rest: Span,
     snapshot: Option<(Snapshot, Duration)>,
-    /// The last key that was seen to have a deadline.
-    expiring: Option<Blob>,
+    /// The last unit of deadlines that was passed, with its key.
+    expiry: Option<(Blob, Unit)>,
 }
 
 fn earliest(known: &mut Option<u64>, found: Option<u64>) {
@@ -64,14 +69,7 @@ impl Mesh {
     pub(super) fn begin_pass(&self, range: &Range, work: Work) -> Step {
         let rest = range.span();
         let findings = Findings { known: self.replica.published().knowledge.within(&rest), ..Findings::default() };
-        Step::Passing(Box::new(Pass {
-            work,
-            findings,
-            asked_at: self.now.uptime,
-            rest,
-            snapshot: None,
-            expiring: None,
-        }))
+        Step::Passing(Box::new(Pass { work, findings, asked_at: self.now.uptime, rest, snapshot: None, expiry: None }))
     }
 
     /// Takes one pass a step on: the one that has waited longest, but one that writes before any survey.
@@ -134,8 +132,8 @@ impl Mesh {
         let name = &stored.unit.name;
         if **name == *EXPIRY_UNIT {
             let expiry = snapshot.load(stored, |_| true)?;
-            pass.expiring = collect::has_deadline(&expiry).then(|| stored.key.clone());
             let deadline_ms = deadline_ms(&expiry);
+            pass.expiry = Some((stored.key.clone(), expiry));
             earliest(&mut pass.findings.deadline_ms, deadline_ms);
             return match pass.work {
                 Work::Expire { settled_ms } if deadline_ms.is_some_and(|deadline| deadline < settled_ms) => {
@@ -145,15 +143,19 @@ impl Mesh {
                 _ => Ok(()),
             };
         }
-        if pass.expiring.as_ref() == Some(&stored.key) || matches!(pass.work, Work::Expire { .. }) {
+        if matches!(pass.work, Work::Expire { .. }) {
             return Ok(());
         }
         let unit = snapshot.load(stored, collect::concerns)?;
-        let due_ms = collect::due_at_ms(&unit, &self.replica.closings_of(stored.position, &stored.key));
+        let closings = self.replica.closings_of(stored.position, &stored.key);
+        let expiry = pass.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
+        let due_ms = collect::due_at_ms(&unit, expiry, &closings);
+        pass.findings.needs_old_closings |= collect::needs_old_closings(&unit, &closings);
         earliest(&mut pass.findings.round_due_ms, due_ms);
         match &pass.work {
             _ if due_ms.is_none_or(|due_ms| due_ms > self.now.unix_ms) => Ok(()),
             Work::Anchor { round } => write(&|key| collect::anchor(key, name, *round)),
+            Work::Review { round } => write(&|key| collect::review(key, name, *round)),
             Work::Fold { round, stable } => {
                 write(&|key| collect::collect(key, name, *round, &stable.at(&border_before(stored))))
             }

@@ -160,8 +160,19 @@ scripts! {
     reports_from_before_the_wait_do_not_close_a_round: homes(2).holders(1).patient(), [],
         "incr 0; sync 0 2; backup 2; incr 1; round 0 1 2; poll 0 1 2; restore 2; del 2; hear 2; horizon; close 0;
          work 0; unfolded 0";
+    a_summary_stands_in_for_earlier_closings: homes(2).holders(1), [],
+        "incr 0; incr 1; round 0 1 2; round 0 1 2; round 0 1 2; round 0 1 2; work 0; work 0; closings 0 2; sync 0 2;
+         closings 2 2; restart 2; closings 2 2; wipe 1; hear 0 1; join 1 0; closings 1 2; folded 1";
 
     // Disks from beyond the horizon.
+    a_run_that_went_on_past_its_fold_is_set_aside_by_a_summary: homes(2).holders(1), [4 + 16],
+        "incr 0; incr 2; sync 2 0; incr 2; backup 2; wipe 2; hear 0 1; round 0 1 2; round 0 1 2; round 0 1 2; work 0;
+         work 0; closings 0 2; restore 2";
+    new_increments_on_a_disk_older_than_a_summary_count: homes(2).holders(1), [],
+        "backup 2; incr 0; incr 1; round 0 1 2; round 0 1 2; work 0; work 0; closings 0 2; restore 2; incr 2";
+    a_conflict_keeps_the_closings_that_it_rests_on: homes(2).holders(1), [1 + 4],
+        "incr 2; sync 2 0; incr 2; backup 2; wipe 2; hear 0 1; round 0 1 2; restore 2; sync 2 0; hear 2; talk 2 0;
+         commit 0; hear 0 1 2; round 0 1 2; round 0 1 2; work 0; work 0; closings 0 3";
     a_fold_takes_only_what_every_replica_saw: homes(3), [],
         "backup 1; incr 0; incr 2; open 0; poll 0 1 2; restore 1; incr 1; sync 1 0; close 0; work 0; unfolded 0; del 2";
     a_cut_on_a_run_that_not_all_saw_stays: homes(3), [],

@@ -20,6 +20,7 @@
 //! | `rewind` | the only home is restored, and the map with it |
 //! | `horizon`, `month` | that much time passes |
 //! | `listed a`, `serves a`, `refuses a`, `folded a`, `unfolded a` | what must hold at this point |
+//! | `closings a n` | `a` keeps that many closings over the first number |
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -151,6 +152,10 @@ impl World {
             ("listed", &[cell]) => _ = self.range().member(&self.name(cell))?,
             ("refuses", &[cell]) => self.read(cell, &self.decoy).is_none().then_some(())?,
             ("folded", &[cell]) => self.is_folded(cell).then_some(())?,
+            ("closings", &[cell, count]) => {
+                let key = self.numbers[0].0.as_bytes();
+                (self.cells[cell].replica.closings_of(Position::of(key), key).len() == count).then_some(())?
+            }
             ("unfolded", &[cell]) => (!self.is_folded(cell)).then_some(())?,
             _ => panic!("`{word}` with {} cells is no step", cells.len()),
         }

@@ -3,6 +3,7 @@
 use cellmesh_crdt::{Blob, Dot, Part, Unit, Version};
 
 use super::Stable;
+use crate::expiry::Expiry;
 use crate::value::{self, ASSIGNMENT};
 use crate::{Kind, json};
 
@@ -16,14 +17,17 @@ pub(super) struct Loser<'a> {
     pub due_at_ms: u64,
 }
 
-/// The stable versions that lost to a stable one.
-pub(super) fn find<'a>(unit: &'a Unit, stable: &'a Stable) -> impl Iterator<Item = Loser<'a>> {
+/// The stable versions that lost to a stable one, but for those that may outlive it.
+pub(super) fn find<'a>(unit: &'a Unit, expiry: &'a Expiry, stable: &'a Stable) -> impl Iterator<Item = Loser<'a>> {
     let is_assignment = |part: &&Part| match Kind::of(unit) {
         Some(Kind::Document) => json::is_assignment(part),
         kind => kind.is_some() && *part.name == *ASSIGNMENT,
     };
-    unit.parts.iter().filter(|part| part.versions.len() > 1).filter(is_assignment).flat_map(|part| {
-        let rivals: Vec<Version> = part.versions.iter().filter(|version| (stable.has)(version.dot)).cloned().collect();
+    // Under a deadline that it has yet to see replaced, a replica may take the winner alone.
+    let parts = if expiry.is_set_within(stable.has) { &unit.parts[..] } else { &[] };
+    parts.iter().filter(|part| part.versions.len() > 1).filter(is_assignment).flat_map(|part| {
+        let is_rival = |version: &&Version| (stable.has)(version.dot) && expiry.has_common_fate(version.dot);
+        let rivals: Vec<Version> = part.versions.iter().filter(is_rival).cloned().collect();
         let winner = value::winner(&rivals).cloned();
         rivals.into_iter().filter_map(move |rival| {
             let winner = winner.as_ref().filter(|winner| winner.dot != rival.dot)?;

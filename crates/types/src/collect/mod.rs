@@ -1,22 +1,28 @@
 //! What a collection round does to one unit: it anchors numbers, folds them, and removes what no longer matters.
 //!
 //! None of this changes an answer, provided that the caller keeps the order of a round, which `docs/collection.md`
-//! gives. A key with a deadline is left alone, because a fold's new dot would escape that deadline.
+//! gives. A fold ends when its anchor does, so under a deadline only what would end together with it is folded.
 
 mod losers;
 mod numbers;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Key, Part, Unit, Vector};
 
-use crate::expiry::{EXPIRY_UNIT, Expiry};
+use crate::expiry::{self, Expiry};
 use crate::kind::for_each_unit;
-use crate::number::{self, Item, Role};
+use crate::number::{self, Item, Number, Role};
 use crate::payload::Buffer;
 
 /// What a round may take for granted: every replica has seen these writes, and has gone on to this round.
 struct Stable<'a> {
     round: u64,
     has: &'a dyn Fn(Dot) -> bool,
+}
+
+/// What bears on all units of a key.
+struct Setting<'a> {
+    closings: &'a [Closing],
+    expiry: &'a Expiry,
 }
 
 /// Changes that are planned while a unit is borrowed, and made afterwards.
@@ -59,44 +65,56 @@ pub fn concerns(part: &Part) -> bool {
     number::is_number_part(part) || part.versions.len() > 1
 }
 
-/// Whether this unit of deadlines keeps rounds away from its key.
-pub fn has_deadline(expiry: &Unit) -> bool {
-    Expiry::read(expiry).may_end()
+/// Whether the unit's worth or its conflicts rest on a closing before the last. Only an old disk brings that about.
+pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
+    number::places(unit).into_iter().map(|place| Number::read(unit, place, closings)).any(|number| {
+        let is_older_than_a_fold = |round: u64| number.folds.iter().any(|fold| round < fold.round);
+        number.doubted().next().is_some() || number.runs.iter().any(|run| is_older_than_a_fold(run.round))
+    })
 }
 
 /// From when on a new round would shrink the unit, by a clock in milliseconds, if it ever would.
-pub fn due_at_ms(unit: &Unit, closings: &[Closing]) -> Option<u64> {
+///
+/// `expiry` is the key's unit of deadlines, if it has one.
+pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing]) -> Option<u64> {
+    let setting = Setting { closings, expiry: &expiry.map(Expiry::read).unwrap_or_default() };
     let everything = Stable { round: u64::MAX, has: &|_| true };
     let mut plan = Plan::default();
-    numbers::anchor(unit, closings, everything.round, &mut plan);
+    numbers::anchor(unit, &setting, everything.round, &mut plan);
     numbers::collect(unit, closings, &everything, &mut plan);
     let now = (!plan.puts.is_empty() || !plan.removals.is_empty()).then_some(0);
-    now.or_else(|| losers::find(unit, &everything).map(|loser| loser.due_at_ms).min())
+    now.or_else(|| losers::find(unit, setting.expiry, &everything).map(|loser| loser.due_at_ms).min())
 }
 
 /// Anchors each number that a fold of this round would shrink. Every replica's runs of earlier rounds must be here.
 pub fn anchor(key: &mut dyn Key, unit_name: &[u8], round: u64) {
-    change(key, unit_name, round, |unit, closings, plan| numbers::anchor(unit, closings, round, plan));
+    change(key, unit_name, round, |unit, setting, plan| numbers::anchor(unit, setting, round, plan));
+}
+
+/// Takes back the anchors that would not expire with their numbers. Every deadline that had not seen them must be
+/// here, and later ones treat an anchor and its number alike.
+pub fn review(key: &mut dyn Key, unit_name: &[u8], round: u64) {
+    change(key, unit_name, round, |unit, setting, plan| numbers::review(unit, setting, round, plan));
 }
 
 /// Folds the anchored numbers and removes the garbage, once the round has closed.
 pub fn collect(key: &mut dyn Key, unit_name: &[u8], round: u64, stable: &Vector) {
     let (stable, clock_ms) = (Stable { round, has: &|dot| stable.has(dot) }, key.clock_ms());
-    change(key, unit_name, round, |unit, closings, plan| {
-        numbers::collect(unit, closings, &stable, plan);
-        let due = losers::find(unit, &stable).filter(|loser| loser.due_at_ms <= clock_ms);
+    change(key, unit_name, round, |unit, setting, plan| {
+        numbers::collect(unit, setting.closings, &stable, plan);
+        let due = losers::find(unit, setting.expiry, &stable).filter(|loser| loser.due_at_ms <= clock_ms);
         plan.removals.extend(due.map(|loser| (loser.part.clone(), loser.dot)));
     });
 }
 
-fn change(key: &mut dyn Key, unit_name: &[u8], round: u64, make_plan: impl FnOnce(&Unit, &[Closing], &mut Plan)) {
+fn change(key: &mut dyn Key, unit_name: &[u8], round: u64, make_plan: impl FnOnce(&Unit, &Setting, &mut Plan)) {
     // A later round's closing may not have seen what this one would write.
-    if key.round() != round || key.unit(EXPIRY_UNIT).is_some_and(has_deadline) {
+    if key.round() != round {
         return;
     }
-    let (closings, mut plan) = (key.closings(), Plan::default());
+    let (closings, expiry, mut plan) = (key.closings(), &expiry::read(key), Plan::default());
     if let Some(unit) = key.unit(unit_name) {
-        make_plan(unit, &closings, &mut plan);
+        make_plan(unit, &Setting { closings: &closings, expiry }, &mut plan);
     }
     for (part, dot) in plan.removals {
         key.retain(unit_name, &part, &|version| version.dot != dot);

@@ -4,8 +4,10 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 
-use super::{Plan, Stable};
+use super::{Plan, Setting, Stable};
+use crate::expiry::Expiry;
 use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run};
+use crate::payload;
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
 fn undoubted<'a>(unit: &'a Unit, closings: &'a [Closing]) -> impl Iterator<Item = (&'a [u8], Number<'a>)> {
@@ -22,14 +24,41 @@ fn old_parts<'a>(number: &Number<'a>, round: u64) -> Vec<Item<'a>> {
     old_runs(number, round).map(|run| run.item).chain(number.counted_folds().map(|fold| fold.item)).collect()
 }
 
-pub(super) fn anchor(unit: &Unit, closings: &[Closing], round: u64, plan: &mut Plan) {
+/// A write with which the item ends when the key's deadlines do, unless it ends at some other time.
+fn common_fate(item: &Item, expiry: &Expiry) -> Option<Dot> {
+    item.ends_with().find(|dot| expiry.has_common_fate(*dot))
+}
+
+/// One such write for all that a fold would take in, if all of that ends together.
+fn fate_of_fold(number: &Number, round: u64, expiry: &Expiry) -> Option<Dot> {
+    let items = old_runs(number, round).map(|run| &run.item).chain(number.counted_anchors());
+    items.map(|item| common_fate(item, expiry)).reduce(Option::and)?
+}
+
+pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, plan: &mut Plan) {
+    let Setting { closings, expiry } = setting;
     for (place, number) in undoubted(unit, closings) {
+        let Some(fate) = fate_of_fold(&number, round, expiry) else { continue };
         let has_cut = old_runs(&number, round).any(|run| run.highest(Role::Cut, unit).is_some());
         // Replacing an anchor would void any fold that rests on it.
         let is_anchored = number.anchors.iter().any(|anchor| anchor.round_in_id() == Some(round));
         if (has_cut || old_parts(&number, round).len() > 1) && !is_anchored {
-            plan.puts.push((Role::Anchor.part_of_round(place, round), Blob::default()));
+            let payload = if expiry.may_end() { payload::encode(&fate) } else { Blob::default() };
+            plan.puts.push((Role::Anchor.part_of_round(place, round), payload));
         }
+    }
+}
+
+/// Takes back this round's anchors wherever a deadline has come between them and what their folds would take in.
+pub(super) fn review(unit: &Unit, setting: &Setting, round: u64, plan: &mut Plan) {
+    for place in number::places(unit) {
+        let number = Number::read(unit, place, setting.closings);
+        let fate = fate_of_fold(&number, round, setting.expiry);
+        let anchors = number.anchors.iter().filter(|anchor| anchor.round_in_id() == Some(round));
+        // After a map was restored, a fold may rest on an anchor of this round's number.
+        let unused = anchors.filter(|anchor| number.folds.iter().all(|fold| fold.anchor != anchor.version.dot));
+        let unfit = unused.filter(|anchor| fate.and(common_fate(anchor, setting.expiry)).is_none());
+        plan.removals.extend(unfit.map(|anchor| (anchor.part.clone(), anchor.version.dot)));
     }
 }
 

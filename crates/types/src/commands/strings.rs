@@ -50,6 +50,10 @@ fn get(entry: &mut Entry) -> Outcome<Option<Blob>> {
 }
 
 fn replace(entry: &mut Entry, text: &[u8], life: Life) {
+    // The key is to last, so concurrent increments under its deadline must last too.
+    if life == Life::Endless && entry.deadline_ms().is_some() {
+        entry.set_deadline(None);
+    }
     entry.make_way_for(Kind::String, life == Life::Kept);
     value::assign(entry, STRING_UNIT, text.into());
     if let Life::Until(deadline_ms) = life {

@@ -9,12 +9,12 @@ mod traces;
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Closing, Key, Unit, Version, probe};
+use cellmesh_crdt::{Closing, Key, Unit, probe};
 use itertools::Itertools;
 
 pub use self::stored::deadline_ms;
 pub(crate) use self::stored::{DEADLINES, Expiry};
-pub(crate) use self::traces::{leaving_traces, remove_deadlines};
+pub(crate) use self::traces::{leaving_traces, note_bytes, remove_deadlines};
 use crate::index::{self, Writers};
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
@@ -70,13 +70,24 @@ pub(crate) fn read(key: &mut dyn Key) -> Expiry {
 
 /// What a write falls under. Deadlines that cover nothing are removed first.
 pub(crate) fn read_for_write(key: &mut dyn Key) -> Expiry {
-    let expiry = read(key);
-    if expiry.deadline_ms().is_none() || covers_anything(key, &expiry) {
-        return expiry;
+    let mut expiry = read(key);
+    if expiry.deadline_ms().is_some() {
+        if covers_anything(key, &expiry) {
+            return expiry;
+        }
+        probe!("a deadline that covers nothing removed");
+        let spent = expiry.spent_parts(key.clock_ms(), true);
+        leaving_traces(key, |key| spent.for_each(|part| key.remove(EXPIRY_UNIT, part)));
+        expiry = read(key);
     }
-    probe!("a deadline that covers nothing removed");
-    leaving_traces(key, |key| expiry.spent_parts(key.clock_ms(), true).for_each(|part| key.remove(EXPIRY_UNIT, part)));
-    read(key)
+    // `TTL` shows this time, so a write must keep it.
+    if expiry.ends_ms().next().is_some()
+        && let Some(end_ms) = own_end_of_key_ms(key, &expiry)
+    {
+        probe!("a write shares the time of one that outlived a deletion");
+        expiry.join(key.actor(), end_ms);
+    }
+    expiry
 }
 
 /// Puts the present write under the deadlines.
@@ -89,10 +100,22 @@ pub(crate) fn claim(key: &mut dyn Key, expiry: &Expiry) {
 /// When the key expires: at its deadline or, without one, when the last of its writes has reached a time of its own.
 pub(crate) fn end_of_key_ms(key: &mut dyn Key) -> Option<u64> {
     let expiry = read(key);
-    let deadline_ms = expiry.deadline_ms();
-    deadline_ms.filter(|_| covers_anything(key, &expiry)).or_else(|| {
-        let own_ends_ms = expiry.ends_ms().filter(|end_ms| Some(*end_ms) != deadline_ms);
-        own_ends_ms.sorted().find(|end_ms| !shows_anything_at(key, &expiry, end_ms.saturating_add(1)))
+    expiry.deadline_ms().filter(|_| covers_anything(key, &expiry)).or_else(|| own_end_of_key_ms(key, &expiry))
+}
+
+/// When the last write that shows reaches a time of its own, unless one has none.
+fn own_end_of_key_ms(key: &mut dyn Key, expiry: &Expiry) -> Option<u64> {
+    let mut own_ends_ms = expiry.ends_ms().filter(|end_ms| Some(*end_ms) != expiry.deadline_ms()).sorted();
+    own_ends_ms.as_slice().first()?;
+    index::of(key).own_end_ms.unwrap_or_else(|| {
+        let closings = key.closings();
+        let shows = |unit: &Unit| match value::is_visible(unit, &closings) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        };
+        let exists = scan_prefix(key, b"", shows);
+        let end_ms = own_ends_ms.find(|end_ms| exists && !shows_anything_at(key, expiry, end_ms.saturating_add(1)));
+        *index::of(key).own_end_ms.insert(end_ms)
     })
 }
 
@@ -127,13 +150,16 @@ pub(crate) fn covers_anything(key: &mut dyn Key, expiry: &Expiry) -> bool {
         indexes.covered_unit.clone_from(&found);
     }
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
-    found.is_some() || !expiry.is_set_within(&key.seen())
+    found.is_some() || {
+        let seen = key.seen();
+        !expiry.is_set_within(|dot| seen.has(dot))
+    }
 }
 
 fn covers_some_of(unit: &Unit, expiry: &Expiry, closings: &[Closing]) -> bool {
-    let is_covered = |version: &Version| expiry.covers(version.dot);
+    let is_covered = |dot| expiry.covers(dot);
     let mut plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
-    plain_parts.any(|part| value::winner(&part.versions).is_some_and(is_covered))
+    plain_parts.any(|part| value::winner(&part.versions).is_some_and(|winner| is_covered(winner.dot)))
         || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_covered))
 }
 

@@ -2,18 +2,30 @@
 //!
 //! A dark cell may have written under the other one. Without a note, that write would end at the time it was made
 //! under, although a longer life had overruled it.
+//!
+//! While a cell is dark no note can go, and a rate limit may start its key anew every second. So the notes lie in
+//! *tiers* of growing size, one part each, and adding one seldom rewrites the older ones.
 
-use cellmesh_crdt::{Blob, Dot, Unit};
+use cellmesh_crdt::{Dot, Key, Part, Unit, probe};
 use serde::{Deserialize, Serialize};
 
+use super::EXPIRY_UNIT;
 use super::stored::Dots;
 use crate::payload;
 
-/// The part that holds the notes. A claim's name is longer.
-pub(super) const RETIRED: &[u8] = &[0];
+/// The most notes in the first tier.
+const FIRST_TIER_NOTES: usize = 8;
+/// How many times as many each tier holds as the one before.
+const TIER_GROWTH: usize = 4;
 
-/// While a cell is dark no note can go, and a rate limit may start its key anew every second.
-const MOST_NOTES: usize = 16;
+/// The first tier's part is named by a zero, and each other by a zero and its number. A claim's name is longer.
+pub(super) fn holds_notes(part: &Part) -> bool {
+    matches!(part.name.len(), 1 | 2)
+}
+
+fn tier_name(tier: u8) -> Vec<u8> {
+    if tier == 0 { vec![0] } else { vec![0, tier] }
+}
 
 /// The deadlines that one deletion removed.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,16 +41,26 @@ pub(super) struct Retired {
 }
 
 impl Retired {
-    pub(super) fn read_all(expiry: &Unit) -> Vec<Self> {
-        expiry.versions(RETIRED).iter().filter_map(payload::decode::<Vec<Self>>).flatten().collect()
+    pub(super) fn read_all(expiry: &Unit) -> impl Iterator<Item = Self> {
+        let versions = expiry.parts.iter().filter(|part| holds_notes(part)).flat_map(|part| &part.versions);
+        versions.filter_map(payload::decode::<Vec<Self>>).flatten()
     }
 
-    /// The payload for those of the notes that are needed longest.
-    pub(super) fn encode_all(mut notes: Vec<Self>) -> Blob {
-        notes.sort_unstable_by(|first, second| second.cmp(first));
-        notes.dedup();
-        notes.truncate(MOST_NOTES);
-        payload::encode(&notes)
+    /// Puts notes in the first tier that has room for them and for all in the tiers before it.
+    pub(super) fn add(key: &mut dyn Key, mut notes: Vec<Self>) {
+        let mut room = FIRST_TIER_NOTES;
+        for name in (0..).map(tier_name) {
+            let versions = key.unit(EXPIRY_UNIT).map_or(&[][..], |unit| unit.versions(&name));
+            notes.extend(versions.iter().filter_map(payload::decode::<Vec<Self>>).flatten());
+            notes.sort_unstable();
+            notes.dedup();
+            if notes.len() <= room {
+                return key.put(EXPIRY_UNIT, &name, 0, payload::encode(&notes));
+            }
+            probe!("notes of deleted deadlines move to a larger tier");
+            key.remove(EXPIRY_UNIT, &name);
+            room *= TIER_GROWTH;
+        }
     }
 
     pub(super) fn replaced(&self, deadline: Dot) -> bool {

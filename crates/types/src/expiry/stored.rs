@@ -1,6 +1,6 @@
 //! The stored form of a key's expiry, and which writes end when.
 //!
-//! The unit's first part holds the deadlines, and one part holds notes of [`Retired`] ones. Each other part is a
+//! The unit's first part holds the deadlines, and a few parts hold notes of [`Retired`] ones. Each other part is a
 //! *claim*: a stretch of one actor's writes that it made under deadlines which the claim names. A deadline and all that
 //! replace it, one after another, are a *line*, which is known by its first deadlines, its *roots*.
 
@@ -8,7 +8,7 @@ use cellmesh_crdt::{Actor, Blob, Dot, Unit, Vector, Version};
 use smallvec::{SmallVec, smallvec};
 
 use super::has_passed;
-use super::retired::{RETIRED, Retired};
+use super::retired::{Retired, holds_notes};
 use crate::payload::{self, Buffer};
 
 pub(crate) const DEADLINES: &[u8] = b"";
@@ -20,12 +20,12 @@ pub(super) type Dots = SmallVec<[Dot; 2]>;
 
 /// When the first of the key's writes will expire or the first of its notes can go, unless that is never.
 pub fn deadline_ms(expiry: &Unit) -> Option<u64> {
-    Expiry::read(expiry).ends_ms().chain(Retired::read_all(expiry).iter().map(|note| note.needed_until_ms)).min()
+    Expiry::read(expiry).ends_ms().chain(Retired::read_all(expiry).map(|note| note.needed_until_ms)).min()
 }
 
 /// Whether anything can have expired. It is cheaper than [`Expiry::read`], because every payload starts with its time.
 pub(super) fn may_have_ended(expiry: &Unit, clock_ms: u64) -> bool {
-    let parts = expiry.parts.iter().filter(|part| *part.name != *RETIRED);
+    let parts = expiry.parts.iter().filter(|part| !holds_notes(part));
     let mut times = parts.flat_map(|part| &part.versions).filter_map(payload::decode::<Option<u64>>);
     times.any(|time_ms| time_ms.is_some_and(|time_ms| has_passed(time_ms, clock_ms)))
 }
@@ -85,11 +85,13 @@ impl Claim {
         let is_in_line = |theirs: &Dots| theirs.iter().any(|root| roots.contains(root));
         let line = || deadlines.iter().filter(|deadline| is_in_line(&deadline.roots));
         let is_live = |named: &Dot| line().any(|live| live.dot == *named);
-        let mut notes = if named.iter().all(is_live) { Vec::new() } else { Retired::read_all(unit) };
-        notes.retain(|note| is_in_line(&note.roots));
-        let is_replaced = |named: &Dot| {
-            !is_live(named) && (line().any(|live| live.saw(*named)) || notes.iter().any(|note| note.replaced(*named)))
-        };
+        let has_live_heir = |named: &Dot| !is_live(named) && line().any(|live| live.saw(*named));
+        // There may be thousands of notes, and mostly the live deadlines decide.
+        let needs_notes = !named.iter().all(is_live) && !named.iter().all(has_live_heir);
+        let notes = needs_notes.then(|| Retired::read_all(unit).filter(|note| is_in_line(&note.roots)));
+        let notes = notes.map(Vec::from_iter).unwrap_or_default();
+        let is_replaced =
+            |named: &Dot| has_live_heir(named) || (!is_live(named) && notes.iter().any(|note| note.replaced(*named)));
         let own_end_ms = longest(notes.iter().map(|note| note.at_ms).chain([at_ms]));
         let shared_end_ms = longest(deadlines.iter().map(|deadline| deadline.at_ms));
         let fate = if !named.is_empty() && named.iter().all(is_replaced) {
@@ -106,6 +108,11 @@ impl Claim {
 
     fn has(&self, dot: Dot) -> bool {
         self.last.actor == dot.actor && (self.first_sequence..=self.last.sequence).contains(&dot.sequence)
+    }
+
+    /// Whether this actor made it for its own writes, and so may extend it.
+    fn is_of(&self, actor: Actor) -> bool {
+        self.last.actor == actor && Stretch::last_in_name(&self.part).is_none()
     }
 
     fn own_end_ms(&self) -> Option<u64> {
@@ -142,17 +149,25 @@ impl Stretch {
 pub(crate) struct Expiry {
     deadlines: SmallVec<[Deadline; 1]>,
     claims: SmallVec<[Claim; 1]>,
+    /// The claim whose time new writes share, because the key has no deadline and ends with that claim.
+    joined: Option<usize>,
 }
 
 impl Expiry {
     pub(crate) fn read(unit: &Unit) -> Self {
         let deadlines: SmallVec<_> = unit.versions(DEADLINES).iter().filter_map(Deadline::decode).collect();
         let mut claims = SmallVec::new();
-        for part in unit.parts.iter().filter(|part| ![DEADLINES, RETIRED].contains(&&*part.name)) {
+        for part in unit.parts.iter().filter(|part| !part.name.is_empty() && !holds_notes(part)) {
             let decode = |version| Claim::decode(&part.name, version, &deadlines, unit);
             claims.extend(part.versions.iter().filter_map(decode));
         }
-        Self { deadlines, claims }
+        Self { deadlines, claims, joined: None }
+    }
+
+    /// Puts the actor's new writes under the time at which the last of the key's writes end.
+    pub(super) fn join(&mut self, actor: Actor, end_ms: u64) {
+        let ending = self.claims.iter().enumerate().filter(|(_, claim)| claim.own_end_ms() == Some(end_ms));
+        self.joined = ending.max_by_key(|(_, claim)| claim.is_of(actor)).map(|(index, _)| index);
     }
 
     /// When the longest life ends, unless it never does.
@@ -170,6 +185,15 @@ impl Expiry {
         self.has_time() || self.ends_ms().next().is_some()
     }
 
+    /// Whether the write surely ends with the deadlines and no sooner, or else the key has none.
+    pub(crate) fn has_common_fate(&self, dot: Dot) -> bool {
+        !self.has_own_end(dot) && (self.covers(dot) || !self.may_end())
+    }
+
+    fn has_own_end(&self, dot: Dot) -> bool {
+        self.claims.iter().any(|claim| claim.own_end_ms().is_some() && claim.has(dot))
+    }
+
     /// Whether the write ends with the deadlines: a setter saw it, or it was made under them.
     pub(super) fn covers(&self, dot: Dot) -> bool {
         self.deadlines.iter().any(|deadline| deadline.at_ms.is_some() && deadline.saw(dot))
@@ -178,8 +202,10 @@ impl Expiry {
 
     /// Whether the write ends just when one that is made now would.
     pub(crate) fn is_like_a_new_write(&self, dot: Dot) -> bool {
-        !self.claims.iter().any(|claim| claim.own_end_ms().is_some() && claim.has(dot))
-            && (self.covers(dot) || !self.has_time())
+        match self.joined {
+            Some(joined) => self.claims[joined].has(dot),
+            None => !self.has_own_end(dot) && (self.covers(dot) || !self.has_time()),
+        }
     }
 
     pub(super) fn has_deadline_passed(&self, clock_ms: u64) -> bool {
@@ -233,15 +259,17 @@ impl Expiry {
         })
     }
 
-    pub(super) fn is_set_within(&self, seen: &Vector) -> bool {
-        self.deadlines.iter().all(|deadline| deadline.dot.is_pending() || seen.has(deadline.dot))
+    pub(crate) fn is_set_within(&self, is_seen: impl Fn(Dot) -> bool) -> bool {
+        self.deadlines.iter().all(|deadline| deadline.dot.is_pending() || is_seen(deadline.dot))
     }
 
     /// The payload of the actor's deadline that replaces all this, given the dots that it sees in the rest of the key.
     pub(super) fn replacement(&self, actor: Actor, at_ms: Option<u64>, mut seen: Vec<Dot>) -> Blob {
-        seen.extend(self.seen());
+        // The notes of a line that spared a claim must not reach the writes under this deadline.
+        let ending_claims = || self.claims.iter().filter(|claim| claim.fate != Fate::Spared);
+        seen.extend(self.seen().chain(ending_claims().flat_map(|claim| &claim.named)));
         seen.retain(|dot| dot.actor != actor);
-        let claimed_roots = self.claims.iter().flat_map(|claim| &claim.roots);
+        let claimed_roots = ending_claims().flat_map(|claim| &claim.roots);
         let seen = Vector::from(seen);
         let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen.dots());
         match self.latest_ms().filter(|latest_ms| *latest_ms > at_ms.unwrap_or_default()) {
@@ -252,18 +280,24 @@ impl Expiry {
 
     /// The name and payload of the claim that puts the actor's present write under the deadlines, if it needs one.
     pub(super) fn claim(&self, actor: Actor) -> Option<(Buffer, Blob)> {
-        if !self.has_time() || self.covers(Dot::pending(actor)) {
-            return None;
-        }
-        let is_own = |claim: &Claim| claim.last.actor == actor && Stretch::last_in_name(&claim.part).is_none();
-        let open = self.claims.iter().find(|claim| claim.fate == Fate::Shared && is_own(claim));
+        let (open, end_ms, (named, roots)) = match self.joined.map(|joined| &self.claims[joined]) {
+            Some(joined) => {
+                let line = (joined.named.clone(), joined.roots.clone());
+                (joined.is_of(actor).then_some(joined), joined.own_end_ms(), line)
+            }
+            None if !self.has_time() || self.covers(Dot::pending(actor)) => return None,
+            None => {
+                let open = self.claims.iter().find(|claim| claim.fate == Fate::Shared && claim.is_of(actor));
+                (open, self.deadline_ms(), self.line())
+            }
+        };
         let name = open.map(|claim| Buffer::from_slice(&claim.part)).or_else(|| {
             let mut names = (0_u32..).map(|slot| payload::join(&[&payload::encode(&(actor, slot))]));
             names.find(|name| self.claims.iter().all(|claim| *claim.part != **name))
         })?;
-        let (named, roots) = self.line();
-        let first_sequence = open.map_or(OWN_SEQUENCE, |claim| claim.first_sequence);
-        Some((name, payload::encode(&(self.deadline_ms(), first_sequence, named, roots))))
+        let first_sequence = open.map(|claim| claim.first_sequence).filter(|first| *first != Dot::PENDING);
+        let first_sequence = first_sequence.unwrap_or(OWN_SEQUENCE);
+        Some((name, payload::encode(&(end_ms, first_sequence, named, roots))))
     }
 
     fn has_time(&self) -> bool {

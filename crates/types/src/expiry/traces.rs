@@ -1,26 +1,26 @@
 //! What deadlines leave behind when they are removed, for the sake of writes that are not here yet.
 
-use cellmesh_crdt::{Blob, Key, Vector, probe};
+use cellmesh_crdt::{Blob, Key, Part, Unit, Vector, probe};
 use smallvec::SmallVec;
 
-use super::retired::{RETIRED, Retired};
+use super::retired::{Retired, holds_notes};
 use super::{DEADLINES, EXPIRY_UNIT, has_passed, read};
 
 /// Makes a change that may remove deadlines and claims, and then writes what they must leave.
 pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key)) {
-    let Some(had_notes) = key.unit(EXPIRY_UNIT).map(|unit| !unit.versions(RETIRED).is_empty()) else {
-        return change(key);
-    };
+    let Some(unit) = key.unit(EXPIRY_UNIT) else { return change(key) };
+    let tiers =
+        Unit { parts: unit.parts.iter().filter(|part| holds_notes(part)).cloned().collect(), ..Unit::default() };
     let (before, actor) = (read(key), key.actor());
-    let mut notes = read_notes(key);
     change(key);
-    let mut has_part = |part| key.unit(EXPIRY_UNIT).is_some_and(|unit| !unit.versions(part).is_empty());
-    let (is_line_over, were_notes_cleared) = (!has_part(DEADLINES), had_notes && !has_part(RETIRED));
+    let is_line_over = key.unit(EXPIRY_UNIT).is_none_or(|unit| unit.versions(DEADLINES).is_empty());
 
-    let note = is_line_over.then(|| before.retired(actor)).flatten();
-    if note.is_some() || were_notes_cleared {
-        notes.extend(note);
-        key.put(EXPIRY_UNIT, RETIRED, 0, Retired::encode_all(notes));
+    let mut notes = Vec::from_iter(is_line_over.then(|| before.retired(actor)).flatten());
+    if key.unit(EXPIRY_UNIT).is_none() {
+        notes.extend(Retired::read_all(&tiers));
+    }
+    if !notes.is_empty() {
+        Retired::add(key, notes);
     }
 
     // A frame may have been cut inside the key, with some of the writes that were to end still to come.
@@ -36,28 +36,33 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
 
 /// Removes every deadline and claim, but not the notes.
 pub(crate) fn remove_deadlines(key: &mut dyn Key) {
-    let parts = key.unit(EXPIRY_UNIT).into_iter().flat_map(|unit| &unit.parts).map(|part| part.name.clone());
-    for part in parts.filter(|part| **part != *RETIRED).collect::<SmallVec<[Blob; 2]>>() {
-        key.remove(EXPIRY_UNIT, &part);
-    }
+    remove_parts(key, |part| !holds_notes(part));
+}
+
+/// How much clearing the key would have to write again.
+pub(crate) fn note_bytes(key: &mut dyn Key) -> usize {
+    let tiers = key.unit(EXPIRY_UNIT).into_iter().flat_map(|unit| &unit.parts).filter(|part| holds_notes(part));
+    tiers.flat_map(|part| &part.versions).map(|version| version.payload.len()).sum()
 }
 
 /// Removes the notes that no more writes can need. What had ended by this time must have been deleted.
 pub(super) fn forget_notes(key: &mut dyn Key, settled_ms: u64) {
-    let (spent, needed): (Vec<_>, Vec<_>) =
-        read_notes(key).into_iter().partition(|note| has_passed(note.needed_until_ms, settled_ms));
+    let notes = key.unit(EXPIRY_UNIT).into_iter().flat_map(Retired::read_all);
+    let (spent, needed): (Vec<_>, Vec<_>) = notes.partition(|note| has_passed(note.needed_until_ms, settled_ms));
     if spent.is_empty() {
         return;
     }
     // Without the notes, these claims would fall back to the time they were made under.
     read(key).spared_parts().for_each(|part| key.remove(EXPIRY_UNIT, part));
-    if needed.is_empty() {
-        key.remove(EXPIRY_UNIT, RETIRED);
-    } else {
-        key.put(EXPIRY_UNIT, RETIRED, 0, Retired::encode_all(needed));
+    remove_parts(key, holds_notes);
+    if !needed.is_empty() {
+        Retired::add(key, needed);
     }
 }
 
-fn read_notes(key: &mut dyn Key) -> Vec<Retired> {
-    key.unit(EXPIRY_UNIT).map(Retired::read_all).unwrap_or_default()
+fn remove_parts(key: &mut dyn Key, is_chosen: impl Fn(&Part) -> bool) {
+    let parts = key.unit(EXPIRY_UNIT).into_iter().flat_map(|unit| &unit.parts).filter(|part| is_chosen(part));
+    for name in parts.map(|part| part.name.clone()).collect::<SmallVec<[Blob; 2]>>() {
+        key.remove(EXPIRY_UNIT, &name);
+    }
 }

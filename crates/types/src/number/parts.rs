@@ -23,7 +23,7 @@ pub(crate) enum Role {
     Mark = 2,
     /// It has no id.
     Stub = 3,
-    /// Its id is the round.
+    /// Its id is the round. In a key with a deadline, it holds the dot of a write that it expires with.
     Anchor = 4,
     /// Its id is the round.
     Fold = 5,
@@ -81,6 +81,12 @@ impl<'a> Item<'a> {
         let role = *Role::ALL.get(usize::from(*role))?;
         let (place, id) = middle.split_at(middle.len().checked_sub(role.id_bytes())?);
         Some(Self { part, place, role, id, version })
+    }
+
+    /// The writes with any of which this item expires: its own and, for an anchor, one that its fold takes in.
+    pub(crate) fn ends_with(&self) -> impl Iterator<Item = Dot> + use<> {
+        let taken_in = (self.role == Role::Anchor).then(|| payload::decode(self.version)).flatten();
+        [self.version.dot].into_iter().chain(taken_in)
     }
 
     pub(crate) fn round_in_id(&self) -> Option<u64> {
@@ -142,10 +148,15 @@ impl<'a> Run<'a> {
         role.part_name(self.item.place, &id)
     }
 
+    /// This run's cuts or its marks.
+    pub(super) fn all(&self, role: Role, unit: &'a Unit) -> impl Iterator<Item = Cut<'a>> + use<'a> {
+        let part = unit.find(&self.cut_name(role)).map_or(&[][..], |index| &unit.parts[index..=index]);
+        Item::all(part).filter_map(Cut::decode)
+    }
+
     /// The cut or the mark that had seen most of this run.
     pub(crate) fn highest(&self, role: Role, unit: &'a Unit) -> Option<Cut<'a>> {
-        let part = unit.find(&self.cut_name(role)).ok()?;
-        Cut::highest(&unit.parts[part])
+        self.all(role, unit).max_by_key(|cut| cut.seen_sequence)
     }
 }
 

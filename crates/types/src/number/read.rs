@@ -61,11 +61,11 @@ impl<'a> Number<'a> {
         folds.chain(self.runs.iter().filter(is_late).filter_map(|run| Some((run.item.version, self.worth(run)?))))
     }
 
-    /// Whether a deadline that covers these versions would take anything from the number.
-    pub(crate) fn loses_to(&self, is_covered: impl Fn(&Version) -> bool) -> bool {
+    /// Whether a deadline that covers these writes would take anything from the number.
+    pub(crate) fn loses_to(&self, is_covered: impl Fn(Dot) -> bool) -> bool {
         let seen_by = |run: &Run, role| run.highest(role, self.unit).map(|cut| cut.seen_sequence);
-        self.counted().any(|(version, _)| is_covered(version))
-            || self.counted_folds().next().is_some() && self.anchors.iter().any(|anchor| is_covered(anchor.version))
+        self.counted().any(|(version, _)| is_covered(version.dot))
+            || self.counted_anchors().any(|anchor| anchor.ends_with().any(&is_covered))
             || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
     }
 
@@ -83,14 +83,19 @@ impl<'a> Number<'a> {
         self.folds.iter().filter(move |fold| is_anchored(fold) && !self.is_late(fold))
     }
 
+    /// The anchors of the counted folds.
+    pub(crate) fn counted_anchors(&self) -> impl Iterator<Item = &Item<'a>> {
+        self.anchors.iter().filter(|anchor| self.counted_folds().any(|fold| fold.anchor == anchor.version.dot))
+    }
+
     fn is_late(&self, fold: &Fold) -> bool {
         self.missed(fold.round, fold.item.version.dot).next().is_some()
     }
 
     /// Whether the fold's own closing had not seen the closing of an earlier round.
     fn missed_a_closing(&self, fold: &Fold) -> bool {
-        let missed = |own: &Closing| self.closings.iter().any(|old| old.round < own.round && !own.known.has(old.dot));
-        self.closing_of(fold).is_some_and(missed)
+        let mut earlier = self.closings.iter().filter(|old| old.round < fold.round && !old.is_summary());
+        self.closing_of(fold).is_some_and(|own| earlier.any(|old| !own.known.has(old.dot)))
     }
 
     /// The closings of later rounds that had not seen this dot.
@@ -99,7 +104,9 @@ impl<'a> Number<'a> {
         later.filter(move |closing| !closing.known.has(dot))
     }
 
+    /// The closing of the fold's round, or the summary that has taken its place.
     fn closing_of(&self, fold: &Fold) -> Option<&Closing> {
-        self.closings.binary_search_by_key(&fold.round, |closing| closing.round).ok().map(|at| &self.closings[at])
+        let summary = self.closings.iter().rfind(|closing| closing.round > fold.round && closing.is_summary());
+        summary.or_else(|| self.closings.iter().find(|closing| closing.round == fold.round))
     }
 }

@@ -7,7 +7,7 @@ use cellmesh_crdt::{Actor, Blob, Dot, Key, Part, Unit, Version, probe};
 use smallvec::SmallVec;
 
 use super::Amount;
-use super::parts::{Cut, Item, Role, Run, is_number_part, number_parts};
+use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts};
 use crate::entry::Entry;
 use crate::payload::Buffer;
 
@@ -47,15 +47,23 @@ pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8
     edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
 }
 
-/// Takes away the runs that have expired and, if the marks are due, the marked stretch of those that went on.
-pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], is_covered: impl Fn(Dot) -> bool, are_marks_due: bool) {
+/// Takes away the runs that have expired, and the marked stretch of those that went on.
+///
+/// A mark is due with the key's deadlines, or when its own write ends: its deadline may have been removed ahead of it.
+pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], has_ended: impl Fn(Dot) -> bool, are_marks_due: bool) {
     edit(key, unit_name, |unit, actor| {
-        let mut edits = Edits::ending(unit, actor, |item| {
-            if item.role == Role::Mark { are_marks_due } else { is_covered(item.version.dot) }
-        });
-        for run in runs(unit).filter(|run| are_marks_due && !is_covered(run.item.version.dot)) {
+        let anchors = Item::all(number_parts(unit)).filter(|item| item.role == Role::Anchor);
+        let ended_anchors = anchors.filter(|anchor| anchor.ends_with().any(&has_ended));
+        let ended_anchors: BTreeSet<Dot> = ended_anchors.map(|anchor| anchor.version.dot).collect();
+        let ends = |item: &Item| match Fold::decode(*item) {
+            Some(fold) => ended_anchors.contains(&fold.anchor),
+            None => (item.role == Role::Mark && are_marks_due) || item.ends_with().any(&has_ended),
+        };
+        let mut edits = Edits::ending(unit, actor, ends);
+        for run in runs(unit).filter(|run| !ends(&run.item)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
-            if let Some(mark) = run.highest(Role::Mark, unit).filter(|mark| mark.seen_sequence > seen_by_cut) {
+            let due = run.all(Role::Mark, unit).filter(|mark| ends(&mark.item) && mark.seen_sequence > seen_by_cut);
+            if let Some(mark) = due.max_by_key(|mark| mark.seen_sequence) {
                 probe!("a run outlived a deadline");
                 edits.puts.insert(run.cut_name(Role::Cut), mark.item.version.payload.clone());
             }

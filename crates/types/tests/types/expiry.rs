@@ -1,5 +1,7 @@
 //! Deadlines, at one cell and across cells.
 
+use std::ops::Add;
+
 use cellmesh_types::delete_expired;
 use cellmesh_types::testing::START_MS;
 
@@ -93,7 +95,7 @@ fn a_dark_write_under_a_deadline_stays_expired_when_the_key_has_been_started_ane
 #[test]
 fn a_write_that_outlives_a_deletion_keeps_the_deadline_it_was_made_under() {
     play(
-        "a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; all: GET k = 3; b: INCRBY k 40; wait 11; all: GET k = 40",
+        "a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; all: GET k = 3; b: INCRBY k 40; wait 11; all: GET k = nil",
     );
     play(
         "a: SADD k m; a: EXPIRE k 10; merge; a: DEL k; b: SADD k n; merge; a: PERSIST k; wait 11; all: SMEMBERS k = [n]",
@@ -170,7 +172,65 @@ fn the_note_of_a_longer_life_goes_once_no_write_can_be_under_the_shorter() {
 #[test]
 fn a_key_that_holds_only_writes_with_their_own_deadline_shows_it() {
     let start = "a: SADD k m; a: EXPIRE k 10; merge; a: DEL k; b: SADD k n; all: TTL k = 10";
-    play(&format!("{start}; c: SADD k o; all: TTL k = -1; wait 11; all: SMEMBERS k = [o]"));
+    play(&format!("{start}; c: SADD k o; c: SADD k p; a: SADD k q; all: TTL k = 10; wait 11; all: EXISTS k = 0"));
+    play(&format!("{start}; c: SREM k n; c: SADD k o; all: TTL k = -1; wait 11; all: SMEMBERS k = [o]"));
     play(&format!("{start}; c: PERSIST k = 1; wait 11; all: SMEMBERS k = [n]"));
     play("a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; all: TTL k = 10");
+}
+
+#[test]
+fn a_write_shares_the_time_that_its_cell_shows() {
+    let counter = "a: INCR k; a: EXPIRE k 10; merge; a: DEL k; b: INCRBY k 3; merge";
+    play(&format!(
+        "{counter}; a: INCR k; a: INCR k; b: INCR k; all: GET k = 6; all: TTL k = 10; wait 11; all: GET k = nil"
+    ));
+    let set = "a: SADD k m; a: EXPIRE k 10; merge; c: PERSIST k; a: DEL k; b: SADD k n; a hears b; a: SADD k o";
+    play(&format!("{set}; a: TTL k = 10; merge; wait 11; all: SMEMBERS k = [n, o]"));
+    let set = "c: SADD k m; c: EXPIRE k 10; merge; c: DEL k; b: SADD k n; merge";
+    play(&format!("{set}; a: EXPIRE k 5; b: SADD k o; wait 11; all: SMEMBERS k = [o]"));
+}
+
+#[test]
+fn an_assignment_that_lifts_the_deadline_lifts_it_for_concurrent_increments() {
+    let start = "a: INCRBY k 10; a: EXPIRE k 10; merge; a: SET k 100; b: DECRBY k 3";
+    let [mut a, ..] = play(&format!("{start}; all: GET k = 97; all: TTL k = -1; wait 11; all: GET k = 97"));
+    assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
+    assert_eq!((a.run("GET k"), a.units("k").len()), ("97".to_owned(), 1));
+}
+
+#[test]
+fn a_longer_life_counts_however_many_lives_follow_it() {
+    let lives = "a: SADD k o; a: EXPIRE k 50; a: EXPIRE k 60; a: DEL k; ".repeat(300);
+    let start = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n; a: EXPIRE k 20; c hears a; c: SADD k doomed";
+    let [mut a, ..] = play(&format!("{start}; a: DEL k; {lives} wait 100; all: SMEMBERS k = [n]; all: TTL k = -1"));
+    assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
+    assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
+}
+
+#[test]
+fn another_life_leaves_most_notes_unwritten() {
+    let [mut a, ..] = play(&"a: SADD k o; a: EXPIRE k 50; a: EXPIRE k 60; a: DEL k; ".repeat(1_000).add("merge"));
+    let mut written_bytes = 0;
+    for _ in 0..100 {
+        let known = a.known.clone();
+        for command in ["SADD k o", "EXPIRE k 50", "EXPIRE k 60", "DEL k"] {
+            a.run(command);
+        }
+        let versions = a.units("k").into_iter().flat_map(|unit| unit.parts).flat_map(|part| part.versions);
+        written_bytes += versions.filter(|version| !known.has(version.dot)).map(|new| new.payload.len()).sum::<usize>();
+    }
+    assert!(written_bytes < 100 * 1_000, "{written_bytes} B");
+}
+
+#[test]
+fn only_the_concurrent_increments_outlive_a_deadline_that_was_removed_ahead_of_them() {
+    let counter = "c: INCRBY k 10; a hears c; a: EXPIRE k 10; c: INCRBY k 3; b glimpses a";
+    play(&format!("{counter}; wait 11; b: INCRBY k 100 = 100; all: GET k = 103; a: INCR k = 104; all: GET k = 104"));
+    play(&format!("{counter}; b: DEL k; all: GET k = 13; wait 11; all: GET k = 3"));
+}
+
+#[test]
+fn an_endless_life_that_was_deleted_does_not_reach_a_later_deadline() {
+    let spared = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n; a: PERSIST k; a: DEL k; merge";
+    play(&format!("{spared}; a: EXPIRE k 10; merge; b: SADD k doomed; a: DEL k; wait 11; all: EXISTS k = 0"));
 }

@@ -5,6 +5,7 @@
 mod bad_input;
 mod collections;
 mod expiry;
+mod folding;
 mod histories;
 mod kvrocks;
 mod merges;
