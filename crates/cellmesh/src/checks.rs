@@ -48,7 +48,7 @@ pub fn faults(options: cellmesh_faults::Options) -> Result<()> {
 
 pub fn bench(options: bench::Options) -> Result<()> {
     let as_json = options.json;
-    ensure!(run_and_print(bench::run(options), as_json)?.passed, "some answers were wrong");
+    ensure!(run_and_print(bench::run(options), as_json)?.passed, "some answers were wrong, or some requests refused");
     Ok(())
 }
 

@@ -91,7 +91,7 @@ pub enum Test {
 /// The results of all tests.
 #[derive(Debug, Serialize)]
 pub struct Report {
-    /// No answer was wrong.
+    /// No answer was wrong, and no request was refused.
     pub passed: bool,
     tests: Vec<Measured>,
 }
@@ -125,7 +125,7 @@ pub async fn run(options: Options) -> Result<Report> {
             _ => Single::new(test, &options)?.run().await?,
         });
     }
-    Ok(Report { passed: tests.iter().all(|test| test.wrong_answers.count == 0), tests })
+    Ok(Report { passed: tests.iter().all(|test| test.wrong_answers.count + test.refusals.count == 0), tests })
 }
 
 impl Options {
