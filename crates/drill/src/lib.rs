@@ -11,3 +11,4 @@ mod mix;
 mod oracle;
 
 pub use latency::{Latencies, Percentiles};
+pub use mix::Tag;

@@ -1,13 +1,9 @@
-//! What each cell says of itself, and what the kernel says of its process.
+//! What each cell says of itself.
 
-use std::fs;
-
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cellmesh_harness::{Cluster, ReplyExt, Tier};
 use futures_util::future::try_join_all;
 use serde::Deserialize;
-
-const NANOSECONDS_PER_SECOND: f64 = 1e9;
 
 #[derive(Deserialize)]
 pub struct Gauges {
@@ -19,10 +15,7 @@ pub struct Gauges {
     pub map_version: u64,
     pub balancer: String,
     links: Vec<Link>,
-    #[serde(skip)]
     pub cpu_seconds: f64,
-    /// Without the program's own pages, which all cells on a machine share.
-    #[serde(skip)]
     pub memory_bytes: u64,
 }
 
@@ -33,18 +26,7 @@ struct Link {
 
 impl Gauges {
     pub async fn of(cluster: &Cluster, cell: &str) -> Result<Self> {
-        let mut gauges: Self = cluster.connect(cell).await?.run("MESH STATUS").await?.json()?;
-        let process = cluster.process_id(cell).with_context(|| format!("{cell} is not running"))?;
-        for thread in fs::read_dir(format!("/proc/{process}/task"))? {
-            // A thread may end at any moment.
-            let schedule = fs::read_to_string(thread?.path().join("schedstat")).unwrap_or_default();
-            let nanoseconds = schedule.split(' ').next().and_then(|number| number.parse::<f64>().ok());
-            gauges.cpu_seconds += nanoseconds.unwrap_or(0.0) / NANOSECONDS_PER_SECOND;
-        }
-        let status = fs::read_to_string(format!("/proc/{process}/status"))?;
-        let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
-        gauges.memory_bytes = kibibytes.context("the kernel gives no RssAnon")?.parse::<u64>()? << 10;
-        Ok(gauges)
+        cluster.connect(cell).await?.run("MESH STATUS").await?.json()
     }
 
     pub async fn of_tier(cluster: &Cluster, tier: Tier) -> Result<Vec<Self>> {
@@ -62,7 +44,7 @@ pub fn spread(values: impl IntoIterator<Item = f64>) -> (f64, f64) {
     (values.iter().sum::<f64>() / values.len() as f64, values.into_iter().fold(0.0, f64::max))
 }
 
-/// How much a gauge rose at each cell. One that fell, because a thread ended, counts as 0.
+/// How much a gauge rose at each cell.
 pub fn rises(before: &[Gauges], after: &[Gauges], gauge: fn(&Gauges) -> f64) -> Vec<f64> {
-    before.iter().zip(after).map(|(before, after)| (gauge(after) - gauge(before)).max(0.0)).collect()
+    before.iter().zip(after).map(|(before, after)| gauge(after) - gauge(before)).collect()
 }

@@ -1,4 +1,4 @@
-//! Measures large clusters and the balancer, with many cells on one machine. Every answer under load is checked.
+//! Measures large clusters and the balancer. Every answer under load is checked.
 
 mod balancing;
 mod counters;
@@ -7,13 +7,12 @@ mod size;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan};
+use anyhow::{Result, ensure};
+use cellmesh_drill::Tag;
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Remote};
 use clap::{Parser, Subcommand};
 
-const CELLS_PER_REGION: usize = 6;
-
-/// Measures large clusters and the balancer, with many cells on one machine
+/// Measures large clusters and the balancer
 #[derive(Parser)]
 struct Options {
     /// The cellmesh program
@@ -24,13 +23,19 @@ struct Options {
     core: usize,
     /// Field cells. Each holds a tag of its own, one that six share, and one that all share
     #[arg(long, default_value_t = 0)]
-    field: usize,
+    field: u16,
     /// Requests a second to each core cell, one in five of them a write
     #[arg(long, default_value_t = 500)]
     rate: u32,
     /// Keep the cells' data and logs in this new folder
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Use cells that run on these hosts, as for the drill, and not new ones on this machine
+    #[arg(long, value_delimiter = ',', requires = "password", conflicts_with = "dir")]
+    hosts: Vec<String>,
+    /// Their password
+    #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
+    password: Option<String>,
     #[command(subcommand)]
     case: Case,
 }
@@ -60,21 +65,22 @@ fn direct(plan: CellPlan) -> CellPlan {
 async fn main() -> Result<()> {
     let options = Options::parse();
     let mut plan = ClusterPlan::new(&options.program, options.core, 0);
-    plan.cells.extend((0..options.field).map(|index| {
-        let holds = [format!("{{own{index}}}"), format!("{{region{}}}", index / CELLS_PER_REGION), "{stock}".into()];
-        CellPlan::field(format!("field-{}", index + 1), holds)
-    }));
+    plan.cells.extend(
+        (0..options.field).map(|index| {
+            CellPlan::field(format!("field-{}", index + 1), Tag::held_by(index).map(|tag| tag.to_string()))
+        }),
+    );
     plan.cells = plan.cells.into_iter().map(direct).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
     plan.directory = options.dir;
-    let cluster = Cluster::provision(plan).await?;
-    let started = std::time::Instant::now();
-    cluster.serve_all().await?;
-    println!(
-        "{} cells caught up {:.1} s after the first started",
-        cluster.names().len(),
-        started.elapsed().as_secs_f64()
-    );
+    let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
+        Some(password) => {
+            ensure!(!matches!(options.case, Case::Join { .. }), "join starts a cell, so it cannot use --hosts");
+            Cluster::attach(plan, &Remote { hosts: options.hosts, password })?
+        }
+        None => Cluster::start(plan).await?,
+    };
+    cluster.wait_until_caught_up().await?;
     match options.case {
         Case::Size => size::measure(&cluster).await,
         Case::HotSpot => balancing::hot_spot(&cluster, options.rate).await,

@@ -1,5 +1,6 @@
 //! What sessions are told of the rest of the cell: its links, its backlogs, and a way to change the map.
 
+use std::fs::read_to_string;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -83,7 +84,12 @@ impl Host for CellHost {
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
             ("links", peers.map(|peer| describe_link(peer, syncs.get(&peer.name))).collect()),
         ];
-        fields.into_iter().chain(self.describe_disk()).map(|(name, value)| (name.into(), value)).collect()
+        fields
+            .into_iter()
+            .chain(self.describe_disk())
+            .chain(describe_process())
+            .map(|(name, value)| (name.into(), value))
+            .collect()
     }
 
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
@@ -98,6 +104,20 @@ impl Host for CellHost {
     fn hurry(&self) {
         self.syncer.hurry();
     }
+}
+
+/// Memory leaves out the program's own pages, which all cells on a machine share.
+fn describe_process() -> [(&'static str, Value); 2] {
+    const TICKS_PER_SECOND: f64 = 100.0;
+    let [status, stat] =
+        ["status", "stat"].map(|file| read_to_string(format!("/proc/self/{file}")).unwrap_or_default());
+    let anonymous = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
+    // User and system time are the 12th and 13th fields after the program's name, which may hold spaces.
+    let times = stat.rsplit_once(')').into_iter().flat_map(|(_, fields)| fields.split_whitespace().skip(11).take(2));
+    [
+        ("memory_bytes", json!(anonymous.and_then(|kibibytes| Some(kibibytes.parse::<u64>().ok()? << 10)))),
+        ("cpu_seconds", json!(times.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)),
+    ]
 }
 
 fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {

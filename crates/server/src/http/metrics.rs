@@ -15,7 +15,7 @@ use super::visitor::{Failure, Visitor};
 /// A metric's name, the field that it is read from, its type and its help.
 type Metric = (&'static str, &'static str, MetricType, &'static str);
 
-const OF_CELL: [Metric; 17] = [
+const OF_CELL: [Metric; 19] = [
     ("map_version", "map_version", Gauge, "The newest map that the cell has heard."),
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
@@ -26,6 +26,8 @@ const OF_CELL: [Metric; 17] = [
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
     ("disk_free_bytes", "disk_free_bytes", Gauge, "Room on the file system of the data folder."),
     ("cache_bytes", "cache_bytes", Gauge, "Memory of the key cache."),
+    ("memory_bytes", "memory_bytes", Gauge, "Memory of the process, without its code."),
+    ("cpu_seconds", "cpu_seconds", Counter, "Processor time of the process."),
     ("uptime_seconds", "uptime_seconds", Gauge, "Time since the cell started."),
     ("connections", "connections", Gauge, "Open client connections."),
     ("commands", "commands", Counter, "Commands from clients."),
