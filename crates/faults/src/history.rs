@@ -56,6 +56,8 @@ pub enum Outcome {
 pub struct Event {
     pub source: Source,
     pub action: Action,
+    /// It is a read, or in one transaction with a read.
+    pub has_read: bool,
     pub sent: Time,
     pub answered: Time,
     pub outcome: Outcome,

@@ -9,21 +9,48 @@ use itertools::Itertools;
 
 use crate::checker::Promise;
 use crate::history::{Outcome, Source, Time};
-use crate::keys::{Fate, Key, Large, Model};
+use crate::keys::{Fate, Key, Large, Model, Tag};
 use crate::rounds::Suite;
 use crate::settle::Breach;
 
 const PAGE_ENTRIES: usize = 2000;
+/// The large collections under these tags start with many members, and soon pass the sizes at which cells store them
+/// in another way and no longer fetch them ahead of a backlog.
+const PRELOADED_TAGS: [Tag; 2] = [Tag::Stock, Tag::Depot(0)];
+const PRELOADED_MEMBERS: usize = 16_000;
+const PRELOADED_PREFIX: &str = "first-";
 
 impl Suite {
+    /// `number` is that of any key of this run.
+    pub async fn preload_large_collections(&self, number: u64) -> Result<()> {
+        let mut client = self.connect(0).await?;
+        for (tag, model) in PRELOADED_TAGS.into_iter().cartesian_product(Model::ALL) {
+            let Model::Within(large) = model else { continue };
+            let name = Key { tag, model, number }.name();
+            let write = |index: usize| {
+                let member = format!("{PRELOADED_PREFIX}{index}");
+                match large {
+                    Large::Set => command!["SADD", name, member],
+                    Large::Hash => command!["HSET", name, member, index],
+                    Large::Ranking => command!["ZADD", name, format!("-{}", index + 1), member],
+                    Large::Graph => command!["EDGE.ADD", name, member, format!("port-{}", index % 100), index],
+                }
+            };
+            let replies = client.pipeline(&(0..PRELOADED_MEMBERS).map(write).collect_vec()).await?;
+            replies.into_iter().try_for_each(|reply| reply.accepted().map(drop))?;
+        }
+        Ok(())
+    }
+
     /// Every replica of a large collection must list the same members, and count as many as it lists.
     pub async fn check_large_collections(&self, deadline: Time) -> Vec<Breach> {
-        let large = |key: &Key| if let Model::Within(large) = key.model { Some((key.name(), large)) } else { None };
+        let large =
+            |key: &Key| if let Model::Within(large) = key.model { Some((key.name(), (key.tag, large))) } else { None };
         let collections: BTreeMap<_, _> = self.history.lock().keys().filter_map(large).collect();
         let check = async || {
             let mut clients = try_join_all((0..self.cells.len()).map(|cell| self.connect_caught_up(cell))).await?;
             let mut breaches = Vec::new();
-            for (name, large) in &collections {
+            for (name, (tag, large)) in &collections {
                 let replicas = clients[0].locate(name).await?.replicas;
                 let at_replicas = clients.iter_mut().zip(&self.cells).filter(|(_, cell)| replicas.contains(&cell.name));
                 let views = try_join_all(at_replicas.map(|(client, _)| count_and_list(client, name, *large))).await?;
@@ -33,6 +60,8 @@ impl Suite {
                     breaches.push((Promise::ListingsAreComplete, words));
                 } else if !views.iter().all_equal() {
                     breaches.push((Promise::ReplicasAgree, words));
+                } else if PRELOADED_TAGS.contains(tag) && views.iter().any(|(_, members)| lacks_preloaded(members)) {
+                    breaches.push((Promise::SavedWritesSurvive, words));
                 }
             }
             Ok(breaches)
@@ -62,6 +91,10 @@ impl Suite {
         };
         self.insist(deadline, check).await
     }
+}
+
+fn lacks_preloaded(members: &BTreeSet<String>) -> bool {
+    members.iter().filter(|member| member.starts_with(PRELOADED_PREFIX)).count() != PRELOADED_MEMBERS
 }
 
 async fn count_and_list(client: &mut Client, name: &str, large: Large) -> Result<(usize, BTreeSet<String>)> {

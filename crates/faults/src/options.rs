@@ -31,6 +31,9 @@ pub struct Options {
     /// The cluster's horizon, low so that counters are folded during the run
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     pub horizon: Duration,
+    /// Each cell's memory, low so that cells evict keys and history as they would with real amounts of data
+    #[arg(long, default_value = "32MiB", value_name = "SIZE")]
+    pub memory: String,
     /// Requests a second, over all cells, while none is held up
     #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
@@ -50,7 +53,7 @@ pub struct Options {
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// Load the running cluster that has these client addresses, all of them, and leave the faults to you
-    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', conflicts_with_all = ["core", "field", "copies", "horizon", "only", "dir"])]
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', conflicts_with_all = ["core", "field", "copies", "horizon", "memory", "only", "dir"])]
     pub against: Vec<String>,
     /// The password of that cluster
     #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
@@ -70,8 +73,7 @@ impl Options {
         plan.copies = Some(self.copies.min(self.core).into());
         plan.horizon = Some(format_duration(self.horizon).to_string());
         plan.directory = self.dir.clone();
-        // Little memory makes cells evict keys and history, as they would with real amounts of data.
-        plan.serve_arguments.push("--memory=32MiB".to_owned());
+        plan.serve_arguments.push(format!("--memory={}", self.memory));
         plan
     }
 }

@@ -99,6 +99,8 @@ impl Suite {
         let nemesis = cluster.map(|cluster| Nemesis::new(&self, cluster));
         let mut report = Report::default();
         let mut breaches = Vec::new();
+        let first_number = self.supply.lock().first_number;
+        self.preload_large_collections(first_number).await?;
         while breaches.is_empty() && self.now() < self.options.duration {
             let began = self.now();
             self.load(report.rounds, nemesis.as_ref()).await?;

@@ -85,12 +85,14 @@ impl Session {
             let confirmation = replies.as_mut().ok().and_then(|replies| replies.pop_if(|_| waits_for_copies));
             let is_copied = confirmation.as_ref().and_then(Reply::as_integer) >= Some(1);
             let replies = replies.map(|replies| turn.unpack(replies));
+            let is_reading_transaction = turn.is_reading_transaction();
             for (index, request @ Request { key, action, may_repeat }) in turn.requests.into_iter().enumerate() {
                 let outcome =
                     replies.as_ref().map_or_else(Clone::clone, |all| outcome(key, action, &all[index], is_copied));
                 refusal_count += usize::from(matches!(outcome, Outcome::Refused(_)));
                 self.workload.remember(request, &outcome);
-                let event = Event { source, action, sent, answered, outcome };
+                let has_read = action == Action::Read || is_reading_transaction;
+                let event = Event { source, action, has_read, sent, answered, outcome };
                 if may_repeat && let (true, Ok(all)) = (event.is_saved(), &replies) {
                     self.saved.push((request, all[index].clone()));
                 }
@@ -140,7 +142,8 @@ impl Session {
                 Ok((_, outcome)) => outcome,
                 Err(outcome) => outcome.clone(),
             };
-            let event = Event { source: self.source(sent), action, sent, answered: self.suite.now(), outcome };
+            let event =
+                Event { source: self.source(sent), action, has_read: false, sent, answered: self.suite.now(), outcome };
             self.suite.record(key, event);
         }
         replies.map(drop)

@@ -104,7 +104,8 @@ impl Suite {
                 let verdict = match replicas.values().all_equal_value() {
                     Ok(outcome @ Outcome::Read(_)) => {
                         let (source, action, outcome) = (Source::AllReplicas, Action::Read, outcome.clone());
-                        self.record_if_legal(*key, Event { source, action, sent, answered: self.now(), outcome })
+                        let event = Event { source, action, has_read: true, sent, answered: self.now(), outcome };
+                        self.record_if_legal(*key, event)
                     }
                     _ => {
                         let views = replicas.iter().map(|(cell, outcome)| format!("{cell} {outcome}")).join(", ");

@@ -73,6 +73,11 @@ impl Turn {
         }
     }
 
+    pub fn is_reading_transaction(&self) -> bool {
+        matches!(self.packing, Packing::Transaction)
+            && self.requests.iter().any(|request| request.action == Action::Read)
+    }
+
     /// One reply for each request, from the replies to [`Turn::commands`].
     pub fn unpack(&self, mut replies: Vec<Reply>) -> Vec<Reply> {
         if matches!(self.packing, Packing::Pipeline) {

@@ -210,7 +210,7 @@ impl Checker<'_> {
 
     fn must_be_served(&self, event: &Event) -> bool {
         // A strict read may be refused, and takes its transaction with it.
-        self.ran_at_its_cell(event) && !event.is_strict()
+        self.ran_at_its_cell(event) && !(event.is_strict() && event.has_read)
     }
 
     fn ran_at_its_cell(&self, event: &Event) -> bool {

@@ -29,7 +29,7 @@ type Step = (Source, Action, Outcome);
 fn events(steps: &[Step]) -> Vec<Event> {
     let event = |(second, (source, action, outcome))| {
         let sent = Duration::from_secs(second);
-        Event { source, action, sent, answered: sent + Duration::from_millis(1), outcome }
+        Event { source, action, has_read: action == Read, sent, answered: sent + Duration::from_millis(1), outcome }
     };
     (1..).zip(steps.iter().cloned()).map(event).collect()
 }
@@ -155,6 +155,7 @@ fn behind_a_backlog_a_strict_read_is_right_and_a_default_one_is_tallied() {
     assert_eq!(check(strict, Outcome::Refused("TRYAGAIN".into())), Ok(vec![]));
     assert_eq!(check(strict, shows(0)), Err(ReadsAreRightOrCounted));
     assert_eq!(check(FIELD, shows(0)), Ok(vec![2]));
+    assert_eq!(broken(&[(strict, Add(0), Outcome::Refused("TRYAGAIN".into()))]), Some(HeldKeysAreServed));
 }
 
 #[test]
