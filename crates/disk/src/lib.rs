@@ -5,6 +5,7 @@
 mod folder;
 mod options;
 mod progress;
+mod readers;
 mod rocks;
 mod segment_files;
 

@@ -16,11 +16,13 @@ pub struct StoreConfig {
     pub memory_bytes: usize,
     /// The most flushes and compactions at once.
     pub background_jobs: usize,
+    /// The most reads that wait for the disk at once, beside those of commands.
+    pub reader_threads_max: usize,
 }
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        Self { memory_bytes: 256 * MIB, background_jobs: 2 }
+        Self { memory_bytes: 256 * MIB, background_jobs: 2, reader_threads_max: 8 }
     }
 }
 

@@ -9,7 +9,9 @@ use cellmesh_crdt::Blob;
 use cellmesh_replica::{Batch, Change, RowVisitor, Rows, StorageError, Store, Table};
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
-use rocksdb::{ColumnFamily, DB, ErrorKind, FlushOptions, ReadOptions, Snapshot, WriteBatch, WriteOptions, properties};
+use rocksdb::{
+    ColumnFamily, DB, ErrorKind, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions, properties,
+};
 
 use crate::options::{self, StoreConfig};
 
@@ -88,6 +90,11 @@ impl RocksStore {
             collects_blobs: AtomicBool::new(false),
             cleared: Mutex::default(),
         }
+    }
+
+    /// The rows, where a read fails unless memtables and the block cache can answer it.
+    pub fn in_memory(&self) -> Box<dyn Rows> {
+        Box::new(InMemory { database: self.database.clone(), read_options: in_memory_options() })
     }
 
     /// Compacts the ranges that were emptied in bulk, so that their space comes back. It blocks.
@@ -197,6 +204,27 @@ impl Store for RocksStore {
         let key_bytes = self.property(table, properties::LIVE_SST_FILES_SIZE).max(1);
         let blob_bytes = self.property(table, "rocksdb.live-blob-file-size");
         bytes + (u128::from(bytes) * u128::from(blob_bytes) / u128::from(key_bytes)) as u64
+    }
+}
+
+struct InMemory {
+    database: Arc<DB>,
+    read_options: ReadOptions,
+}
+
+fn in_memory_options() -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_read_tier(ReadTier::BlockCache);
+    options
+}
+
+impl Rows for InMemory {
+    fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        get(&self.database, &self.read_options, table, key)
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
+        scan(&self.database, in_memory_options(), table, keys, visit)
     }
 }
 

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Actor, Blob};
 use parking_lot::{Mutex, MutexGuard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Batch, Config, LogDevice, Lsn, Replica, RowVisitor, Rows, StorageError, Store, Table};
+use crate::{Batch, Config, LogDevice, Lsn, Readers, Replica, RowVisitor, Rows, StorageError, Store, Table};
 
 const SECTOR_BYTES: usize = 512;
 
@@ -52,33 +52,51 @@ struct State {
 
 /// A store and a log device in memory. Clones are handles to the same disk.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk {
+    state: Arc<Mutex<State>>,
+    /// None, unless the disk is slow.
+    held_reads: Arc<Mutex<Option<Vec<Read>>>>,
+    after_read: Arc<Mutex<Option<Read>>>,
+}
+
+type Read = Box<dyn FnOnce() + Send>;
 
 impl MemoryDisk {
     /// Opens a replica on this disk. Any earlier one must no longer be used, and loses its unflushed rows.
     pub fn open(&self, config: Config, actor: Actor) -> Result<Replica, StorageError> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.tables = state.flushed.clone();
         drop(state);
-        Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), actor)
+        Replica::open(config, Arc::new(self.clone()), Arc::new(self.clone()), Arc::new(self.clone()), actor)
     }
 
     /// Another disk with the same content. What the store has not flushed is in its process, and not on the disk.
     pub fn copy(&self) -> Self {
-        let state = self.0.lock().clone();
-        Self(Arc::new(Mutex::new(State { tables: state.flushed.clone(), ..state })))
+        let state = self.state.lock().clone();
+        Self { state: Arc::new(Mutex::new(State { tables: state.flushed.clone(), ..state })), ..Self::default() }
     }
 
     /// Starts or ends a fault.
     pub fn set_fault(&self, fault: Fault) {
-        self.0.lock().fault = fault;
+        self.state.lock().fault = fault;
+    }
+
+    /// Does the reads that were handed over, and returns how many they were. Later ones wait for the next call.
+    pub fn hold_reads(&self) -> usize {
+        let reads = self.held_reads.lock().replace(Vec::new());
+        reads.into_iter().flatten().map(|read| read()).count()
+    }
+
+    /// Calls `between` once, right after the next row of the store has been read.
+    pub fn after_next_read(&self, between: impl FnOnce() + Send + 'static) {
+        *self.after_read.lock() = Some(Box::new(between));
     }
 
     /// Loses power. The seed decides which unsynced sectors survive, and whether the store had flushed by itself.
     pub fn crash(&self, seed: u64) {
         let mut draws = (0u64..).map(|count| xxh3_64_with_seed(&count.to_le_bytes(), seed));
         let mut one_in = |odds: u64| draws.next().is_some_and(|draw| draw % odds == 0);
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         if one_in(4) {
             state.flushed = state.tables.clone();
         }
@@ -99,7 +117,7 @@ impl MemoryDisk {
 
     /// Flips one bit of the log. `offset` counts through the written bytes of all segments, and wraps around.
     pub fn damage_log(&self, offset: usize) {
-        let segments = &mut self.0.lock().segments;
+        let segments = &mut self.state.lock().segments;
         let mut bytes: Vec<_> = segments.values_mut().flat_map(|segment| &mut segment.durable).collect();
         if let Some(index) = offset.checked_rem(bytes.len()) {
             *bytes[index] ^= 1;
@@ -107,11 +125,11 @@ impl MemoryDisk {
     }
 
     fn with_room(&self) -> Result<MutexGuard<'_, State>, StorageError> {
-        Some(self.0.lock()).filter(|state| state.fault != Fault::Full).ok_or(StorageError::Full)
+        Some(self.state.lock()).filter(|state| state.fault != Fault::Full).ok_or(StorageError::Full)
     }
 
     fn tables(&self) -> Tables {
-        self.0.lock().tables.clone()
+        self.state.lock().tables.clone()
     }
 }
 
@@ -139,7 +157,9 @@ impl Rows for Tables {
 
 impl Rows for MemoryDisk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
-        self.0.lock().tables.get(table, key)
+        let (value, between) = (self.tables().get(table, key), self.after_read.lock().take());
+        between.into_iter().for_each(|between| between());
+        value
     }
 
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
@@ -178,17 +198,48 @@ impl Store for MemoryDisk {
     }
 }
 
+/// A store with no rows in memory.
+struct Cold;
+
+impl Rows for Cold {
+    fn get(&self, _: Table, _: &[u8]) -> Result<Option<Blob>, StorageError> {
+        Err(StorageError::Failed("the row is only on the disk".to_owned()))
+    }
+
+    fn scan(&self, table: Table, keys: Range<&[u8]>, _: &mut RowVisitor) -> Result<(), StorageError> {
+        self.get(table, keys.start).map(drop)
+    }
+}
+
+impl Readers for MemoryDisk {
+    fn is_disk_bound(&self) -> bool {
+        self.held_reads.lock().is_some()
+    }
+
+    fn in_memory(&self) -> &dyn Rows {
+        &Cold
+    }
+
+    fn spawn(&self, read: Read) {
+        self.held_reads.lock().get_or_insert_default().push(read);
+    }
+
+    fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(read);
+    }
+}
+
 fn missing(segment: u64) -> StorageError {
     StorageError::Failed(format!("there is no segment {segment}"))
 }
 
 impl LogDevice for MemoryDisk {
     fn list(&self) -> Result<Vec<(u64, usize)>, StorageError> {
-        Ok(self.0.lock().segments.iter().map(|(number, segment)| (*number, segment.bytes)).collect())
+        Ok(self.state.lock().segments.iter().map(|(number, segment)| (*number, segment.bytes)).collect())
     }
 
     fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
-        let state = self.0.lock();
+        let state = self.state.lock();
         let found = state.segments.get(&segment).ok_or_else(|| missing(segment))?;
         let mut content = found.durable.clone();
         found.unsynced.iter().for_each(|(offset, bytes)| overwrite(&mut content, *offset, bytes));
@@ -201,14 +252,14 @@ impl LogDevice for MemoryDisk {
     }
 
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
-        let segments = &mut self.0.lock().segments;
+        let segments = &mut self.state.lock().segments;
         let found = segments.remove(&segment).ok_or_else(|| missing(segment))?;
         segments.insert(new_number, found);
         Ok(())
     }
 
     fn remove(&self, segment: u64) -> Result<(), StorageError> {
-        self.0.lock().segments.remove(&segment).map(drop).ok_or_else(|| missing(segment))
+        self.state.lock().segments.remove(&segment).map(drop).ok_or_else(|| missing(segment))
     }
 
     fn alignment_bytes(&self) -> usize {
@@ -216,7 +267,7 @@ impl LogDevice for MemoryDisk {
     }
 
     fn write(&self, segment: u64, offset: usize, bytes: &[u8]) -> Result<(), StorageError> {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         let found = state.segments.get_mut(&segment).ok_or_else(|| missing(segment))?;
         if state.fault == Fault::Full && offset + bytes.len() > found.bytes {
             return Err(StorageError::Full);
@@ -227,7 +278,7 @@ impl LogDevice for MemoryDisk {
     }
 
     fn sync(&self, segment: u64) -> Result<(), StorageError> {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         if state.fault == Fault::FailingSync {
             return Err(StorageError::Failed("the sync was made to fail".to_owned()));
         }
@@ -237,15 +288,15 @@ impl LogDevice for MemoryDisk {
     }
 
     fn progress(&self) -> Option<Lsn> {
-        self.0.lock().progress
+        self.state.lock().progress
     }
 
     fn note_progress(&self, synced: Lsn) {
-        self.0.lock().progress = Some(synced);
+        self.state.lock().progress = Some(synced);
     }
 
     fn sync_progress(&self) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.synced_progress = state.progress;
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Span, Vector, probe};
 
@@ -11,13 +11,20 @@ use crate::log::block;
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::segments::{Segment, Segments};
 use crate::store::meta::Meta;
-use crate::{Config, LogDevice, Lsn, Refusal, Replica, StorageError, Store, mark_all_damaged};
+use crate::{Config, LogDevice, Lsn, Readers, Refusal, Replica, StorageError, Store, mark_all_damaged};
+
+/// How many changes a replay gathers before it applies them.
+const UNAPPLIED_MAX: usize = 32_768;
+/// The most lanes that it applies them in, and the fewest changes that are worth a lane.
+const LANES_MAX: usize = 64;
+const LANE_KEYS_MIN: usize = 64;
 
 impl Replica {
     /// Opens what a disk holds. Every start needs a new random actor. Nothing is served or accepted at first.
     pub fn open(
         config: Config,
         store: Arc<dyn Store>,
+        readers: Arc<dyn Readers>,
         log: Arc<dyn LogDevice>,
         actor: Actor,
     ) -> Result<Self, StorageError> {
@@ -26,9 +33,10 @@ impl Replica {
         listed.sort_unstable();
         let segments = Segments::new(&config, log, listed.last().map_or(0, |(number, _)| *number));
         let lsn = meta.lsn;
-        let mut replica = Self::assemble(config, store, segments, meta, actor);
+        let mut replica = Self::assemble(config, store, readers, segments, meta, actor);
 
-        let mut replay = Replay { replica: &replica, lsn, rises: BTreeMap::new(), unneeded: Vec::new() };
+        let (rises, unneeded, unapplied) = Default::default();
+        let mut replay = Replay { replica: &replica, lsn, rises, unneeded, unapplied };
         replay.run(listed)?;
         let lsn = replay.lsn;
         // After damage the place has gone back, and the next start must not take that for new damage.
@@ -64,6 +72,8 @@ struct Replay<'a> {
     rises: BTreeMap<(WrittenRange, Actor), u64>,
     /// The segments with no entry that the store lacked.
     unneeded: Vec<Segment>,
+    /// Changes that are not in the cache yet, in order, each with the span that it speaks for.
+    unapplied: Vec<(Option<Arc<Span>>, KeyDelta)>,
 }
 
 impl Replay<'_> {
@@ -90,7 +100,7 @@ impl Replay<'_> {
             let block::Found { first, mut content } = found?;
             if first.0 > self.lsn.0 + 1 {
                 // A block is written only after the one before it is synced, so this is no torn end.
-                return Ok(false);
+                return self.apply_all().map(|()| false);
             }
             let mut lsn = first;
             while !content.is_empty() {
@@ -101,7 +111,11 @@ impl Replay<'_> {
                 }
                 lsn.0 += 1;
             }
+            if self.unapplied.len() >= UNAPPLIED_MAX {
+                self.apply_all()?;
+            }
         }
+        self.apply_all()?;
         if self.lsn == before {
             self.unneeded.push(Segment { number, bytes, last: before });
             return Ok(true);
@@ -130,19 +144,21 @@ impl Replay<'_> {
         let mut keys = entry.keys();
         match entry.head {
             Head::Write { actor, ranges, notes } => {
-                keys.try_for_each(|delta| self.apply(&RING, &delta?))?;
+                keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((None, delta))))?;
                 self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
                     replica.notes.lock().record(notes, self.lsn);
                 }
             }
             Head::Merge { span, gain } => {
-                keys.try_for_each(|delta| self.apply(&span, &delta?))?;
                 replica.knowledge.lock().raise(&span, &gain);
+                let span = Some(Arc::new(span));
+                keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((span.clone(), delta))))?;
             }
             Head::Raise { span, dot } => replica.knowledge.lock().raise(&span, &Vector::from_iter([dot])),
             Head::Drop { positions, notes } => {
                 probe!("a drop is replayed");
+                self.apply_all()?;
                 self.raise_knowledge();
                 replica.forget(&mut replica.cache.lock_all(), &positions);
                 replica.knowledge.lock().set(Border::around(positions), Vector::default());
@@ -153,15 +169,32 @@ impl Replay<'_> {
         Ok(())
     }
 
-    fn apply(&self, span: &Span, delta: &KeyDelta) -> Result<(), StorageError> {
+    /// Most changes first read their key from the disk, so they go in lanes that run at once. A key keeps to one lane.
+    fn apply_all(&mut self) -> Result<(), StorageError> {
+        let unapplied = take(&mut self.unapplied);
+        let mut lanes = vec![Vec::new(); (unapplied.len() / LANE_KEYS_MIN).next_power_of_two().min(LANES_MAX)];
+        let count = lanes.len();
+        unapplied.iter().for_each(|change| lanes[change.1.position.0 as usize % count].push(change));
+        let failure = OnceLock::new();
+        self.replica.cache.backing.readers.for_each(count, &|lane| {
+            let applied = lanes[lane].iter().map(|(span, delta)| self.apply(span.as_deref().unwrap_or(&RING), delta));
+            match applied.sum::<Result<usize, _>>() {
+                Ok(dirtied_bytes) => self.replica.tail.lock().dirty_bytes += dirtied_bytes,
+                Err(error) => _ = failure.set(error),
+            }
+        });
+        failure.into_inner().map_or(Ok(()), Err)
+    }
+
+    /// Returns what the change adds to the store's next batch.
+    fn apply(&self, span: &Span, delta: &KeyDelta) -> Result<usize, StorageError> {
         let cache = &self.replica.cache;
         let mut shard = cache.lock(delta.position);
         let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
         entry.apply(&cache.backing, ledger.epoch, span, delta)?;
         entry.usage.count_use();
         ledger.account(entry);
-        self.replica.tail.lock().dirty_bytes += take(&mut entry.dirtied_bytes);
-        Ok(())
+        Ok(take(&mut entry.dirtied_bytes))
     }
 
     fn raise_knowledge(&mut self) {

@@ -23,7 +23,7 @@ use crate::span_lock::SpanLock;
 use crate::store::meta::Meta;
 use crate::store::row::RowCodec;
 use crate::write_back::Cut;
-use crate::{Config, Event, Lsn, Refusal, Store};
+use crate::{Config, Event, Lsn, Readers, Refusal, Store};
 
 /// One cell's data. All methods may be called from any thread.
 pub struct Replica {
@@ -62,6 +62,7 @@ impl Replica {
     pub(crate) fn assemble(
         config: Config,
         store: Arc<dyn Store>,
+        readers: Arc<dyn Readers>,
         segments: Segments,
         meta: Meta,
         actor: Actor,
@@ -71,6 +72,7 @@ impl Replica {
             Stored { rows: store.snapshot(), knowledge: Arc::new(knowledge.clone()), lsn, history_position: 0 };
         let backing = Backing {
             store,
+            readers,
             codec: Arc::new(RowCodec { actors, payload_apart_bytes_min: config.payload_apart_bytes_min }),
             hash_seed: actor.0,
             units_per_row_max: config.units_per_row_max,
@@ -132,6 +134,11 @@ impl Replica {
     /// About how much memory the cached keys take.
     pub fn cache_bytes(&self) -> usize {
         self.cache.bytes()
+    }
+
+    /// Lets the cached keys take this share of [`Config::cache_bytes`] from now on.
+    pub fn set_cache_share(&self, share: f64) {
+        self.cache.set_budget((self.config.cache_bytes as f64 * share) as usize);
     }
 
     /// Why a write would be refused now for more than a moment, if it would.

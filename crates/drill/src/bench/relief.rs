@@ -2,21 +2,25 @@
 
 use std::iter;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Findings, PATIENCE, wait_for};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::{Measured, Options, Test};
 use crate::load::{Load, Tally};
-use crate::mix::{BATCH_KEYS, Mix, Operation, READS_PER_WRITE, Recipe, Tag, read_keys};
+use crate::mix::{BATCH_KEYS, Key, Mix, Operation, READS_PER_WRITE, Recipe, Tag, read_keys};
 use crate::oracle::{Moment, Oracle, Reader};
 
 /// One task makes all the requests of a writer, so each core cell gets several writers.
 const WRITERS_PER_CORE_CELL: usize = 4;
+const PRELOAD_PATIENCE: Duration = Duration::from_secs(600);
+/// How many batches of keys are checked at once.
+const CHECKS_AT_ONCE: usize = 16;
 
 pub async fn run(options: &Options) -> Result<Measured> {
     let run = rand::random_range(1..=u32::MAX);
@@ -62,6 +66,9 @@ pub async fn run(options: &Options) -> Result<Measured> {
         ready.push((connect(load.cell.into()).await?, load, mix));
     }
 
+    if server_count > 1 && options.preload.as_u64() > 0 {
+        wait_until_caught_up(options).await?;
+    }
     if let Some(start_at) = options.start_at {
         sleep(start_at.duration_since(SystemTime::now()).context("--start-at passed while the data was loaded")?).await;
     }
@@ -85,6 +92,17 @@ pub async fn run(options: &Options) -> Result<Measured> {
     Ok(Measured { refusals: total.refusals, ..Measured::new(Test::Mix, &latencies, elapsed, total.wrong) })
 }
 
+/// Cells take a preload from their clients faster than from each other, and that backlog is not what is measured.
+async fn wait_until_caught_up(options: &Options) -> Result<()> {
+    let is_caught_up = || async {
+        for server in 0..options.address.len() {
+            ensure!(options.connect(server).await?.status().await?.caught_up, "{} is behind", options.address[server]);
+        }
+        Ok(())
+    };
+    wait_for("the preload to be merged", PRELOAD_PATIENCE, is_caught_up).await
+}
+
 /// The index of a server among the field cells, if it is one.
 fn field_at(options: &Options, server: usize) -> Option<u16> {
     options.first_field.map(|first| first - 1 + server as u16)
@@ -100,16 +118,17 @@ async fn check_everything(options: &Options, oracle: &Oracle) -> Result<Findings
     let keys = oracle.keys_written(&(0..Moment::NEVER));
     for (server, address) in options.address.iter().enumerate() {
         let tags = tags_at(options, server);
-        for batch in keys.iter().filter(|key| tags.contains(&key.tag)).copied().collect_vec().chunks(BATCH_KEYS) {
-            let check = || async {
-                let contents = read_keys(&mut options.connect(server).await?, batch).await?;
-                let expect = |key| oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });
-                batch.iter().zip(contents).try_for_each(|(key, contents)| expect(*key).check(&contents?))
-            };
-            if let Err(fault) = wait_for(&format!("the right values at {address}"), PATIENCE, check).await {
-                wrong.add(format_args!("{fault:#}"));
-                break;
-            }
+        let keys = keys.iter().filter(|key| tags.contains(&key.tag)).copied().collect_vec();
+        let check = async |batch: &[Key]| {
+            let contents = read_keys(&mut options.connect(server).await?, batch).await?;
+            let expect = |key| oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });
+            batch.iter().zip(contents).try_for_each(|(key, contents)| expect(*key).check(&contents?))
+        };
+        let (what, batches) = (format!("the right values at {address}"), stream::iter(keys.chunks(BATCH_KEYS)));
+        let checked =
+            batches.map(Ok).try_for_each_concurrent(CHECKS_AT_ONCE, |batch| wait_for(&what, PATIENCE, || check(batch)));
+        if let Err(fault) = checked.await {
+            wrong.add(format_args!("{fault:#}"));
         }
     }
     Ok(wrong)

@@ -13,6 +13,8 @@ use crate::store::{Table, row_key};
 const WALK_KEYS_MIN: usize = 8;
 /// A walk gives up once it has passed this many rows for each key, since lookups are then cheaper.
 const WALK_ROWS_PER_KEY: usize = 4;
+/// Fewer reads than this are not worth starting a thread for.
+const KEYS_PER_READER: usize = 8;
 
 impl Merge<'_> {
     /// Brings a piece's keys into the cache one at a time, so that few reads remain for when all are locked.
@@ -23,12 +25,26 @@ impl Merge<'_> {
         let stored = cache.stored_epoch();
         let mut absent_in: Vec<_> = self.walk(deltas)?.into_iter().map(|absent| absent.then_some(stored)).collect();
         absent_in.resize(deltas.len(), None);
-        for (delta, _) in deltas.iter().zip(&absent_in).filter(|(_, absent_in)| absent_in.is_none()) {
+        let wanted = deltas.iter().zip(&absent_in).filter(|(_, absent_in)| absent_in.is_none()).map(|(delta, _)| delta);
+        if self.replica.is_disk_bound() {
+            self.load_together(wanted.clone());
+        }
+        for delta in wanted {
             let mut shard = cache.lock(delta.position);
             let (entry, ledger) = shard.open(cache, delta.position, &delta.key, None)?;
             ledger.account(entry);
         }
         Ok(absent_in)
+    }
+
+    /// One read after the other would hold a link to a few thousand keys a second.
+    fn load_together<'a>(&self, deltas: impl Iterator<Item = &'a KeyDelta>) {
+        let cache = &self.replica.cache;
+        let cold: Vec<_> = deltas.filter(|delta| !self.replica.is_in_memory(delta.position, &delta.key)).collect();
+        let shares: Vec<_> = cold.chunks(KEYS_PER_READER).collect();
+        cache.backing.readers.for_each(shares.len(), &|index| {
+            shares[index].iter().for_each(|delta| cache.preload(delta.position, &delta.key));
+        });
     }
 
     /// Walks the store beside the sorted keys. Returns whether it lacks each, for as many as it was worth walking.

@@ -24,7 +24,7 @@ use self::shard::Shard;
 use crate::scope::Layout;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Store};
-use crate::{Config, Positions};
+use crate::{Config, Positions, Readers};
 
 /// The number of a stretch of the log that goes to the store as one batch.
 pub(crate) type Epoch = u64;
@@ -41,6 +41,7 @@ const LOCK_RESTARTS: usize = 16;
 /// Where keys come from and go to.
 pub(crate) struct Backing {
     pub store: Arc<dyn Store>,
+    pub readers: Arc<dyn Readers>,
     pub codec: Arc<RowCodec>,
     /// Keeps clients from choosing names that collide in a table.
     pub hash_seed: u64,
@@ -52,7 +53,7 @@ pub(crate) struct Backing {
 pub(crate) struct Cache {
     pub backing: Backing,
     shards: Box<[CachePadded<Mutex<Shard>>]>,
-    budget_bytes: usize,
+    budget_bytes: AtomicUsize,
     report_bytes: usize,
     bytes: CachePadded<AtomicUsize>,
     /// The next shard to evict from.
@@ -67,7 +68,7 @@ impl Cache {
         Self {
             backing,
             shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
-            budget_bytes: config.cache_bytes,
+            budget_bytes: config.cache_bytes.into(),
             report_bytes: config.cache_bytes / count / 32,
             bytes: CachePadded::default(),
             hand: CachePadded::default(),
@@ -100,12 +101,17 @@ impl Cache {
         self.bytes.fetch_add(new.wrapping_sub(old), Ordering::Relaxed);
     }
 
+    pub fn set_budget(&self, bytes: usize) {
+        self.budget_bytes.store(bytes, Ordering::Relaxed);
+        self.evict(self.shards.len() * HOLDS_PER_USE);
+    }
+
     fn is_over_budget(&self) -> bool {
-        self.bytes() > self.budget_bytes
+        self.bytes() > self.budget_bytes.load(Ordering::Relaxed)
     }
 
     fn is_far_over_budget(&self) -> bool {
-        self.bytes() / 2 > self.budget_bytes
+        self.bytes() / 2 > self.budget_bytes.load(Ordering::Relaxed)
     }
 
     fn index(&self, position: Position) -> usize {
@@ -115,6 +121,20 @@ impl Cache {
     /// Locks one position's shard.
     pub fn lock(&self, position: Position) -> LockedShard<'_> {
         LockedShard { cache: EvictOnDrop(self), shard: self.shards[self.index(position)].lock() }
+    }
+
+    /// Reads a key into the cache with no lock held meanwhile. A failure is left for whoever opens the key to find.
+    pub fn preload(&self, position: Position, key: &[u8]) {
+        let stored = self.stored_epoch();
+        let mut entry = Box::new(Entry::absent(position, key));
+        if entry.load(&self.backing).is_err() {
+            return;
+        }
+        let mut shard = self.lock(position);
+        // A key that has changed meanwhile is still here, or else a later epoch has been stored.
+        if self.stored_epoch() == stored && !shard.has(position, key) && !shard.ledger.layout.hides(position, stored) {
+            shard.put_back(entry);
+        }
     }
 
     pub fn use_count(&self) -> u64 {

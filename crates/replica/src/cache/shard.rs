@@ -137,6 +137,10 @@ impl Shard {
         Some((self.entries.find(hash(position), |entry| entry.position == position)?.key.clone(), uses))
     }
 
+    pub fn has(&self, position: Position, key: &[u8]) -> bool {
+        self.entries.find(hash(position), |entry| entry.position == position && *entry.key == *key).is_some()
+    }
+
     /// A key, ready to be changed, and the ledger to account for it in.
     ///
     /// `absent_in` is a stored epoch in which the store is known to have lacked the key.

@@ -3,6 +3,7 @@
 mod commands;
 mod faults;
 mod frames;
+mod loading;
 mod model;
 mod support;
 mod threads;

@@ -48,7 +48,11 @@ impl Storage {
         // The last third of the rest is for connections, links and the allocator's slack.
         let memory_bytes = usize::try_from(memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2))?;
         let config = Config::for_memory(memory_bytes / 2);
-        let store_config = StoreConfig { memory_bytes: memory_bytes / 6, background_jobs: (threads / 2).clamp(2, 8) };
+        let store_config = StoreConfig {
+            memory_bytes: memory_bytes / 6,
+            background_jobs: (threads / 2).clamp(2, 8),
+            reader_threads_max: (threads * 8).min(64),
+        };
         let disk = Disk::open(folder, &config, &store_config, Actor::of_cell(cell, rand::random()))
             .with_context(|| format!("cannot open the data in {}", folder.display()))?;
         let replica = disk.replica().clone();

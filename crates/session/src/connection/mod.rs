@@ -1,6 +1,7 @@
 //! One client connection: bytes in, bytes out.
 
 mod ahead;
+mod cold;
 mod data;
 mod replies;
 mod session;
@@ -18,6 +19,7 @@ pub(crate) use ahead::{ReadMode, TOO_FAR_BEHIND};
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};
+use cold::Cold;
 use replies::Replies;
 pub(crate) use session::{Next, Session};
 pub(crate) use task::{Ending, Port};
@@ -32,6 +34,7 @@ const IDLE_BUFFER_BYTES_MAX: usize = 16 << 10;
 pub struct Connection {
     session: Session,
     parser: RequestParser,
+    cold: Cold,
     /// Requests that have not run yet, from `input_start` on.
     input: Vec<u8>,
     input_start: usize,
@@ -54,10 +57,11 @@ impl Connection {
         if is_over_limit {
             session.close_with(&Reply::error("ERR max number of clients reached"));
         }
-        let (parser, input) = Default::default();
+        let (parser, cold, input) = Default::default();
         Self {
             session,
             parser,
+            cold,
             input,
             input_start: 0,
             needs_input: true,
@@ -98,6 +102,7 @@ impl Connection {
     /// Runs requests from the start of `input`, and returns how many bytes they took.
     fn run(&mut self, input: &[u8], waker: &Waker, now: Now) -> usize {
         let (mut used, mut count) = (0, 0);
+        let is_disk_bound = !input.is_empty() && self.session.service.executor.replica.is_disk_bound();
         self.needs_input = false;
         while self.session.can_take_command() {
             if count >= self.session.service.config.commands_per_poll_max {
@@ -111,6 +116,7 @@ impl Connection {
             }
             self.parser.limits = self.session.request_limits();
             match self.parser.parse(&input[used..]) {
+                Ok(Some(_)) if is_disk_bound && self.cold.must_wait(&self.session, input, used, waker) => break,
                 Ok(Some(request)) if self.session.run(&request.args, waker, now) => used += request.length,
                 Ok(Some(_)) => break,
                 Ok(None) => {
@@ -122,6 +128,7 @@ impl Connection {
             }
             count += 1;
         }
+        self.cold.end_turn(used);
         self.session.ahead.fetched_bytes = self.session.ahead.fetched_bytes.saturating_sub(used);
         if std::mem::take(&mut self.session.ahead.is_waiting) {
             self.session.fetch_for_pipeline(&input[used..], now);

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod access;
+mod cold;
 mod commands;
 mod forwarding;
 mod fuzz;

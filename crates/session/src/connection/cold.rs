@@ -1,0 +1,50 @@
+//! Has the keys of waiting commands read from the disk first, so that the connection's thread goes on with others.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use cellmesh_crdt::{Blob, Position};
+use cellmesh_replica::Loading;
+use cellmesh_resp::RequestParser;
+use cellmesh_types::Command;
+
+use super::Session;
+
+/// How many commands of a pipeline have their keys read at once.
+const COMMANDS_MAX: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Cold {
+    /// Where the commands end whose keys have been seen to, counted from the start of the turn's input.
+    seen_bytes: usize,
+    loading: Option<Arc<Loading>>,
+}
+
+impl Cold {
+    /// Whether the command that starts `used` bytes into the input must wait for the disk.
+    pub fn must_wait(&mut self, session: &Session, input: &[u8], used: usize, waker: &Waker) -> bool {
+        if self.seen_bytes <= used {
+            self.seen_bytes = used;
+            self.loading = self.load(session, input, waker);
+        }
+        self.loading.take_if(|loading| loading.is_done());
+        self.loading.is_some()
+    }
+
+    fn load(&mut self, session: &Session, input: &[u8], waker: &Waker) -> Option<Arc<Loading>> {
+        let (mut parser, mut keys) = (RequestParser::new(session.request_limits()), Vec::new());
+        for _ in 0..COMMANDS_MAX {
+            let Ok(Some(request)) = parser.parse(&input[self.seen_bytes..]) else { break };
+            self.seen_bytes += request.length;
+            let command = request.args.first().and_then(|name| Command::find(name));
+            let named = command.and_then(|command| session.admit(command, &request.args).ok()).unwrap_or_default();
+            keys.extend(named.into_iter().filter(|key| session.table.is_local(Position::of(key))).map(Blob::new));
+        }
+        session.service.executor.replica.load(keys, waker)
+    }
+
+    /// The turn has used this much of its input.
+    pub fn end_turn(&mut self, used: usize) {
+        self.seen_bytes = self.seen_bytes.saturating_sub(used);
+    }
+}

@@ -1,0 +1,21 @@
+//! Keys that must first be read from a slow disk.
+
+use crate::world::{FIELD, STEP, World};
+
+#[test]
+fn a_connection_that_waits_for_the_disk_holds_up_no_other_and_reads_its_pipeline_at_once() {
+    let mut world = World::new();
+    world.run_at(FIELD, "MSET {own}a 1 {own}b 2 {own}c 3 {own}hot 4");
+    world.cells[FIELD].replica.trim_log().unwrap();
+    world.restart(FIELD);
+    assert_eq!(world.run_at(FIELD, "GET {own}hot"), "4");
+    let (disk, waiting) = (world.cells[FIELD].disk.clone(), world.connect(FIELD));
+    disk.hold_reads();
+
+    world.send(waiting, "GET {own}a\nINCR {own}b\nGET {own}hot\nMGET {own}c {own}none");
+    world.pass(STEP * 10);
+    assert_eq!((world.run_at(FIELD, "INCR {own}hot"), world.take(waiting)), ("5".into(), String::new()));
+    assert_eq!(disk.hold_reads(), 4);
+    assert_eq!(world.receive(waiting, 4), "1; 3; 5; [3 nil]");
+    assert_eq!(disk.hold_reads(), 0);
+}
