@@ -1,4 +1,4 @@
-//! Drives the data protocol: two tasks for each link, which run its halves on blocking threads.
+//! Drives the data protocol: two tasks for each link, which hand all but light work to blocking threads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::background::NiceThreads;
 use crate::{Clock, Options, Storage};
 
 /// The part of a cell's memory that links may fill with frames.
@@ -44,6 +45,12 @@ struct State {
     connections: BTreeMap<CellId, Arc<Connection>>,
 }
 
+#[derive(Clone, Copy)]
+enum Effort {
+    Light,
+    Any,
+}
+
 /// The data protocol over one of the network's links.
 pub(crate) struct Connection {
     pub socket: cellmesh_net::Link,
@@ -55,14 +62,20 @@ pub(crate) struct Connection {
 impl Syncer {
     /// Starts syncing over the network's links, for the spans that it is later given.
     pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options, core_cells: usize) -> Self {
+        let (tier, turns) = (network.identity().tier, (options.threads / 2).max(2));
+        // A sending turn may have two jobs. A field cell has few links, however many cores its machine has.
+        let background_threads = options.threads.clamp(2, if tier == Tier::Core { 3 * turns } else { 4 });
         let shared = Arc::new(Shared {
             storage,
             clock,
             runtime: Handle::current(),
-            tier: network.identity().tier,
+            tier,
             core_pace: Pace::among_core_cells(core_cells),
-            budget: Budget::new((options.memory_bytes / MEMORY_DIVISOR) as usize),
-            backlog_turns: [(); 2].map(|()| Semaphore::new((options.threads / 2).max(2))),
+            budget: Budget::with_background(
+                (options.memory_bytes / MEMORY_DIVISOR) as usize,
+                NiceThreads::new(background_threads),
+            ),
+            backlog_turns: [(); 2].map(|()| Semaphore::new(turns)),
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
@@ -218,8 +231,16 @@ impl Shared {
         while connection.socket.is_open() {
             let turn = if step.backlog { self.backlog_turns[half as usize].acquire().await.ok() } else { None };
             published.mark_unchanged();
-            let (shared, polled) = (self.clone(), connection.clone());
-            step = match tokio::task::spawn_blocking(move || shared.poll(&polled, half)).await {
+            // Most polls of a calm link do less than it takes to wake another thread.
+            let polled = match self.poll(&connection, half, Effort::Light).transpose() {
+                Some(polled) => Ok(polled),
+                None => {
+                    let (shared, polled) = (self.clone(), connection.clone());
+                    let poll = move || shared.poll(&polled, half, Effort::Any).map(Option::unwrap_or_default);
+                    tokio::task::spawn_blocking(poll).await
+                }
+            };
+            step = match polled {
                 Ok(Ok(step)) => step,
                 Ok(Err(error)) => return connection.fail(&error),
                 Err(ended) => return connection.socket.close(ended),
@@ -227,6 +248,7 @@ impl Shared {
             drop(turn);
             let again = self.clock.instant_at(step.again.unwrap_or_default());
             if step.again.is_some() && again <= Instant::now() {
+                tokio::task::consume_budget().await;
                 continue;
             }
             tokio::select! {
@@ -240,20 +262,22 @@ impl Shared {
         }
     }
 
-    fn poll(&self, connection: &Connection, half: Half) -> Result<Step, Error> {
+    fn poll(&self, connection: &Connection, half: Half, effort: Effort) -> Result<Option<Step>, Error> {
         let Connection { socket, link, .. } = connection;
         let (replica, now) = (self.storage.replica(), self.clock.now());
-        let mut step = match half {
+        let step = match (half, effort) {
             // Frames still in hand from a link that has ended may be from a disk that was replaced.
-            _ if !socket.is_open() => Step::default(),
-            Half::Send => link.poll_send(replica, connection.path(Lane::SyncBulk), now)?,
-            Half::Receive => link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?,
+            _ if !socket.is_open() => Some(Step::default()),
+            (_, Effort::Light) => link.poll_lightly(half, replica, connection.path(Lane::SyncBulk), now)?,
+            (Half::Send, _) => Some(link.poll_send(replica, connection.path(Lane::SyncBulk), now)?),
+            (Half::Receive, _) => Some(link.poll_receive(replica, now).inspect(|_| self.changed.send_replace(()))?),
         };
+        let Some(mut step) = step else { return Ok(None) };
         for (lane, message) in step.messages.drain(..) {
             socket.send(if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
         step.pending_changed.then(|| self.pending_changed.notify_one());
-        Ok(step)
+        Ok(Some(step))
     }
 }
 

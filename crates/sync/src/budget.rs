@@ -8,21 +8,27 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 
-use crate::Config;
+use crate::background::Inline;
+use crate::{Background, Config};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
-#[derive(Debug)]
 pub struct Budget {
     bytes: usize,
+    background: Arc<dyn Background>,
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
 }
 
 impl Budget {
-    /// A budget of this many bytes.
+    /// A budget of this many bytes, for links that do all their work on the thread that polls them.
     pub fn new(bytes: usize) -> Arc<Self> {
-        Arc::new(Self { bytes, busy_halves: AtomicUsize::new(0), pressing: Mutex::default() })
+        Self::with_background(bytes, Arc::new(Inline))
+    }
+
+    /// A budget of this many bytes, for links that hand a backlog's heavy work to these threads.
+    pub fn with_background(bytes: usize, background: Arc<dyn Background>) -> Arc<Self> {
+        Arc::new(Self { bytes, background, busy_halves: AtomicUsize::new(0), pressing: Mutex::default() })
     }
 }
 
@@ -45,6 +51,15 @@ impl Share {
             (true, false) => drop(self.budget.busy_halves.fetch_sub(1, Ordering::Relaxed)),
             _ => (),
         }
+    }
+
+    /// Where a job runs. A light one is not worth the wait.
+    pub fn threads_for(&self, is_heavy: bool) -> Arc<dyn Background> {
+        if is_heavy { self.budget.background.clone() } else { Arc::new(Inline) }
+    }
+
+    pub fn has_spare_time(&self) -> bool {
+        self.budget.background.has_spare_time()
     }
 
     pub fn is_busy(&self) -> bool {

@@ -19,6 +19,8 @@ pub struct Config {
     pub batch_bytes_min: usize,
     /// The greatest weight that a batch is filled to. One unit is never cut, so it may be exceeded.
     pub batch_bytes_max: usize,
+    /// A backlog's batch of this many bytes on the wire is packed and unpacked in the [`Background`](crate::Background).
+    pub heavy_wire_bytes: usize,
     /// The most items that a sweep compares in one batch, and that a receiver scans for removals in one step.
     pub compared_items_max: usize,
     /// What each half of a link may hold, however many links share the [`Budget`](crate::Budget).
@@ -51,6 +53,7 @@ impl Default for Config {
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,
             batch_bytes_max: 1 << 20,
+            heavy_wire_bytes: 8 << 10,
             compared_items_max: 1 << 16,
             share_bytes_min: 2 << 20,
             share_bytes_max: 48 << 20,

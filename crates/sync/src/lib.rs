@@ -6,6 +6,7 @@
 //! only record of progress, so a new link carries on where any other left off.
 
 mod ahead;
+mod background;
 mod budget;
 mod config;
 mod fingerprint;
@@ -21,6 +22,7 @@ mod weight;
 mod wire;
 
 pub use ahead::{AheadConfig, AheadStep, AheadTotals, Freshness, Neighbor, ReadAhead};
+pub use background::Background;
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use link::{Half, Lane, Link, Path, Step, source_of};

@@ -75,7 +75,7 @@ impl Step {
 
 /// This end of the data protocol over one connection. A new connection takes a new link.
 ///
-/// The two `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
+/// The two full `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
 pub struct Link {
     config: Arc<Config>,
@@ -203,6 +203,21 @@ impl Link {
         let mut sender = self.sender.lock();
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
         sender.poll(events, replica, path, now.uptime)
+    }
+
+    /// Does the half's step if that is brief and waits for nothing. If it returns none, the half must be polled in full.
+    pub fn poll_lightly(&self, half: Half, replica: &Replica, path: Path, now: Now) -> Result<Option<Step>, Error> {
+        let inbox = self.inbox.lock();
+        let has_events = match half {
+            Half::Send => !inbox.for_sender.is_empty(),
+            Half::Receive => !inbox.for_receiver.is_empty(),
+        };
+        drop(inbox);
+        match half {
+            _ if has_events => Ok(None),
+            Half::Send => self.sender.lock().poll_lightly(replica, path, now.uptime),
+            Half::Receive => self.receiver.lock().poll_lightly(replica, now),
+        }
     }
 
     /// Does one step of receiving.

@@ -73,6 +73,11 @@ impl Peer {
         self.flights.push_back(flight);
     }
 
+    /// Notes the size of the last batch, now that it is packed.
+    pub fn note_packed(&mut self, wire_bytes: usize) {
+        self.flights.back_mut().into_iter().for_each(|flight| flight.wire_bytes = wire_bytes);
+    }
+
     pub fn sent_frame(&mut self, id: FrameId) -> Option<&mut SentFrame> {
         let index = usize::try_from(id.batch.checked_sub(self.batches_confirmed)?).ok()?;
         self.flights.get_mut(index)?.frames.get_mut(id.index)

@@ -17,11 +17,14 @@ use self::removals::Search;
 use crate::budget::Share;
 use crate::peer::Peer;
 use crate::spans::{within, without};
-use crate::wire::{Batch, Decompressor, FrameCodec, FrameId, Message, ToReceiver, ToSender, pack_knowledge};
-use crate::{Config, Error, Lane, Step};
+use crate::wire::{Batch, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker, pack_knowledge};
+use crate::{Background, Config, Error, Lane, Step};
 
 /// Writes count as going on for this long after the last.
 const WRITES_PAUSE: Duration = Duration::from_secs(2);
+
+/// A link that has announced no backlog may only be busy, so there a batch must be this much larger to count as heavy.
+const CALM_FACTOR: usize = 8;
 
 /// What the receiving half is told between polls.
 pub(crate) enum Event {
@@ -69,8 +72,7 @@ pub(crate) struct Receiver {
     /// The number of this cell's last write, and until when writes count as going on.
     last_write: (u64, Duration),
     packed: VecDeque<Batch>,
-    decompressor: Decompressor,
-    codec: FrameCodec,
+    unpacker: Unpacker,
     batches_unpacked: u64,
     held: VecDeque<Held>,
     /// The last confirmation that was queued.
@@ -94,8 +96,7 @@ impl Receiver {
             told_at: Duration::ZERO,
             last_write: (0, Duration::ZERO),
             packed: VecDeque::new(),
-            decompressor: Decompressor::default(),
-            codec: FrameCodec::default(),
+            unpacker: Unpacker::default(),
             batches_unpacked: 0,
             held: VecDeque::new(),
             confirmed: (0, 0),
@@ -121,7 +122,7 @@ impl Receiver {
             self.unpack()?;
         }
         let yields = self.yields_to_writes(replica, now.uptime);
-        match if yields { Attempt::Yielded } else { self.merge_batch(replica, now, &mut step)? } {
+        match if yields { Attempt::Yielded } else { self.merge_and_unpack(replica, now, &mut step)? } {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
@@ -139,6 +140,11 @@ impl Receiver {
         step.backlog = self.share.is_busy();
         step.on_synced = self.answers.front().map(|(lsn, _)| *lsn);
         Ok(step)
+    }
+
+    /// Polls, unless there are frames to merge.
+    pub fn poll_lightly(&mut self, replica: &Replica, now: Now) -> Result<Option<Step>, Error> {
+        (self.held.is_empty() && self.packed.is_empty()).then(|| self.poll(Vec::new(), replica, now)).transpose()
     }
 
     fn handle(&mut self, event: Event, replica: &Replica, now: Duration) {
@@ -237,8 +243,30 @@ impl Receiver {
 
     /// Unpacks the next batch. Returns whether there was one.
     fn unpack(&mut self) -> Result<bool, Error> {
-        let Some(Batch { packing, bytes }) = self.packed.pop_front() else { return Ok(false) };
-        let parcels = self.codec.decode(&self.decompressor.unpack(packing, &bytes)?)?;
+        let Some(batch) = self.packed.pop_front() else { return Ok(false) };
+        let parcels = self.threads_for(&batch).get(|| self.unpacker.unpack(&batch))?;
+        self.hold(parcels);
+        Ok(true)
+    }
+
+    fn threads_for(&self, batch: &Batch) -> Arc<dyn Background> {
+        let factor = if self.share.is_busy() { 1 } else { CALM_FACTOR };
+        self.share.threads_for(batch.bytes.len() >= factor * self.config.heavy_wire_bytes)
+    }
+
+    /// Merges the first batch. If no other is unpacked, the next one is meanwhile.
+    fn merge_and_unpack(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
+        let is_last = self.held.front().is_some_and(|held| held.id.batch + 1 == self.batches_unpacked);
+        let Some(batch) = self.packed.pop_front_if(|_| is_last) else { return self.merge_batch(replica, now, step) };
+        let mut unpacker = std::mem::take(&mut self.unpacker);
+        let (parcels, attempt) =
+            self.threads_for(&batch).beside(|| unpacker.unpack(&batch), || self.merge_batch(replica, now, step));
+        self.unpacker = unpacker;
+        self.hold(parcels?);
+        attempt
+    }
+
+    fn hold(&mut self, parcels: Vec<Parcel>) {
         let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
         self.batches_unpacked += 1;
         for (index, parcel) in parcels.into_iter().enumerate() {
@@ -247,7 +275,6 @@ impl Receiver {
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
             self.held.push_back(Held { id, frame: parcel.frame, closings, search, early: false });
         }
-        Ok(true)
     }
 
     /// Merges held frames to the end of the first batch, or until one has to wait.

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use self::chunk::{Chunk, Room};
-use self::outlet::{Load, Outlet};
+use self::outlet::{Load, Outlet, Sealed};
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
@@ -38,6 +38,10 @@ use crate::{Config, Error, Lane, Path, Step, weight};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
+
+/// A poll is light if it reads at most this many records, and packs at most this weight.
+const LIGHT_RECORDS_MAX: u64 = 512;
+const LIGHT_WEIGHT_MAX: usize = 12 << 10;
 
 /// What the sending half is told between polls.
 pub(crate) enum Event {
@@ -67,6 +71,8 @@ pub(crate) struct Sender {
     sweep: Sweep,
     timer: WindowTimer,
     outlet: Outlet,
+    /// A sweep's last batch, which is packed while the next is scanned.
+    unpacked: Option<Sealed>,
     /// At equal priority, the tail and the sweep take turns.
     sweep_is_next: bool,
     /// The end of history at the last poll.
@@ -89,32 +95,67 @@ impl Sender {
             told: Knowledge::default(),
             sweep: Sweep::default(),
             timer: WindowTimer::default(),
+            unpacked: None,
             sweep_is_next: false,
             history_seen: 0,
             reports: Reports::default(),
         }
     }
 
-    /// Takes the events, and sends at most one batch.
+    /// Takes the events, and does about one batch's work.
     pub fn poll(&mut self, events: Vec<Event>, replica: &Replica, path: Path, now: Duration) -> Result<Step, Error> {
         let mut step = Step::default();
         for event in events {
             self.handle(event, replica, now, &mut step)?;
         }
+        let history_end = self.follow_history(replica, path, now);
+        self.work(history_end, replica, path, now, step)
+    }
+
+    /// Polls, unless there is more to send than a small window.
+    pub fn poll_lightly(&mut self, replica: &Replica, path: Path, now: Duration) -> Result<Option<Step>, Error> {
+        if self.has_backlog() || replica.published().history.end - self.history_seen > LIGHT_RECORDS_MAX {
+            return Ok(None);
+        }
+        let history_end = self.follow_history(replica, path, now);
+        let is_light = self.sweep.is_done() && self.tail.queue.weight() <= LIGHT_WEIGHT_MAX;
+        is_light.then(|| self.work(history_end, replica, path, now, Step::default())).transpose()
+    }
+
+    /// Takes new records, and closes the window if it is time. Returns the end of history as it was before that.
+    fn follow_history(&mut self, replica: &Replica, path: Path, now: Duration) -> u64 {
         let published = replica.published();
         let share_bytes = self.share.bytes(&self.config);
         for span in self.tail.read(replica, &self.config, share_bytes) {
             self.sweep.add(span);
         }
-        let credit_bytes = self.credit_bytes(share_bytes);
         if self.timer.closes(&self.tail, !self.sweep.is_done(), share_bytes, &self.config, path, now) {
             self.tail.close_window();
         }
         self.timer.note_published(published.lsn, self.tail.window.is_empty());
-        if self.has_backlog() && self.peer.lock().weight_in_flight() < credit_bytes {
-            self.try_to_send(replica, path, credit_bytes, now, &mut step)?;
-        } else {
-            self.share.set_pressing(None);
+        published.history.end
+    }
+
+    fn work(
+        &mut self,
+        history_end: u64,
+        replica: &Replica,
+        path: Path,
+        now: Duration,
+        mut step: Step,
+    ) -> Result<Step, Error> {
+        let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
+        let load_next = |sender: &mut Self, step: &mut Step| sender.try_to_load(replica, path, credit_bytes, now, step);
+        let load = match self.unpacked.take() {
+            Some(batch) => self.send(batch, path, now, &mut step, load_next)?,
+            None => load_next(self, &mut step)?,
+        };
+        if let Some(batch) = load.map(|load| self.seal(load)) {
+            if batch.is_sweep && self.outlet.is_fast(&self.config, path) {
+                self.unpacked = Some(batch);
+            } else {
+                self.send(batch, path, now, &mut step, |_, _| ());
+            }
         }
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
@@ -124,12 +165,13 @@ impl Sender {
         {
             if now >= rest_at {
                 self.outlet.rest();
-                self.launch(Load::default(), path, now, &mut step);
+                let empty = self.seal(Load::default());
+                self.send(empty, path, now, &mut step, |_, _| ());
             } else {
                 step.again_at(rest_at);
             }
         }
-        let busy_history = std::mem::replace(&mut self.history_seen, published.history.end) != published.history.end;
+        let busy_history = std::mem::replace(&mut self.history_seen, history_end) != history_end;
         if !self.running.is_empty() {
             self.timer.wait(&self.tail, !self.sweep.is_done(), busy_history, &self.config, path, now, &mut step);
         }
@@ -137,7 +179,7 @@ impl Sender {
     }
 
     fn has_backlog(&self) -> bool {
-        self.tail.queue.weight() > 0 || !self.sweep.is_done()
+        self.tail.queue.weight() > 0 || !self.sweep.is_done() || self.unpacked.is_some()
     }
 
     /// The peer bounds what it must hold, and this end the fingerprints that it must keep.
@@ -218,27 +260,31 @@ impl Sender {
         }
     }
 
-    fn try_to_send(
+    fn try_to_load(
         &mut self,
         replica: &Replica,
         path: Path,
         credit_bytes: usize,
         now: Duration,
         step: &mut Step,
-    ) -> Result<(), Error> {
-        let priority = self.next_priority(replica);
+    ) -> Result<Option<Load>, Error> {
+        if !self.has_backlog() || self.peer.lock().weight_in_flight() >= credit_bytes {
+            self.share.set_pressing(None);
+            return Ok(None);
+        }
+        let (priority, mut load) = (self.next_priority(replica), None);
         if self.config.shares_line && self.share.is_outranked(priority) {
             probe!("sync: a link yielded its line to another");
             step.again_at(now + self.config.retry);
         } else if let Some(later) = self.outlet.blocked_until(&self.config, path, now) {
             step.again_at(later);
         } else {
-            self.send_batch(replica, path, credit_bytes, now, step)?;
+            load = self.load_batch(replica, path, credit_bytes, now, step)?;
         }
         let fills_line = self.config.shares_line && self.outlet.bytes_per_second_max.is_none();
         let priority = self.next_priority(replica);
         self.share.set_pressing(priority.filter(|_| fills_line));
-        Ok(())
+        Ok(load)
     }
 
     fn next_priority(&mut self, replica: &Replica) -> Option<i64> {
@@ -246,14 +292,14 @@ impl Sender {
         self.tail.queue.priority().max(self.sweep.next().map(|(_, priority)| priority))
     }
 
-    fn send_batch(
+    fn load_batch(
         &mut self,
         replica: &Replica,
         path: Path,
         credit_bytes: usize,
         now: Duration,
         step: &mut Step,
-    ) -> Result<(), Error> {
+    ) -> Result<Option<Load>, Error> {
         let weight_max = self.outlet.batch_weight(&self.config, path, credit_bytes);
         let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
         let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
@@ -262,12 +308,9 @@ impl Sender {
             if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
         // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
         step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
-        if !load.is_empty() {
-            load.add_closings(replica);
-            let wire_bytes = self.launch(load, path, now, step);
-            self.timer.note_sent(if sweeps { 0 } else { wire_bytes });
-        }
-        Ok(())
+        load.is_sweep = sweeps;
+        load.add_closings(replica);
+        Ok(Some(load).filter(|load| !load.is_empty()))
     }
 
     fn plan_sweep(&mut self, replica: &Replica) {
@@ -310,7 +353,9 @@ impl Sender {
             let snapshot = chunk::snapshot(replica, &span, &expected)?;
             for (mut piece, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
                 if !base.covers(&upto) {
-                    let chunk = Chunk::scan(&snapshot, piece, base, upto, &mut room)?;
+                    let threads = self.share.threads_for(self.sweep.is_dense);
+                    let chunk = threads.get(|| Chunk::scan(&snapshot, piece, base, upto, &mut room))?;
+                    self.sweep.is_dense = room.is_used_up();
                     piece = chunk.frame.span.clone();
                     room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
                     self.load_chunk(chunk, &mut load);
@@ -338,14 +383,34 @@ impl Sender {
         }
     }
 
-    /// Returns the bytes on the wire.
-    fn launch(&mut self, load: Load, path: Path, now: Duration, step: &mut Step) -> usize {
-        load.tell(&mut self.told);
-        let (message, flight) = self.outlet.pack(load, path, self.has_backlog(), now);
-        let wire_bytes = flight.wire_bytes;
+    fn seal(&mut self, load: Load) -> Sealed {
+        let (batch, flight) = load.seal(&mut self.told);
         self.peer.lock().launch(flight);
+        batch
+    }
+
+    /// Packs and sends the batch that was last sealed, and does something else meanwhile.
+    fn send<T>(
+        &mut self,
+        batch: Sealed,
+        path: Path,
+        now: Duration,
+        step: &mut Step,
+        meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
+    ) -> T {
+        let Sealed { parcels, weight, is_sweep } = batch;
+        let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
+        let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
+        let (mut packer, level) =
+            (std::mem::take(&mut self.outlet.packer), self.outlet.level(self.share.has_spare_time()));
+        let pack = || packer.pack(&{ parcels }, level);
+        let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
+        self.outlet.packer = packer;
+        self.outlet.note_batch(weight, message.len(), path, self.has_backlog(), now);
+        self.timer.note_sent(if is_sweep { 0 } else { message.len() });
+        self.peer.lock().note_packed(message.len());
         step.messages.push((Lane::Bulk, message));
-        wire_bytes
+        other
     }
 }
 

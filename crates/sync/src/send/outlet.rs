@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cellmesh_crdt::{Frame, Knowledge};
 use cellmesh_replica::Replica;
 
 use super::level::Level;
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
-use crate::wire::{self, Batch, Compressor, FrameCodec, Message, Parcel};
+use crate::wire::{Packer, Parcel};
 use crate::{Config, Path};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
@@ -22,6 +21,7 @@ pub(super) struct Load {
     parcels: Vec<Parcel>,
     sent: Vec<SentFrame>,
     weight: usize,
+    pub is_sweep: bool,
 }
 
 impl Load {
@@ -70,15 +70,23 @@ impl Load {
         }
     }
 
-    /// Raises the knowledge by all that the batch tells.
-    pub fn tell(&self, knowledge: &mut Knowledge) {
-        self.sent.iter().for_each(|frame| knowledge.raise(&frame.span, &frame.upto));
+    /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
+    pub fn seal(self, told: &mut Knowledge) -> (Sealed, Flight) {
+        let Self { parcels, sent, weight, is_sweep } = self;
+        sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
+        (Sealed { parcels, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
     }
 }
 
+/// A batch that has its number, and only remains to be packed.
+pub(super) struct Sealed {
+    pub parcels: Vec<Parcel>,
+    pub weight: usize,
+    pub is_sweep: bool,
+}
+
 pub(super) struct Outlet {
-    codec: FrameCodec,
-    compressor: Compressor,
+    pub packer: Packer,
     level: Level,
     last_batch_at: Duration,
     /// Sums over recent batches, of their weight and of their bytes on the wire.
@@ -91,8 +99,7 @@ pub(super) struct Outlet {
 impl Outlet {
     pub fn new(config: &Config) -> Self {
         Self {
-            codec: FrameCodec::default(),
-            compressor: Compressor::default(),
+            packer: Packer::default(),
             level: Level::new(config.pace.bytes_are_dear),
             last_batch_at: Duration::ZERO,
             recent: (2.0, 1.0),
@@ -119,6 +126,11 @@ impl Outlet {
         weight.min(config.batch_bytes_max).min(credit_bytes / 8).max(config.batch_bytes_min)
     }
 
+    /// Whether the link carries the largest batch so soon that one thread may not keep it full.
+    pub fn is_fast(&self, config: &Config, path: Path) -> bool {
+        self.batch_wire_bytes(config, path) / self.wire_bytes_per_weight() > 8.0 * config.batch_bytes_max as f64
+    }
+
     /// When to look again, if no batch may be made now. One that is made late is made from fresher data.
     pub fn blocked_until(&self, config: &Config, path: Path, now: Duration) -> Option<Duration> {
         let enough_bytes = (self.batch_wire_bytes(config, path) as usize).max(QUEUED_BYTES_MIN);
@@ -128,29 +140,30 @@ impl Outlet {
         queued_until.max(Some(self.paid_at).filter(|paid_at| *paid_at > now))
     }
 
-    /// Packs a batch.
-    pub fn pack(&mut self, load: Load, path: Path, backlog: bool, now: Duration) -> (Bytes, Flight) {
-        let (packing, bytes) = self.compressor.pack(&self.codec.encode(&load.parcels), self.level.get());
-        let message = wire::encode(&Message::Batch(Batch { packing, bytes: bytes.into() }));
+    /// Level 1 makes about 1% more bytes than level 3, in under half the time.
+    pub fn level(&self, has_spare_time: bool) -> i32 {
+        if has_spare_time { self.level.get() } else { self.level.get().min(1) }
+    }
+
+    /// Takes note of a batch that was packed.
+    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, path: Path, backlog: bool, now: Duration) {
         let was_held_back = path.queued_bytes > 0 || self.bytes_per_second_max.is_some();
-        self.level.note_batch(message.len(), was_held_back, backlog, now);
+        self.level.note_batch(wire_bytes, was_held_back, backlog, now);
         const KEPT: f64 = 0.8;
-        self.recent = (self.recent.0 * KEPT + load.weight as f64 + 1.0, self.recent.1 * KEPT + message.len() as f64);
+        self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + wire_bytes as f64);
         self.last_batch_at = now;
         if let Some(rate) = self.bytes_per_second_max {
-            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(message.len() as f64 / rate.max(1) as f64);
+            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(wire_bytes as f64 / rate.max(1) as f64);
         }
-        let flight = Flight { frames: load.sent, weight: load.weight, wire_bytes: message.len() };
-        (message, flight)
     }
 
     /// When the compressor will have been idle for long enough to free it.
     pub fn rest_at(&self, config: &Config) -> Option<Duration> {
-        self.compressor.is_open().then(|| self.last_batch_at + config.compressor_idle)
+        self.packer.compressor.is_open().then(|| self.last_batch_at + config.compressor_idle)
     }
 
     /// Frees the compressor. An empty batch then frees the peer's side.
     pub fn rest(&mut self) {
-        self.compressor.close();
+        self.packer.compressor.close();
     }
 }

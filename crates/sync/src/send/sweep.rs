@@ -22,6 +22,8 @@ pub(super) struct Sweep {
     batches_this_turn: u32,
     /// The symbols that the peer lately needed for each fingerprint.
     symbols_per_fingerprint: f64,
+    /// Whether the last chunk filled its batch, so that the next is likely heavy too.
+    pub is_dense: bool,
 }
 
 /// A stretch with one priority.

@@ -53,6 +53,34 @@ pub(crate) struct Batch {
     pub bytes: Bytes,
 }
 
+/// Makes a link's batches, each of which builds on the ones before it.
+#[derive(Default)]
+pub(crate) struct Packer {
+    codec: FrameCodec,
+    pub compressor: Compressor,
+}
+
+impl Packer {
+    /// The whole message.
+    pub fn pack(&mut self, parcels: &[Parcel], level: i32) -> Bytes {
+        let (packing, bytes) = self.compressor.pack(&self.codec.encode(parcels), level);
+        encode(&Message::Batch(Batch { packing, bytes: bytes.into() }))
+    }
+}
+
+/// Reads what a [`Packer`] made, in order.
+#[derive(Default)]
+pub(crate) struct Unpacker {
+    codec: FrameCodec,
+    decompressor: Decompressor,
+}
+
+impl Unpacker {
+    pub fn unpack(&mut self, batch: &Batch) -> Result<Vec<Parcel>, Malformed> {
+        self.codec.decode(&self.decompressor.unpack(batch.packing, &batch.bytes)?)
+    }
+}
+
 /// What a receiving half says.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToSender {

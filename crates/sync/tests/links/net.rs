@@ -205,10 +205,13 @@ impl Net {
         }
         let queued_bytes = (end.free_at.saturating_sub(self.now).as_secs_f64() * rate) as usize;
         let path = Path { round_trip: 2 * self.delay, bytes_per_second: self.bytes_per_second, queued_bytes };
-        let polled = match half {
-            Half::Send => end.link.poll_send(replica, path, clock).inspect(|_| end.history_seen = history),
+        let polled = end.link.poll_lightly(half, replica, path, clock).transpose().unwrap_or_else(|| match half {
+            Half::Send => end.link.poll_send(replica, path, clock),
             Half::Receive => end.link.poll_receive(replica, clock),
-        };
+        });
+        if half == Half::Send {
+            end.history_seen = history;
+        }
         let mut step = polled.expect("the link goes on");
         for (lane, message) in step.messages.drain(..) {
             let mut leaves_at = self.now;

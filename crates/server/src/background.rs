@@ -1,0 +1,96 @@
+//! Threads of low priority for a backlog's heavy work. They exist only while there is some.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use cellmesh_sync::Background;
+use parking_lot::Mutex;
+use rayon_core::{ThreadPool, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+
+/// A tenth of a normal thread's share. With much less, a machine that clients keep busy would never finish a merge.
+const NICENESS: i32 = 10;
+const IDLE_TIME: Duration = Duration::from_secs(5);
+/// How much of the earlier jobs' times counts after each new job.
+const KEPT: f32 = 0.95;
+
+/// The threads, and when they last got a job.
+type Pool = (Arc<ThreadPool>, Instant);
+
+pub(crate) struct NiceThreads {
+    count: usize,
+    runtime: Handle,
+    pool: Arc<Mutex<Option<Pool>>>,
+    /// The time that recent jobs ran for, and the time that they took in all.
+    recent: Mutex<(Duration, Duration)>,
+}
+
+impl NiceThreads {
+    pub fn new(count: usize) -> Arc<Self> {
+        Arc::new(Self { count, runtime: Handle::current(), pool: Arc::default(), recent: Mutex::default() })
+    }
+
+    /// None if the system has no more threads to give.
+    fn pool(&self) -> Option<Arc<ThreadPool>> {
+        let mut slot = self.pool.lock();
+        if slot.is_none() {
+            let builder = ThreadPoolBuilder::new().num_threads(self.count).thread_name(|_| "background".into());
+            // On Linux each thread has a niceness of its own, and raising it needs no right.
+            let pool = builder.start_handler(|_| _ = rustix::process::nice(NICENESS)).build().ok()?;
+            *slot = Some((Arc::new(pool), Instant::now()));
+            let watched = self.pool.clone();
+            self.runtime.spawn(async move {
+                while watched.lock().take_if(|(_, used_at)| used_at.elapsed() >= IDLE_TIME).is_none() {
+                    tokio::time::sleep(IDLE_TIME).await;
+                }
+            });
+        }
+        let (pool, used_at) = slot.as_mut()?;
+        *used_at = Instant::now();
+        Some(pool.clone())
+    }
+
+    fn time(&self, asked_at: Instant, job: &mut dyn FnMut()) {
+        let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let before = processor_time();
+        job();
+        let (ran, took, mut recent) = (processor_time() - before, asked_at.elapsed(), self.recent.lock());
+        *recent = (recent.0.mul_f32(KEPT) + ran, recent.1.mul_f32(KEPT) + took);
+    }
+}
+
+impl Background for NiceThreads {
+    fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut()) {
+        let Some(pool) = self.pool() else {
+            job();
+            return meanwhile();
+        };
+        let asked_at = Instant::now();
+        pool.in_place_scope(|scope| {
+            scope.spawn(|_| self.time(asked_at, job));
+            meanwhile();
+        });
+    }
+
+    fn has_spare_time(&self) -> bool {
+        let (ran, took) = *self.recent.lock();
+        took <= 2 * ran
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::getpriority_process;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_job_runs_at_low_priority() {
+        let own = getpriority_process(None);
+        let (mut there, mut here) = (None, None);
+        let mut job = || there = Some(getpriority_process(None));
+        NiceThreads::new(1).run(&mut job, &mut || here = Some(getpriority_process(None)));
+        assert_eq!((there, here), (Some(own.map(|own| (own + NICENESS).min(19))), Some(own)));
+    }
+}

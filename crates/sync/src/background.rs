@@ -1,0 +1,41 @@
+//! Where a backlog's heavy work runs, so that clients get the processors first.
+//!
+//! Only scanning, packing and unpacking go there. They hold no lock that a command needs, so it does no harm however
+//! long they wait. The rest of a merge cannot run ahead of them.
+
+/// Threads that yield to other work.
+pub trait Background: Send + Sync {
+    /// Calls `job` on one of them and `meanwhile` on this thread, once each, and returns when both have.
+    fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut());
+
+    /// Whether recent jobs hardly waited for a processor, so that more work would cost nobody anything.
+    fn has_spare_time(&self) -> bool;
+}
+
+/// For a driver with no threads to spare.
+pub(crate) struct Inline;
+
+impl Background for Inline {
+    fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut()) {
+        job();
+        meanwhile();
+    }
+
+    fn has_spare_time(&self) -> bool {
+        true
+    }
+}
+
+impl dyn Background + '_ {
+    /// The result of a job.
+    pub(crate) fn get<T: Send>(&self, job: impl FnOnce() -> T + Send) -> T {
+        self.beside(job, || ()).0
+    }
+
+    /// The results of a job, and of what this thread does meanwhile.
+    pub(crate) fn beside<T: Send, U>(&self, job: impl FnOnce() -> T + Send, meanwhile: impl FnOnce() -> U) -> (T, U) {
+        let (mut job, mut meanwhile, mut there, mut here) = (Some(job), Some(meanwhile), None, None);
+        self.run(&mut || there = job.take().map(|job| job()), &mut || here = meanwhile.take().map(|job| job()));
+        there.zip(here).expect("each is called once")
+    }
+}
