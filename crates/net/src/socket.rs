@@ -7,6 +7,7 @@ use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bytes::{Buf, BytesMut};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -16,6 +17,8 @@ use crate::pacer::Pacer;
 
 /// Enough to keep a fast link busy between two writes.
 const UNSENT_BYTES_MAX: usize = 128 * 1024;
+/// What one system call may read while bytes pour in. TLS by itself asks for only 4 KiB at a time.
+const FLOOD_READ_BYTES: usize = 64 * 1024;
 /// A link with a shorter round trip counts as fast before its rate is known.
 const NEARBY: Duration = Duration::from_millis(10);
 
@@ -40,6 +43,8 @@ pub(crate) struct Socket {
     stream: TcpStream,
     traffic: Arc<Traffic>,
     unsent_bytes_max: usize,
+    /// What was read ahead. It exists only from a read that filled its buffer until the socket is empty.
+    flood: Option<BytesMut>,
     /// Whether bytes arrived since this was last cleared. On a slow link they do long before a TLS record is whole.
     pub(crate) progressed: bool,
 }
@@ -54,7 +59,7 @@ impl Socket {
             WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
         }
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
-        Ok(Self { stream, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, progressed: false })
+        Ok(Self { stream, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, flood: None, progressed: false })
     }
 
     /// Bytes that wait in the kernel can no longer be overtaken, so on a thin link few may. Returns how many to write
@@ -72,6 +77,23 @@ impl Socket {
     pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {
         let microseconds = nix::sys::socket::getsockopt(&self.stream, option::TcpInfo)?[ROUND_TRIP_WORD];
         Ok(Duration::from_micros(microseconds.into()) * 2 >= round_trip)
+    }
+
+    /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.
+    fn read_flood(&mut self, buffer: &mut ReadBuf<'_>) -> io::Result<bool> {
+        let Some(mut flood) = self.flood.take() else { return Ok(false) };
+        if flood.is_empty() {
+            flood.reserve(FLOOD_READ_BYTES);
+            match self.stream.try_read_buf(&mut flood) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                read => read?,
+            };
+        }
+        let count = flood.len().min(buffer.remaining());
+        buffer.put_slice(&flood[..count]);
+        flood.advance(count);
+        self.flood = Some(flood);
+        Ok(true)
     }
 
     /// The kernel applies its limit only when it starts a new buffer, and small writes can add 64 KB to the last one.
@@ -98,7 +120,10 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if !self.read_flood(buffer)? {
+            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+            self.flood = (buffer.remaining() == 0).then(BytesMut::new);
+        }
         self.traffic.received_bytes.fetch_add((buffer.filled().len() - before) as u64, Ordering::Relaxed);
         self.progressed = true;
         Poll::Ready(Ok(()))

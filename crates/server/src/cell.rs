@@ -7,13 +7,17 @@ use cellmesh_crdt::Tier;
 use cellmesh_net::Network;
 use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
+use tokio::runtime::{Builder, Handle};
 
 use crate::clients::{ClientPorts, ClientTls};
 use crate::control::Control;
 use crate::http::Site;
 use crate::listen::listen_if_set;
 use crate::status::CellHost;
+use crate::workers::Workers;
 use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, read_ahead};
+
+const THREADS_PER_LINK_THREAD: usize = 8;
 
 /// What the command line says about one cell.
 #[derive(Clone, Debug)]
@@ -28,7 +32,7 @@ pub struct Options {
     pub accept_data_loss: bool,
 }
 
-/// A running cell. Its tasks live on the tokio runtime that started it, and end with that.
+/// A running cell. It needs the tokio runtime that started it, and has threads that last as long as the process.
 pub struct Cell {
     storage: Storage,
     folder: CellFolder,
@@ -42,7 +46,8 @@ impl Cell {
     pub async fn start(options: &Options) -> Result<Self> {
         // Whatever an operator's slip can make fail comes first, before the data is touched.
         let settings = options.folder.settings()?;
-        let network = network(&options.folder, &settings)?;
+        let link_runtime = link_runtime(options.threads)?;
+        let network = network(&options.folder, &settings, &link_runtime)?;
         let lock = options.folder.lock()?;
         let entry = settings.cell();
         let users = clients::users(&settings.users)?;
@@ -72,20 +77,21 @@ impl Cell {
                 mesh: mesh.clone(),
                 syncer: syncer.clone(),
                 ahead,
-                runtime: tokio::runtime::Handle::current(),
+                runtime: Handle::current(),
                 storage: storage.clone(),
                 data_path: options.folder.data_path(),
                 clock,
             }),
         })?;
-        forward::start(&service, &network, &storage, &mesh, clock, options.threads);
+        let workers = Arc::new(Workers::new(storage.clone(), clock, options.threads));
+        forward::start(&service, &network, &link_runtime, workers.clone(), &mesh, clock);
 
         network.start(peer_listener);
         if let Some(listener) = http_listener {
             let (service, storage, has_users) = (service.clone(), storage.clone(), !settings.users.is_empty());
             tokio::spawn(Site { service, storage, view: mesh.view(), clock, has_users }.serve(listener));
         }
-        let client_tls = client_ports.serve(service, storage.clone(), clock, options.threads);
+        let client_tls = client_ports.serve(service, storage.clone(), clock, workers);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
         Ok(Self { folder: options.folder.clone(), network, storage, client_tls, _lock: lock })
     }
@@ -108,9 +114,21 @@ impl Cell {
     }
 }
 
+/// Links have few threads of their own. Several that share the work wake each other for nearly every message, while one
+/// that is behind finds many sockets ready at once and fills each packet better.
+fn link_runtime(threads: usize) -> Result<Handle> {
+    if threads == 1 {
+        return Ok(Handle::current());
+    }
+    let threads = threads.div_ceil(THREADS_PER_LINK_THREAD);
+    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("links").enable_all().build()?;
+    // It serves until the process ends.
+    Ok(Box::leak(Box::new(runtime)).handle().clone())
+}
+
 /// The network starts from the provisioned addresses; the map corrects and adds to them.
-fn network(folder: &CellFolder, settings: &CellSettings) -> Result<Network> {
-    let entry = settings.cell();
+fn network(folder: &CellFolder, settings: &CellSettings, runtime: &Handle) -> Result<Network> {
+    let (entry, _entered) = (settings.cell(), runtime.enter());
     let network = Network::new(&folder.credentials()?, entry.via.clone())?;
     let Identity { name, tier } = network.identity();
     ensure!(

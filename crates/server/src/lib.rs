@@ -17,6 +17,7 @@ mod spec;
 mod status;
 mod storage;
 mod sync;
+mod workers;
 
 pub use cell::{Cell, Options};
 pub use clients::users;

@@ -55,6 +55,10 @@ pub struct Config {
     pub probe_wait: Duration,
     /// How long a link may be reported as stalled before its requests are given up.
     pub stall_wait: Duration,
+    /// How long a link that owes answers may be silent before it is sent something to acknowledge.
+    pub nudge_wait: Duration,
+    /// How long another cell's request waits for this cell's disk.
+    pub disk_wait: Duration,
     /// How long a link is kept after the last request.
     pub link_idle_max: Duration,
     /// How long a client that has stopped sending still gets replies.
@@ -107,6 +111,8 @@ impl Default for Config {
             dial_wait: Duration::from_secs(1),
             probe_wait: Duration::from_secs(10),
             stall_wait: Duration::from_millis(250),
+            nudge_wait: Duration::from_millis(100),
+            disk_wait: Duration::from_secs(10),
             link_idle_max: Duration::from_secs(60),
             linger: Duration::from_secs(10),
             token_life: Duration::from_secs(7 * 24 * 3600),

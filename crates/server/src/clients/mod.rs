@@ -1,7 +1,7 @@
-//! Drives client connections. Each belongs to one of a few threads, which runs its commands and does its IO.
+//! Drives client connections. Each belongs to one worker, which runs its commands and does its IO.
 
+mod client;
 mod socket;
-mod worker;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,16 +11,16 @@ use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
 use cellmesh_session::{Account, Connection, Service, Users};
 use cellmesh_settings::{CellFolder, CellSettings, User};
-use parking_lot::Mutex;
+use client::Client;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket::Socket;
 use tokio::net::{TcpListener, TcpStream};
-use worker::Worker;
 
 use crate::forward::notifying_waker;
 use crate::listen::listen;
+use crate::workers::Workers;
 use crate::{Clock, Storage};
 
 /// The certificate chain and key for `client_tls`, in the cell's folder.
@@ -84,19 +84,18 @@ impl ClientPorts {
         Ok(Self { plain: listen(&settings.cell().client, "clients").await?, secure })
     }
 
-    /// Starts to serve on at most `threads` threads.
     pub fn serve(
         self,
         service: Arc<Service>,
         storage: Storage,
         clock: Clock,
-        threads: usize,
+        workers: Arc<Workers>,
     ) -> Option<Arc<ClientTls>> {
-        tokio::spawn(notify_subscribers(service.clone(), storage.clone(), clock));
-        let pool = Arc::new(Pool { service, storage, clock, threads, workers: Mutex::default() });
-        tokio::spawn(pool.clone().accept(self.plain, None));
+        tokio::spawn(notify_subscribers(service.clone(), storage, clock));
+        let reception = Reception { service, workers };
+        tokio::spawn(reception.clone().accept(self.plain, None));
         let (listener, tls) = self.secure?;
-        tokio::spawn(pool.accept(listener, Some(tls.clone())));
+        tokio::spawn(reception.accept(listener, Some(tls.clone())));
         Some(tls)
     }
 }
@@ -112,16 +111,14 @@ async fn notify_subscribers(service: Arc<Service>, storage: Storage, clock: Cloc
     }
 }
 
-struct Pool {
+#[derive(Clone)]
+struct Reception {
     service: Arc<Service>,
-    storage: Storage,
-    clock: Clock,
-    threads: usize,
-    workers: Mutex<Vec<Arc<Worker>>>,
+    workers: Arc<Workers>,
 }
 
-impl Pool {
-    async fn accept(self: Arc<Self>, listener: TcpListener, tls: Option<Arc<ClientTls>>) {
+impl Reception {
+    async fn accept(self, listener: TcpListener, tls: Option<Arc<ClientTls>>) {
         loop {
             let accepted = listener.accept().await.context("accepting");
             if let Err(error) =
@@ -133,15 +130,8 @@ impl Pool {
         }
     }
 
-    /// Gives the client to the thread that has fewest. A thread starts only when all others have some.
     fn adopt(&self, stream: TcpStream, address: String, tls: Option<&ClientTls>) -> Result<()> {
         let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
-        let mut workers = self.workers.lock();
-        if workers.len() < self.threads && workers.iter().all(|worker| worker.client_count() > 0) {
-            workers.push(Worker::start(&self.storage, self.clock)?);
-        }
-        let worker = workers.iter().min_by_key(|worker| worker.client_count()).context("there are no threads")?;
-        worker.adopt(socket, Connection::new(self.service.clone(), address));
-        Ok(())
+        Ok(self.workers.adopt(Box::new(Client::new(socket, Connection::new(self.service.clone(), address))))?)
     }
 }

@@ -108,6 +108,8 @@ impl Replies {
     }
 
     pub fn fill(&mut self, number: u64, index: usize, part: Part) {
+        // A reply that has to wait must not keep the whole message that it came in.
+        let part = if number == self.first_awaited { part } else { part.map(|reply| reply.to_detached()) };
         let awaited = &mut self.awaited[(number - self.first_awaited) as usize];
         let part_bytes = part.as_ref().map_or(0, |reply| reply.len());
         self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (part_bytes + 1)).max(1);

@@ -65,7 +65,7 @@ pub(crate) struct Session {
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
-    outbox: Vec<(Ticket, Box<Job>)>,
+    outbox: Vec<(Ticket, Job)>,
     /// It exists once the router knows the session.
     mailbox: Option<Arc<Mailbox>>,
     outstanding_count: usize,
@@ -290,7 +290,7 @@ impl Session {
             _ => {}
         }
         self.outstanding_count += 1;
-        self.outbox.push((ticket, Box::new(job)));
+        self.outbox.push((ticket, job));
     }
 
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {

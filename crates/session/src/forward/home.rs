@@ -12,11 +12,11 @@ use cellmesh_resp::{Protocol, Reply};
 use cellmesh_sync::Freshness;
 use itertools::Itertools;
 
-use super::wire::{self, Answer, Ask, Direction, Item, Sight, WireError};
+use super::wire::{self, Answer, Ask, Item, Sight, WireError};
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
 use crate::connection::TOO_FAR_BEHIND;
-use crate::work::{Caller, Stop, Work, encode_reply};
+use crate::work::{Caller, Ran, Stop, Work};
 use crate::{Pending, Service};
 
 /// A forwarding cell stops using an epoch within a round trip of its first refusal.
@@ -37,13 +37,25 @@ pub struct Home {
     /// The keys of those that were deferred or found still waiting in this poll.
     deferred_keys: BTreeSet<Blob>,
     logins: BTreeMap<u16, Option<Arc<User>>>,
+    /// The user of a field cell's requests that have no login.
+    anonymous: Option<Arc<User>>,
     refused_epochs: BTreeSet<u64>,
     /// The join of all its reports.
     reported: Knowledge,
     changes: Vec<(u64, Pending<Reply>)>,
-    /// Messages, each with the place in the log that it waits for.
-    outgoing: VecDeque<(Lsn, Vec<u8>)>,
+    outgoing: VecDeque<Outgoing>,
     outgoing_bytes: usize,
+    /// The mean size of the last message's answers. The next are likely as large.
+    answer_bytes: usize,
+    /// Since when the disk has been too far behind to take a write.
+    busy_since: Option<Duration>,
+}
+
+struct Outgoing {
+    message: Vec<u8>,
+    /// The place in the log that it waits for.
+    lsn: Lsn,
+    overdue_at: Duration,
 }
 
 /// The answers that will share one message.
@@ -54,7 +66,22 @@ struct Batch {
     /// What they may show of keys that were read ahead.
     fetched: Knowledge,
     lsn: Lsn,
-    reply_bytes: usize,
+    /// Its start, with the replies so far.
+    message: Vec<u8>,
+}
+
+impl Batch {
+    fn reply(&mut self, dot: Option<Dot>, write: impl FnOnce(&mut Vec<u8>)) -> Answer {
+        let start = self.message.len();
+        write(&mut self.message);
+        Answer::Done { reply_bytes: self.message.len() - start, dot }
+    }
+
+    fn add<R>(&mut self, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
+        self.lsn = self.lsn.max(ran.lsn);
+        self.positions.extend_from_slice(&ran.positions);
+        self.reply(ran.dot, |message| write(&ran.reply, message))
+    }
 }
 
 impl Home {
@@ -63,6 +90,7 @@ impl Home {
         let (asks, logins, refused_epochs, reported, changes, outgoing) = Default::default();
         let (deferred, deferred_keys) = Default::default();
         Self {
+            anonymous: service.executor.users.anonymous(),
             service,
             peer,
             peer_tier,
@@ -75,13 +103,14 @@ impl Home {
             changes,
             outgoing,
             outgoing_bytes: 0,
+            answer_bytes: 0,
+            busy_since: None,
         }
     }
 
-    /// Takes a message whose [`Direction`] is `Asks`. After an error the link must be closed.
+    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8]) -> Result<(), WireError> {
-        self.asks.extend(wire::read::<Ask>(message)?);
-        Ok(())
+        wire::read_asks(message, &mut self.asks)
     }
 
     /// Whether it has run all that it was given.
@@ -91,14 +120,17 @@ impl Home {
 
     /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
-        let (config, mut batch, mut wake_at) = (self.service.config, Batch::default(), None);
+        let (config, mut wake_at) = (self.service.config, None);
+        let expected_bytes = self.asks.len().min(config.answers_per_message_max) * self.answer_bytes * 9 / 8;
+        let message = wire::start_answers(expected_bytes.min(config.output_bytes_max * 9 / 8));
+        let mut batch = Batch { message, ..Batch::default() };
         self.deferred_keys.clear();
         self.deferred.drain(..).rev().for_each(|ask| self.asks.push_front(ask));
         while self.outgoing_bytes < config.output_bytes_max * 4
             && self.deferred.len() < DEFERRED_MAX
             && let Some(ask) = self.asks.pop_front()
         {
-            if batch.reply_bytes >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
+            if batch.message.len() >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
                 wake_at = Some(now.uptime);
             } else if self.must_defer(&ask, waker, now) {
                 self.deferred.push_back(ask);
@@ -113,26 +145,38 @@ impl Home {
         }
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
-                batch.answers.push((*number, Answer::Done { reply: encode_reply(&reply, Protocol::Resp2), dot: None }));
+                let answer = batch.reply(None, |message| reply.write(Protocol::Resp2, message));
+                batch.answers.push((*number, answer));
                 false
             }
             Poll::Pending => true,
         });
-        self.seal(batch);
-        wake_at
+        self.seal(batch, now);
+        wake_at.or(self.overdue_at().filter(|at| *at > now.uptime))
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
     pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
         let synced = self.service.executor.replica.synced();
-        let (_, message) = self.outgoing.pop_front_if(|(lsn, _)| *lsn <= synced)?;
+        let Outgoing { message, .. } = self.outgoing.pop_front_if(|next| next.lsn <= synced)?;
         self.outgoing_bytes -= message.len();
         Some(message)
     }
 
     /// The place in the log that the next message waits for.
     pub fn awaited_lsn(&self) -> Option<Lsn> {
-        self.outgoing.front().map(|(lsn, _)| *lsn)
+        self.outgoing.front().map(|next| next.lsn)
+    }
+
+    /// Whether an answer has waited too long for the log. The link must then be closed, so that the peer's clients are
+    /// told and go to another replica.
+    pub fn is_log_stuck(&self, now: Now) -> bool {
+        self.overdue_at().is_some_and(|at| at <= now.uptime)
+    }
+
+    fn overdue_at(&self) -> Option<Duration> {
+        let synced = self.service.executor.replica.synced();
+        self.outgoing.iter().find(|outgoing| outgoing.lsn > synced).map(|outgoing| outgoing.overdue_at)
     }
 
     /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,
@@ -182,7 +226,14 @@ impl Home {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
                 let answer = match self.run_work((*number, work), *login, protocol, batch, now) {
                     Ok(answer) => answer,
-                    Err(Stop::Busy) => return false,
+                    Err(Stop::Busy) => {
+                        if now.uptime < *self.busy_since.get_or_insert(now.uptime) + self.service.config.disk_wait {
+                            return false;
+                        }
+                        Some(Answer::Failed(
+                            "TRYAGAIN the disk of the cell that holds the key is too far behind".into(),
+                        ))
+                    }
                     Err(Stop::Failed(reason)) => Some(Answer::Failed(reason)),
                     Err(Stop::NotServed) => {
                         self.refused_epochs.extend(epoch);
@@ -209,8 +260,7 @@ impl Home {
         now: Now,
     ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core);
-        let anonymous = if is_trusted { None } else { executor.users.anonymous() };
-        let user = login.and_then(|login| self.logins.get(&login)?.as_deref()).or(anonymous.as_deref());
+        let user = login.and_then(|login| self.logins.get(&login)?.as_deref()).or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user };
         if let (Work::Change(args), false) = (work, executor.is_field()) {
             let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
@@ -232,29 +282,42 @@ impl Home {
             }
             self.service.counts.stale_reads.fetch_add(1, Ordering::Relaxed);
         }
-        let ran = executor.run(work, caller, protocol, now)?;
+        let answer =
+            match work {
+                Work::Command(request) | Work::Read(request, _) => batch
+                    .add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message)),
+                _ => batch
+                    .add(executor.run(work, caller, protocol, now)?, |reply, message| message.extend_from_slice(reply)),
+            };
         keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
-        batch.lsn = batch.lsn.max(ran.lsn);
-        batch.reply_bytes += ran.reply.len();
-        batch.positions.extend(ran.positions);
-        Ok(Some(Answer::Done { reply: ran.reply, dot: ran.dot }))
+        self.busy_since.take_if(|_| executor.replica.check_writable().is_ok());
+        Ok(Some(answer))
     }
 
-    fn seal(&mut self, mut batch: Batch) {
+    fn seal(&mut self, mut batch: Batch, now: Now) {
         if batch.answers.is_empty() {
             return;
         }
         self.service.counts.served_for_peers.fetch_add(batch.answers.len() as u64, Ordering::Relaxed);
-        let mut message = Vec::with_capacity(batch.reply_bytes + batch.answers.len() * 24 + 128);
+        let (mut message, count) = (std::mem::take(&mut batch.message), batch.answers.len());
+        wire::end_replies(&mut message);
         if let Some((report, lsn)) = self.report(&batch) {
             batch.lsn = batch.lsn.max(lsn);
-            wire::push(&mut message, Direction::Answers, &Item::Report(report));
+            wire::push(&mut message, &Item::Report(report));
         }
         for (number, answer) in batch.answers {
-            wire::push(&mut message, Direction::Answers, &Item::Answer(number, answer));
+            wire::push(&mut message, &Item::Answer(number, answer));
+        }
+        self.answer_bytes = message.len() / count;
+        if message.capacity() / 4 > message.len() {
+            message.shrink_to_fit();
         }
         self.outgoing_bytes += message.len();
-        self.outgoing.push_back((batch.lsn, message));
+        self.outgoing.push_back(Outgoing {
+            message,
+            lsn: batch.lsn,
+            overdue_at: now.uptime + self.service.config.disk_wait,
+        });
     }
 
     /// What this cell has learnt in the ranges of these answers since it last told the peer, if anything.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, probe};
+use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_replica::Lsn;
 
 use super::ledger::Stamp;
@@ -17,6 +17,8 @@ use crate::work::Work;
 
 /// TCP, TLS and the cells' greeting, with one to spare.
 const ROUND_TRIPS_PER_DIAL: u32 = 5;
+/// A link that keeps stalling and recovering would otherwise have a read sent for ever.
+const LOSSES_PER_READ_MAX: u8 = 3;
 
 /// What the driver has to do for the router.
 #[derive(Debug, Default)]
@@ -32,13 +34,20 @@ pub struct Transmits {
 /// The answers of one message, decoded before the router is locked.
 pub(crate) struct Answers {
     items: Vec<Item>,
+    replies: Blob,
     /// The requests that they ended, to be freed after it is unlocked.
     ended: Vec<Request>,
 }
 
 impl Answers {
     pub fn decode(message: &[u8]) -> Result<Self, WireError> {
-        wire::read(message).map(|items| Self { ended: Vec::with_capacity(items.len()), items })
+        let (replies, items) = wire::read_answers(message)?;
+        let mut reply_bytes = items.iter().map(|item| match item {
+            Item::Answer(_, answer) => answer.reply_bytes(),
+            Item::Report(_) => 0,
+        });
+        reply_bytes.try_fold(replies.len(), usize::checked_sub).ok_or(WireError::Short)?;
+        Ok(Self { ended: Vec::with_capacity(items.len()), items, replies })
     }
 }
 
@@ -96,12 +105,15 @@ impl Router {
         let mut later_writers = BTreeSet::new();
         for mut request in lost.rev() {
             self.land(&request);
+            request.loss_count += 1;
             if request.job.is_write {
                 probe!("session: a forwarded write is uncertain");
                 later_writers.insert(request.session);
                 self.fail(&request, Failure::Uncertain);
             } else if later_writers.contains(&request.session) || matches!(request.job.goal, Goal::Ask(_)) {
                 // Run again, a read could show a write that its session sent after it.
+                self.fail(&request, Failure::Interrupted);
+            } else if request.loss_count >= LOSSES_PER_READ_MAX {
                 self.fail(&request, Failure::Interrupted);
             } else {
                 request.since = now.uptime;
@@ -113,7 +125,7 @@ impl Router {
 
     pub fn handle_answers(&mut self, cell: &CellId, answers: &mut Answers, now: Now) -> Result<(), WireError> {
         let peer = self.peer_index(cell);
-        let mut affected = BTreeSet::new();
+        let (mut affected, mut offset) = (BTreeSet::new(), 0);
         for item in answers.items.drain(..) {
             let (number, answer) = match item {
                 Item::Answer(number, answer) => (number, answer),
@@ -122,10 +134,12 @@ impl Router {
                     continue;
                 }
             };
-            let Some(link) = self.peers[peer].link.as_mut().filter(|link| !link.is_abandoned(number)) else { continue };
+            let reply = answers.replies.slice(offset..offset + answer.reply_bytes());
+            offset += reply.len();
+            let Some(link) = self.peers[peer].any_link() else { continue };
             match (link.take(number).ok_or(WireError::Unasked)?, answer) {
                 (Sent::Request(request), answer) => {
-                    answers.ended.extend(self.handle_reply(request, answer, peer, &mut affected)?)
+                    answers.ended.extend(self.handle_reply(request, (answer, reply), peer, &mut affected)?)
                 }
                 (Sent::Probe { start, epoch }, Answer::Probed(sight)) => {
                     let index = self.route_at(start);
@@ -137,8 +151,10 @@ impl Router {
                     }
                 }
                 (Sent::Probe { .. }, _) => return Err(WireError::Unasked),
+                (Sent::Abandoned, _) => {}
             }
         }
+        self.peers[peer].link.iter_mut().for_each(|link| link.note_answers(now.uptime));
         if !affected.is_empty() {
             affected.into_iter().for_each(|index| self.advance(index, now));
             self.advance_spanning(now);
@@ -151,7 +167,7 @@ impl Router {
     fn handle_reply(
         &mut self,
         request: Request,
-        answer: Answer,
+        (answer, reply): (Answer, Blob),
         peer: PeerIndex,
         affected: &mut BTreeSet<usize>,
     ) -> Result<Option<Request>, WireError> {
@@ -170,7 +186,7 @@ impl Router {
             }
         }
         match answer {
-            Answer::Done { reply, dot } => {
+            Answer::Done { dot, .. } => {
                 self.remember(&request, peer);
                 let written = request.job.written(&self.peers[peer].name, dot);
                 self.finish(&request, Outcome::Done { reply, lsn: Lsn::default(), written });
@@ -259,6 +275,7 @@ impl Router {
             peer.stalled_since.inspect(|since| wake_by(*since + self.config.stall_wait));
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
+                link.nudge(self.config.nudge_wait, now.uptime).into_iter().for_each(&mut wake_by);
                 transmits.messages.extend(link.take_messages().map(|message| (id, message)));
             }
             let Some(lapses) = peer.want.map(|want| want.last_used + self.config.link_idle_max) else { continue };

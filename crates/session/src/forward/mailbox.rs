@@ -23,7 +23,7 @@ pub(crate) struct Submission {
     pub user: Arc<User>,
     pub protocol: Protocol,
     pub mailbox: Arc<Mailbox>,
-    pub jobs: Vec<(Ticket, Box<Job>)>,
+    pub jobs: Vec<(Ticket, Job)>,
 }
 
 /// One session's outcomes that it has yet to take.

@@ -1,19 +1,23 @@
 //! Another cell as the router sees it: its link, what is outstanding there, and what it has answered.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, HashMap};
-use std::mem::take;
+use std::collections::BTreeSet;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 use itertools::Itertools;
+use slab::Slab;
 
 use super::ledger::Ledgers;
 use super::router::Request;
-use super::wire::{self, Ask, Direction, STREAMS};
+use super::wire::{self, Ask, STREAMS};
 use crate::access::User;
+
+/// A link with nothing outstanding keeps room for this many asks.
+const IDLE_ASKS_MAX: usize = 8192;
 
 /// A peer's place in the router's list. Peers are never removed.
 pub(super) type PeerIndex = usize;
@@ -56,10 +60,10 @@ pub(super) struct Link {
     pub facts: LinkFacts,
     streams: [Stream; STREAMS],
     /// The unanswered asks by number.
-    sent: HashMap<u64, Sent, foldhash::fast::FixedState>,
-    next_number: u64,
-    /// The asks below this number were given up.
-    abandoned: u64,
+    sent: Slab<Sent>,
+    abandoned_count: usize,
+    /// When the peer last answered or was nudged, unless it owes nothing.
+    quiet_since: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -72,12 +76,22 @@ struct Stream {
 #[derive(Debug)]
 pub(super) enum Sent {
     Request(Request),
-    Probe { start: Position, epoch: u64 },
+    Probe {
+        start: Position,
+        epoch: u64,
+    },
+    /// It was given up, and keeps its number in case the answer still comes.
+    Abandoned,
 }
 
 impl Peer {
     pub fn new(name: CellId) -> Self {
         Self { name, link: None, silent_link: None, stalled_since: None, want: None, ledgers: Ledgers::default() }
+    }
+
+    /// The link while it is up, in use or not.
+    pub fn any_link(&mut self) -> Option<&mut Link> {
+        self.link.as_mut().or(self.silent_link.as_mut())
     }
 
     pub fn is_dialing(&self, now: Duration) -> bool {
@@ -87,7 +101,7 @@ impl Peer {
 
 impl Link {
     pub fn new(facts: LinkFacts) -> Self {
-        Self { facts, streams: Default::default(), sent: HashMap::default(), next_number: 0, abandoned: 0 }
+        Self { facts, streams: Default::default(), sent: Slab::new(), abandoned_count: 0, quiet_since: None }
     }
 
     /// Queues a request, on behalf of `user` if the peer has to check that for itself.
@@ -100,23 +114,44 @@ impl Link {
             self.push(stream, &Ask::Login { login: user.index, credentials: user.credentials() });
         }
         let (number, login, resp3) =
-            (self.next_number, user.map(|user| user.index), request.protocol == Protocol::Resp3);
+            (self.next_number(), user.map(|user| user.index), request.protocol == Protocol::Resp3);
         self.push(stream, &Ask::Run { number, epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
-        self.expect(Sent::Request(request));
+        self.sent.insert(Sent::Request(request));
     }
 
     pub fn probe(&mut self, stretch: Stretch, epoch: u64) {
-        self.push(0, &Ask::Probe { number: self.next_number, stretch });
-        self.expect(Sent::Probe { start: stretch.start, epoch });
+        self.push(0, &Ask::Probe { number: self.next_number(), stretch });
+        self.sent.insert(Sent::Probe { start: stretch.start, epoch });
     }
 
     fn push(&mut self, stream: usize, ask: &Ask) {
-        wire::push(&mut self.streams[stream].outgoing, Direction::Asks(stream), ask);
+        wire::start_asks(&mut self.streams[stream].outgoing, stream);
+        wire::push(&mut self.streams[stream].outgoing, ask);
     }
 
-    fn expect(&mut self, sent: Sent) {
-        self.sent.insert(self.next_number, sent);
-        self.next_number += 1;
+    fn next_number(&self) -> u64 {
+        self.sent.vacant_key() as u64
+    }
+
+    /// Sends an empty message if answers are overdue, and returns when to call again.
+    ///
+    /// A link finds its peer silent only while bytes are unacknowledged. A peer that stops between acknowledging a
+    /// request and answering it would otherwise hold its clients until the idle link's next ping had failed.
+    pub fn nudge(&mut self, wait: Duration, now: Duration) -> Option<Duration> {
+        if self.sent.len() == self.abandoned_count {
+            self.quiet_since = None;
+            return None;
+        }
+        let (since, wait) = (self.quiet_since.get_or_insert(now), wait + self.facts.round_trip * 2);
+        if now >= *since + wait {
+            *since = now;
+            wire::start_asks(&mut self.streams[0].outgoing, 0);
+        }
+        Some(*since + wait)
+    }
+
+    pub fn note_answers(&mut self, now: Duration) {
+        self.quiet_since = (self.sent.len() > self.abandoned_count).then_some(now);
     }
 
     /// Takes the messages that have been filled.
@@ -126,29 +161,29 @@ impl Link {
 
     /// Takes the ask that an answer names.
     pub fn take(&mut self, number: u64) -> Option<Sent> {
-        self.sent.remove(&number)
+        let sent = self.sent.try_remove(usize::try_from(number).ok()?)?;
+        self.abandoned_count -= usize::from(matches!(sent, Sent::Abandoned));
+        if self.sent.is_empty() && self.sent.capacity() > IDLE_ASKS_MAX {
+            self.sent = Slab::new();
+        }
+        Some(sent)
     }
 
     /// The requests that wait for an answer, in no order.
     pub fn requests(&self) -> impl Iterator<Item = &Request> {
-        self.sent.values().filter_map(|sent| match sent {
+        self.sent.iter().filter_map(|(_, sent)| match sent {
             Sent::Request(request) => Some(request),
-            Sent::Probe { .. } => None,
+            Sent::Probe { .. } | Sent::Abandoned => None,
         })
     }
 
-    pub fn is_abandoned(&self, number: u64) -> bool {
-        number < self.abandoned
-    }
-
-    /// Gives up on all that is unanswered, and returns its requests in the order in which they were sent.
+    /// Gives up on all that is unanswered, and returns its requests in the order in which they arrived.
     pub fn abandon(&mut self) -> impl DoubleEndedIterator<Item = Request> + use<> {
-        self.abandoned = self.next_number;
-        take(&mut self.sent).into_iter().sorted_unstable_by_key(|(number, _)| *number).filter_map(
-            |(_, sent)| match sent {
-                Sent::Request(request) => Some(request),
-                Sent::Probe { .. } => None,
-            },
-        )
+        self.abandoned_count = self.sent.len();
+        let requests = self.sent.iter_mut().filter_map(|(_, sent)| match replace(sent, Sent::Abandoned) {
+            Sent::Request(request) => Some(request),
+            Sent::Probe { .. } | Sent::Abandoned => None,
+        });
+        requests.sorted_unstable_by_key(|request| request.order)
     }
 }

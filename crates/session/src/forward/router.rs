@@ -30,7 +30,7 @@ type Delivery = (Arc<Mailbox>, Vec<(Ticket, Outcome)>);
 /// A job of one session.
 #[derive(Debug)]
 pub(super) struct Request {
-    pub job: Box<Job>,
+    pub job: Job,
     pub session: SessionId,
     pub ticket: Ticket,
     pub protocol: Protocol,
@@ -38,6 +38,8 @@ pub(super) struct Request {
     pub order: u64,
     /// When it began to wait for a server.
     pub since: Duration,
+    /// How often it was sent and got no answer.
+    pub loss_count: u8,
 }
 
 #[derive(Debug)]
@@ -131,7 +133,8 @@ impl Router {
         session.unfinished_count += jobs.len();
         session.user = user;
         for (ticket, job) in jobs {
-            let request = Request { job, session: id, ticket, protocol, order: self.next_number(), since: now.uptime };
+            let (order, since) = (self.next_number(), now.uptime);
+            let request = Request { job, session: id, ticket, protocol, order, since, loss_count: 0 };
             self.place(request, now);
         }
         self.advance_spanning(now);

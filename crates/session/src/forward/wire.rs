@@ -1,7 +1,10 @@
 //! The bytes of the forwarding lane.
 //!
-//! A message is a version, a direction, a stream and then any number of items. Each ask has a number, and gets one
-//! answer. The asks of one stream run in order. Different streams may run side by side.
+//! A message is a version, a direction, a stream and then any number of items. Each ask has a number, which is free
+//! again after its one answer. The asks of one stream run in order. Different streams may run side by side.
+//!
+//! A message of answers has its replies between the header and the items, back to back and after their length in all.
+//! So they are written where they stay, and read as pieces of one buffer.
 
 use std::borrow::Cow;
 
@@ -13,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::access::Credentials;
 use crate::work::Work;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const HEADER_BYTES: usize = 3;
+const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 
 /// How many threads of a home one link can keep busy.
 pub const STREAMS: usize = 4;
@@ -37,6 +41,9 @@ pub enum WireError {
     /// An item does not decode.
     #[error("a forwarding message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    /// It is shorter than the replies that it names.
+    #[error("a forwarding message lacks replies")]
+    Short,
     /// An answer fits nothing that was asked.
     #[error("a forwarded answer matches no request")]
     Unasked,
@@ -85,7 +92,8 @@ pub(super) enum Item {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Answer {
     Done {
-        reply: Blob,
+        /// How much of the message's remaining replies is this one.
+        reply_bytes: usize,
         dot: Option<Dot>,
     },
     /// It did not run, and would fail the same way elsewhere.
@@ -95,6 +103,12 @@ pub(super) enum Answer {
     Probed(Sight),
 }
 
+impl Answer {
+    pub fn reply_bytes(&self) -> usize {
+        if let Self::Done { reply_bytes, .. } = self { *reply_bytes } else { 0 }
+    }
+}
+
 /// A replica's state for one range. All of it is on that replica's disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Sight {
@@ -102,25 +116,50 @@ pub(super) struct Sight {
     pub known: Knowledge,
 }
 
-/// Appends an item, after a header if it is the message's first.
-pub(super) fn push(message: &mut Vec<u8>, direction: Direction, item: &impl Serialize) {
+/// Makes it a message of asks, if it is still empty.
+pub(super) fn start_asks(message: &mut Vec<u8>, stream: usize) {
     if message.is_empty() {
-        message.extend(match direction {
-            Direction::Asks(stream) => [VERSION, 0, stream as u8],
-            Direction::Answers => [VERSION, 1, 0],
-        });
+        message.extend([VERSION, 0, stream as u8]);
     }
+}
+
+/// The start of a message of answers, to append replies to.
+pub(super) fn start_answers(capacity: usize) -> Vec<u8> {
+    let mut message = Vec::with_capacity(capacity);
+    message.extend([VERSION, 1, 0, 0, 0, 0, 0]);
+    message
+}
+
+/// Ends the replies. Items follow.
+pub(super) fn end_replies(message: &mut [u8]) {
+    let length = u32::try_from(message.len() - REPLIES_START).expect("a reply is far shorter than 4 GiB");
+    message[HEADER_BYTES..REPLIES_START].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(super) fn push(message: &mut Vec<u8>, item: &impl Serialize) {
     postcard::to_io(item, message).expect("a vector takes any bytes");
 }
 
-/// A message's items, in order.
-pub(super) fn read<T: DeserializeOwned>(message: &[u8]) -> Result<Vec<T>, WireError> {
+pub(super) fn read_asks(message: &[u8], asks: &mut impl Extend<Ask<'static>>) -> Result<(), WireError> {
     Direction::of(message)?;
-    let (mut items, mut rest) = (Vec::new(), &message[HEADER_BYTES..]);
+    read(&message[HEADER_BYTES..], asks)
+}
+
+/// The replies and the items of a message of answers.
+pub(super) fn read_answers(message: &[u8]) -> Result<(Blob, Vec<Item>), WireError> {
+    Direction::of(message)?;
+    let (length, rest) = message[HEADER_BYTES..].split_first_chunk().ok_or(WireError::Short)?;
+    let (replies, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(WireError::Short)?;
+    let mut items = Vec::new();
+    read(rest, &mut items)?;
+    Ok((replies.into(), items))
+}
+
+fn read<T: DeserializeOwned>(mut rest: &[u8], items: &mut impl Extend<T>) -> Result<(), WireError> {
     while !rest.is_empty() {
         let (item, after) = postcard::take_from_bytes(rest)?;
-        items.push(item);
+        items.extend([item]);
         rest = after;
     }
-    Ok(items)
+    Ok(())
 }

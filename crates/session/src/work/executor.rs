@@ -50,8 +50,8 @@ pub(crate) struct Caller<'a> {
 }
 
 /// Finished work.
-pub(crate) struct Ran {
-    pub reply: Blob,
+pub(crate) struct Ran<R = Blob> {
+    pub reply: R,
     pub lsn: Lsn,
     pub dot: Option<Dot>,
     /// Where the state that the reply shows lies.
@@ -90,8 +90,10 @@ impl Ran {
         let reply = postcard::to_stdvec(value).expect("replies are plain data").into();
         Self { reply, lsn, dot: None, positions: positions.into() }
     }
+}
 
-    fn of_keys(executed: Executed<Blob>, keys: &[&[u8]]) -> Self {
+impl<R> Ran<R> {
+    fn of_keys(executed: Executed<R>, keys: &[&[u8]]) -> Self {
         let positions = keys.iter().map(|key| Position::of(key)).collect();
         Self { reply: executed.value, lsn: executed.lsn, dot: executed.dot, positions }
     }
@@ -171,12 +173,17 @@ impl Executor {
         }
     }
 
+    /// Runs a data command that comes as its RESP request.
+    pub fn run_request(&self, request: &[u8], caller: Caller, now: Now) -> Result<Ran<Reply>, Stop> {
+        let Call { command, args, keys } = self.call(request, caller)?;
+        Ok(Ran::of_keys(self.run_command(command, &args, &keys, true, now)?, &keys))
+    }
+
     pub fn run(&self, work: &Work, caller: Caller, protocol: Protocol, now: Now) -> Result<Ran, Stop> {
         match work {
             Work::Command(request) | Work::Read(request, _) => {
-                let Call { command, args, keys } = self.call(request, caller)?;
-                let Executed { value, lsn, dot } = self.run_command(command, &args, &keys, true, now)?;
-                Ok(Ran::of_keys(Executed { value: encode_reply(&value, protocol), lsn, dot }, &keys))
+                let Ran { reply, lsn, dot, positions } = self.run_request(request, caller, now)?;
+                Ok(Ran { reply: encode_reply(&reply, protocol), lsn, dot, positions })
             }
             Work::Script(script) => self.run_script(script, caller, protocol, now),
             Work::Recall { token, positions } => {

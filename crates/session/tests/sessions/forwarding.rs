@@ -124,6 +124,47 @@ fn a_stalled_home_is_given_up_and_its_late_answer_is_ignored() {
 }
 
 #[test]
+fn a_home_that_owes_answers_keeps_getting_messages_to_acknowledge() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    let messages_in_a_second = |world: &mut World| {
+        let before = world.message_count;
+        world.pass(Duration::from_secs(1));
+        world.message_count - before
+    };
+    world.cells.get_mut(first).unwrap().is_disk_stuck = true;
+    world.send(client, "INCR k");
+    world.pass(STEP * 10);
+    assert!((5..=10).contains(&messages_in_a_second(&mut world)));
+    world.cells.get_mut(first).unwrap().is_disk_stuck = false;
+    assert_eq!(world.receive(client, 1), "1");
+    assert_eq!(messages_in_a_second(&mut world), 0);
+}
+
+#[test]
+fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
+    let mut world = World::new();
+    let (homes, client) = (world.homes("k"), world.connect(FIELD));
+    world.muted.extend(homes);
+    world.send(client, "GET k");
+    for [stalled, heard] in [homes, [homes[1], homes[0]]].repeat(3) {
+        world.cells[FIELD].service.handle_link_stall(&heard.into(), false, world.now);
+        world.cells[FIELD].service.handle_link_stall(&stalled.into(), true, world.now);
+        world.pass(world.config.stall_wait + STEP * 4);
+    }
+    assert_eq!(world.take(client), "-TRYAGAIN");
+}
+
+#[test]
+fn a_home_gives_up_on_a_disk_that_takes_nothing() {
+    let mut world = World::new();
+    let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
+    world.cells.get_mut(first).unwrap().is_disk_stuck = true;
+    assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
+    assert_eq!(world.run(client, "INCRBY k 10"), "10");
+}
+
+#[test]
 fn what_a_restored_home_has_lost_holds_up_only_the_session_that_saw_it() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));

@@ -67,6 +67,7 @@ pub struct World {
     pub cells: BTreeMap<&'static str, Cell>,
     /// The cells whose messages are lost.
     pub muted: BTreeSet<&'static str>,
+    pub message_count: usize,
     links: BTreeMap<u64, [&'static str; 2]>,
     clients: Vec<(Connection, Vec<u8>, VecDeque<Reply>)>,
     counter: u64,
@@ -91,7 +92,7 @@ impl World {
         }
         let (cells, muted, links, clients) = Default::default();
         let now = Now { uptime: Duration::from_secs(100), unix_ms: 1_000_000 };
-        let mut world = Self { config, map, now, cells, muted, links, clients, counter: 0 };
+        let mut world = Self { config, map, now, cells, muted, message_count: 0, links, clients, counter: 0 };
         world.activate_all();
         for name in CORES.into_iter().chain([FIELD]) {
             world.start(name, MemoryDisk::default(), users.to_vec());
@@ -220,12 +221,17 @@ impl World {
                 messages.extend(std::iter::from_fn(|| home.poll_transmit()).map(|message| (name, peer, message)));
             }
         }
+        self.message_count += messages.len();
         for (from, to, message) in messages.into_iter().filter(|(from, ..)| !self.muted.contains(from)) {
             let cell = self.cells.get_mut(to).unwrap();
             match Direction::of(&message).unwrap() {
                 Direction::Asks(_) => cell.homes.get_mut(from).unwrap().handle_asks(&message).unwrap(),
                 Direction::Answers => cell.service.handle_answers(&from.into(), &message, now).unwrap(),
             }
+        }
+        let is_stuck = |cell: &Cell| cell.homes.values().any(|home| home.is_log_stuck(now));
+        if let Some((name, _)) = self.cells.iter().find(|(_, cell)| is_stuck(cell)) {
+            self.isolate(name);
         }
         for (connection, received, replies) in &mut self.clients {
             connection.poll(&[], waker, now);

@@ -1,0 +1,114 @@
+//! One client: its socket, and the connection that the bytes belong to.
+
+use std::io::{self, ErrorKind};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::Now;
+use cellmesh_session::Connection;
+use mio::event::Event;
+use mio::net::TcpStream;
+
+use super::socket::Socket;
+use crate::workers::{Duty, Wait};
+
+/// Closing a socket with unread bytes resets it, and the client may lose the error that says why. So after the last
+/// reply its input is thrown away for this long, unless it closes first.
+const CLOSING_TIME: Duration = Duration::from_secs(2);
+
+pub(super) struct Client {
+    socket: Socket,
+    connection: Connection,
+    /// Epoll reports changes only, so these stay true until a call shows otherwise.
+    is_readable: bool,
+    is_writable: bool,
+    /// Once the client has closed its side, only a read that returns nothing shows that all has come.
+    has_hung_up: bool,
+    wake_at: Option<Duration>,
+    /// Set once the last reply has gone.
+    closes_at: Option<Duration>,
+}
+
+impl Duty for Client {
+    fn socket(&mut self) -> Option<&mut TcpStream> {
+        Some(&mut self.socket.stream)
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.has_hung_up;
+        self.is_writable |= event.is_writable() || event.is_error();
+    }
+
+    /// Reads once, and runs what has come.
+    fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        let mut count = 0;
+        if self.is_readable && self.connection.wants_input() {
+            match unless_blocked(self.socket.read(buffer))? {
+                None => self.is_readable = false,
+                Some(0) => self.connection.handle_end(now),
+                Some(read) => {
+                    self.is_readable = read == buffer.len() || self.has_hung_up || !self.socket.short_read_drains();
+                    count = read;
+                }
+            }
+        }
+        self.wake_at = self.connection.poll(&buffer[..count], waker, now);
+        Ok(())
+    }
+
+    fn send(&mut self, now: Now) -> Option<Wait> {
+        let must_poll = self.write().ok()?;
+        if self.connection.is_finished() && self.finish(now) {
+            return None;
+        }
+        let is_due = must_poll || (self.is_readable && self.connection.wants_input());
+        Some(Wait { turn_at: is_due.then_some(now.uptime).or(self.wake_at), synced: self.connection.awaited_lsn() })
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.socket.end_output();
+    }
+}
+
+impl Client {
+    pub fn new(socket: Socket, connection: Connection) -> Self {
+        let (is_readable, is_writable, has_hung_up, wake_at, closes_at) = Default::default();
+        Self { socket, connection, is_readable, is_writable, has_hung_up, wake_at, closes_at }
+    }
+
+    /// Ends a finished connection. Returns whether its socket can be closed.
+    fn finish(&mut self, now: Now) -> bool {
+        let closes_at = *self.closes_at.get_or_insert(now.uptime + CLOSING_TIME);
+        self.wake_at = Some(closes_at);
+        if !self.socket.has_unsent() {
+            self.socket.end_output();
+        }
+        now.uptime >= closes_at || (self.has_hung_up && !self.socket.has_unsent())
+    }
+
+    /// Writes until the socket is full. Returns whether that let the connection go on with its commands.
+    fn write(&mut self) -> io::Result<bool> {
+        let mut must_poll = false;
+        loop {
+            let output = self.connection.output();
+            if !self.is_writable || (output.is_empty() && !self.socket.has_unsent()) {
+                return Ok(must_poll);
+            }
+            match unless_blocked(self.socket.write(output))? {
+                Some(0) if !output.is_empty() => return Err(ErrorKind::WriteZero.into()),
+                Some(count) => must_poll |= self.connection.sent(count),
+                None => self.is_writable = false,
+            }
+        }
+    }
+}
+
+fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,157 @@
+//! Drives forwarding: one task sends this cell's requests, and the workers serve the streams of each link.
+
+mod stream;
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::CellId;
+use cellmesh_mesh::View;
+use cellmesh_net::{Handler, Lane, Link, Network, Want};
+use cellmesh_session::{Direction, LinkFacts, Service};
+use parking_lot::RwLock;
+use stream::Streams;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::time::{sleep, sleep_until};
+
+use crate::workers::Workers;
+use crate::{Clock, MeshHandle};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+
+struct Forwarding {
+    service: Arc<Service>,
+    workers: Arc<Workers>,
+    clock: Clock,
+    links: RwLock<BTreeMap<u64, Streams>>,
+}
+
+/// Starts forwarding in both directions. The network must not have started yet.
+pub(crate) fn start(
+    service: &Arc<Service>,
+    network: &Network,
+    link_runtime: &Handle,
+    workers: Arc<Workers>,
+    mesh: &MeshHandle,
+    clock: Clock,
+) {
+    let forwarding = Arc::new(Forwarding { service: service.clone(), workers, clock, links: RwLock::default() });
+    network.add_handler(&[Lane::Forward], forwarding.clone());
+    // There, handing a message to its link wakes no other thread.
+    link_runtime.spawn(forwarding.send_requests(network.clone()));
+    tokio::spawn(maintain(service.clone(), clock));
+
+    let (service, mesh, mut view) = (service.clone(), mesh.clone(), mesh.view());
+    let follow = move |view: Arc<View>| {
+        service.handle_view(view.clone(), clock.now());
+        mesh.note_view_in_use(&view);
+    };
+    follow(view.borrow_and_update().clone());
+    tokio::spawn(async move {
+        while view.changed().await.is_ok() {
+            let latest = view.borrow_and_update().clone();
+            follow(latest);
+        }
+    });
+}
+
+async fn maintain(service: Arc<Service>, clock: Clock) {
+    loop {
+        sleep(MAINTENANCE_INTERVAL).await;
+        let service = service.clone();
+        // The replica reports a failing disk itself.
+        drop(tokio::task::spawn_blocking(move || service.maintain(clock.now())).await);
+    }
+}
+
+/// Wakes a task through a [`Notify`], which keeps a wake that comes while the task is busy.
+pub(crate) fn notifying_waker() -> (Arc<Notify>, Waker) {
+    struct Notifying(Arc<Notify>);
+    impl std::task::Wake for Notifying {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+    let notify = Arc::new(Notify::new());
+    (notify.clone(), Arc::new(Notifying(notify)).into())
+}
+
+/// Ends at that uptime, or never.
+pub(crate) async fn alarm(clock: Clock, wake_at: Option<Duration>) {
+    match wake_at {
+        Some(uptime) if uptime <= clock.now().uptime => tokio::task::yield_now().await,
+        Some(uptime) => sleep_until(clock.instant_at(uptime).into()).await,
+        None => poll_fn(|_| Poll::Pending).await,
+    }
+}
+
+impl Forwarding {
+    async fn send_requests(self: Arc<Self>, network: Network) {
+        let ((woken, waker), mut wants) = (notifying_waker(), BTreeMap::<CellId, Want>::new());
+        let mut timer = pin!(sleep(Duration::ZERO));
+        loop {
+            let transmits = self.service.poll(&waker, self.clock.now());
+            for (id, message) in transmits.messages {
+                self.links.read().get(&id).map(|streams| streams.link.send(Lane::Forward, message));
+            }
+            if let Some(wanted) = transmits.wanted {
+                wants.retain(|cell, _| wanted.contains(cell));
+                for cell in wanted {
+                    wants.entry(cell).or_insert_with_key(|cell| network.want(cell));
+                }
+            }
+            // The time mostly moves later, and an early wake costs less than moving the timer for each request.
+            let due_at = transmits.wake_at.map(|uptime| self.clock.instant_at(uptime).into());
+            if let Some(due_at) = due_at.filter(|due_at| timer.is_elapsed() || *due_at < timer.deadline()) {
+                timer.as_mut().reset(due_at);
+            }
+            tokio::select! {
+                biased;
+                () = woken.notified() => {}
+                () = &mut timer, if due_at.is_some() => {}
+            }
+        }
+    }
+
+    fn take(&self, link: &Link, message: Bytes) -> anyhow::Result<()> {
+        let Direction::Asks(stream) = Direction::of(&message)? else {
+            return Ok(self.service.handle_answers(link.peer(), &message, self.clock.now())?);
+        };
+        let links = self.links.read();
+        links.get(&link.id().0).map_or(Ok(()), |streams| streams.take(stream, message, &self.service, &self.workers))
+    }
+}
+
+impl Handler for Forwarding {
+    fn link_up(&self, link: &Link) {
+        let id = link.id().0;
+        self.links.write().insert(id, Streams::new(link.clone()));
+        let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
+        self.service.handle_link_up(facts, self.clock.now());
+    }
+
+    fn message(&self, link: &Link, _: Lane, message: Bytes) {
+        if let Err(error) = self.take(link, message) {
+            link.close(error);
+        }
+    }
+
+    fn lane_ready(&self, link: &Link, _: Lane) {
+        self.links.read().get(&link.id().0).inspect(|streams| streams.wake());
+    }
+
+    fn stall_changed(&self, link: &Link) {
+        self.service.handle_link_stall(link.peer(), link.is_stalled(), self.clock.now());
+    }
+
+    fn link_down(&self, link: &Link) {
+        self.links.write().remove(&link.id().0).inspect(|streams| streams.wake());
+        self.service.handle_link_down(link.peer(), self.clock.now());
+    }
+}

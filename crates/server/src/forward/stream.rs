@@ -1,0 +1,133 @@
+//! The requests that a peer forwards over one link, on their way to the workers that run them.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::task::Waker;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use cellmesh_crdt::Now;
+use cellmesh_net::{Lane, Link};
+use cellmesh_session::{Home, STREAMS, Service};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::workers::{Duty, Wait, Workers};
+
+/// The requests of one link that may wait for their turn. A link that would add more is closed.
+const QUEUED_BYTES_MAX: usize = 1 << 30;
+/// A stream stands for many clients, so its turn is longer than one message.
+const MESSAGES_PER_TURN: usize = 8;
+
+/// A link and its streams. Each gets a worker with its first request.
+pub(super) struct Streams {
+    pub link: Link,
+    room: Arc<Semaphore>,
+    inboxes: [OnceLock<Arc<Inbox>>; STREAMS],
+}
+
+#[derive(Default)]
+struct Inbox {
+    messages: Mutex<Vec<(Bytes, OwnedSemaphorePermit)>>,
+    /// Set at the start of the stream's first turn, which needs no waking.
+    waker: OnceLock<Waker>,
+}
+
+impl Inbox {
+    fn wake(&self) {
+        self.waker.get().inspect(|waker| waker.wake_by_ref());
+    }
+}
+
+impl Streams {
+    pub fn new(link: Link) -> Self {
+        Self { link, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)), inboxes: Default::default() }
+    }
+
+    /// Queues a message of asks. After an error the link must be closed.
+    pub fn take(&self, stream: usize, message: Bytes, service: &Arc<Service>, workers: &Workers) -> Result<()> {
+        let permit = self.room.clone().try_acquire_many_owned(message.len().min(QUEUED_BYTES_MAX) as u32);
+        let permit = permit.context("too many forwarded requests are waiting")?;
+        let is_new = self.inboxes[stream].get().is_none();
+        let inbox = self.inboxes[stream].get_or_init(Arc::default);
+        inbox.messages.lock().push((message, permit));
+        inbox.wake();
+        if is_new {
+            let home = Home::new(service.clone(), self.link.peer().clone(), self.link.peer_tier());
+            let stream = Stream { home, link: self.link.clone(), inbox: inbox.clone(), wake_at: None };
+            workers.adopt(Box::new(stream)).context("cannot start a thread for forwarded requests")?;
+        }
+        Ok(())
+    }
+
+    /// The lane has room again, or the link has ended.
+    pub fn wake(&self) {
+        self.inboxes.iter().filter_map(OnceLock::get).for_each(|inbox| inbox.wake());
+    }
+}
+
+struct Stream {
+    home: Home,
+    link: Link,
+    inbox: Arc<Inbox>,
+    wake_at: Option<Duration>,
+}
+
+impl Stream {
+    fn has_room(&self) -> bool {
+        self.link.queued_bytes(Lane::Forward) <= Link::READY_BYTES
+    }
+
+    fn transmit(&mut self) {
+        while self.has_room()
+            && let Some(message) = self.home.poll_transmit()
+        {
+            self.link.send(Lane::Forward, message);
+            if !self.home.wants_input() {
+                self.wake_at = Some(Duration::ZERO);
+            }
+        }
+    }
+}
+
+impl Duty for Stream {
+    fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        self.inbox.waker.get_or_init(|| waker.clone());
+        for _ in 0..MESSAGES_PER_TURN {
+            if !self.link.is_open() {
+                break;
+            }
+            if self.home.wants_input() {
+                let messages = std::mem::take(&mut *self.inbox.messages.lock());
+                let taken = messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message));
+                taken.inspect_err(|error| self.link.close(error)).map_err(io::Error::other)?;
+            }
+            self.wake_at = self.home.poll(waker, now);
+            self.transmit();
+            if self.wake_at.is_none_or(|at| at > now.uptime) {
+                break;
+            }
+        }
+        if self.home.is_log_stuck(now) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        if self.home.wants_input() && !self.inbox.messages.lock().is_empty() {
+            self.wake_at = Some(Duration::ZERO);
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, _: Now) -> Option<Wait> {
+        self.transmit();
+        let synced = self.home.awaited_lsn().filter(|_| self.has_room());
+        self.link.is_open().then_some(Wait { turn_at: self.wake_at, synced })
+    }
+}
+
+impl Drop for Stream {
+    /// Only the end of the link tells the peer that its requests get no answer.
+    fn drop(&mut self) {
+        self.link.close("the log cannot be written");
+    }
+}

@@ -1,0 +1,249 @@
+//! One thread's event loop over its share of the duties.
+//!
+//! A request costs one read and one write, and a whole pipeline no more. A sync of the log wakes the thread once,
+//! however many of its clients wait for it, and not at all while the thread is busy.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
+use std::task::{Wake, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::Now;
+use cellmesh_replica::{Lsn, Refusal, Replica};
+use mio::{Events, Interest, Poll, Token};
+use parking_lot::Mutex;
+use slab::Slab;
+
+use super::{Duty, Wait};
+use crate::{Clock, Storage};
+
+const READ_BYTES: usize = 128 << 10;
+const EVENTS_MAX: usize = 1024;
+const BELL: Token = Token(usize::MAX);
+const NO_LSN: Lsn = Lsn(u64::MAX);
+
+/// What other threads see of a worker.
+pub(super) struct Worker {
+    bell: mio::Waker,
+    is_asleep: AtomicBool,
+    /// The earliest place in the log that one of its duties waits for.
+    awaited_lsn: AtomicU64,
+    /// How many duties it has without a socket, and with one.
+    duty_counts: [AtomicUsize; 2],
+    arrivals: Mutex<Vec<Box<dyn Duty>>>,
+    woken: Mutex<Vec<usize>>,
+}
+
+impl Worker {
+    pub fn start(storage: &Storage, clock: Clock) -> io::Result<Arc<Self>> {
+        let poll = Poll::new()?;
+        let worker = Arc::new(Self {
+            bell: mio::Waker::new(poll.registry(), BELL)?,
+            is_asleep: AtomicBool::new(false),
+            awaited_lsn: AtomicU64::new(NO_LSN.0),
+            duty_counts: Default::default(),
+            arrivals: Mutex::default(),
+            woken: Mutex::default(),
+        });
+        let (listener, replica) = (worker.clone(), storage.replica().clone());
+        storage.listen(move || {
+            fence(SeqCst);
+            if has_news(&replica, Lsn(listener.awaited_lsn.load(SeqCst))) {
+                listener.ring();
+            }
+        });
+        let (slots, due, unsynced, timers) = Default::default();
+        let replica = storage.replica().clone();
+        let event_loop = EventLoop { worker: worker.clone(), poll, replica, clock, slots, due, unsynced, timers };
+        std::thread::Builder::new().name("commands".into()).spawn(|| event_loop.run())?;
+        Ok(worker)
+    }
+
+    pub fn duty_count(&self, has_socket: bool) -> usize {
+        self.duty_counts[usize::from(has_socket)].load(SeqCst)
+    }
+
+    pub fn adopt(&self, mut duty: Box<dyn Duty>) {
+        self.duty_counts[usize::from(duty.socket().is_some())].fetch_add(1, SeqCst);
+        self.arrivals.lock().push(duty);
+        self.ring();
+    }
+
+    fn ring(&self) {
+        if self.is_asleep.load(SeqCst) && self.is_asleep.swap(false, SeqCst) {
+            self.bell.wake().expect("an event counter takes a write");
+        }
+    }
+}
+
+/// Whether a duty that waits for this place in the log need wait no longer, for better or worse.
+fn has_news(replica: &Replica, awaited: Lsn) -> bool {
+    awaited != NO_LSN && (replica.synced() >= awaited || has_stopped(replica))
+}
+
+fn has_stopped(replica: &Replica) -> bool {
+    matches!(replica.health(), Err(Refusal::Stopped(_)))
+}
+
+struct DutyWaker {
+    worker: Arc<Worker>,
+    key: usize,
+}
+
+impl Wake for DutyWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.worker.woken.lock().push(self.key);
+        self.worker.ring();
+    }
+}
+
+struct Slot {
+    duty: Box<dyn Duty>,
+    waker: Waker,
+    is_due: bool,
+    is_unsynced: bool,
+    turn_at: Option<Duration>,
+}
+
+struct EventLoop {
+    worker: Arc<Worker>,
+    poll: Poll,
+    replica: Arc<Replica>,
+    clock: Clock,
+    slots: Slab<Slot>,
+    /// The duties that get a turn in the next round.
+    due: Vec<usize>,
+    /// The duties whose output waits for the log, each with the first place that it waited for.
+    unsynced: Vec<(usize, Lsn)>,
+    timers: BTreeSet<(Duration, usize)>,
+}
+
+impl EventLoop {
+    fn run(mut self) {
+        let (mut events, mut buffer, mut round) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES], Vec::new());
+        loop {
+            self.wait(&mut events);
+            self.gather(&events);
+            std::mem::swap(&mut round, &mut self.due);
+            let mut synced = self.release_synced();
+            for key in round.drain(..) {
+                let now = self.clock.now();
+                self.attend(key, now, |slot| {
+                    slot.is_due = false;
+                    slot.duty.take_turn(&mut buffer, &slot.waker, now)
+                });
+                // Clients that are answered now send their next writes in time for the next sync.
+                if self.replica.synced() > synced {
+                    synced = self.release_synced();
+                }
+            }
+        }
+    }
+
+    fn wait(&mut self, events: &mut Events) {
+        let worker = &self.worker;
+        let awaited = self.unsynced.iter().map(|(_, lsn)| *lsn).min().unwrap_or(NO_LSN);
+        worker.awaited_lsn.store(awaited.0, SeqCst);
+        worker.is_asleep.store(self.due.is_empty(), SeqCst);
+        // Whoever makes work after this look sees the flag, and rings.
+        fence(SeqCst);
+        let has_work = !(self.due.is_empty() && worker.woken.lock().is_empty() && worker.arrivals.lock().is_empty());
+        let timeout = match has_work || has_news(&self.replica, awaited) {
+            true => Some(Duration::ZERO),
+            false => self.timers.first().map(|(at, _)| at.saturating_sub(self.clock.now().uptime)),
+        };
+        if let Err(error) = self.poll.poll(events, timeout) {
+            assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
+        }
+        worker.is_asleep.store(false, SeqCst);
+    }
+
+    /// Finds the duties that have something to do.
+    fn gather(&mut self, events: &Events) {
+        for event in events {
+            if let Some(slot) = self.slots.get_mut(event.token().0) {
+                slot.duty.handle_event(event);
+                self.make_due(event.token().0);
+            }
+        }
+        let arrivals = std::mem::take(&mut *self.worker.arrivals.lock());
+        arrivals.into_iter().for_each(|duty| self.admit(duty));
+        let woken = std::mem::take(&mut *self.worker.woken.lock());
+        woken.into_iter().for_each(|key| self.make_due(key));
+        while let Some(&(_, key)) = self.timers.first().filter(|(at, _)| *at <= self.clock.now().uptime) {
+            self.timers.pop_first();
+            self.slots[key].turn_at = None;
+            self.make_due(key);
+        }
+    }
+
+    fn admit(&mut self, duty: Box<dyn Duty>) {
+        let key = self.slots.vacant_key();
+        let waker = Arc::new(DutyWaker { worker: self.worker.clone(), key }).into();
+        self.slots.insert(Slot { duty, waker, is_due: false, is_unsynced: false, turn_at: None });
+        self.make_due(key);
+        if let Some(socket) = self.slots[key].duty.socket()
+            && let Err(error) =
+                self.poll.registry().register(socket, Token(key), Interest::READABLE | Interest::WRITABLE)
+        {
+            tracing::warn!(%error, "cannot watch a client's socket");
+            self.remove(key);
+        }
+    }
+
+    fn make_due(&mut self, key: usize) {
+        if let Some(slot) = self.slots.get_mut(key).filter(|slot| !slot.is_due) {
+            slot.is_due = true;
+            self.due.push(key);
+        }
+    }
+
+    /// Sends the replies that no longer wait for the log, and returns how far that was synced.
+    fn release_synced(&mut self) -> Lsn {
+        // In this order, nothing that was synced before the disk failed is held back.
+        let (has_stopped, synced) = (has_stopped(&self.replica), self.replica.synced());
+        let released: Vec<_> = self.unsynced.extract_if(.., |(_, lsn)| *lsn <= synced || has_stopped).collect();
+        let mut now = None;
+        for (key, lsn) in released {
+            self.slots[key].is_unsynced = false;
+            let now = *now.get_or_insert_with(|| self.clock.now());
+            // Whether the write was saved is unknown, which a broken connection says.
+            self.attend(key, now, |_| if lsn <= synced { Ok(()) } else { Err(ErrorKind::Other.into()) });
+        }
+        synced
+    }
+
+    /// Works on a duty, sends what it has, and files it under what it waits for.
+    fn attend(&mut self, key: usize, now: Now, work: impl FnOnce(&mut Slot) -> io::Result<()>) {
+        let Some(slot) = self.slots.get_mut(key) else { return };
+        let Some(Wait { turn_at, synced }) = work(slot).ok().and_then(|()| slot.duty.send(now)) else {
+            return self.remove(key);
+        };
+        if let Some(lsn) = synced.filter(|_| !slot.is_unsynced) {
+            slot.is_unsynced = true;
+            self.unsynced.push((key, lsn));
+        }
+        if turn_at.is_some_and(|at| at <= now.uptime) {
+            self.make_due(key);
+        } else if turn_at != slot.turn_at {
+            std::mem::replace(&mut slot.turn_at, turn_at).inspect(|at| _ = self.timers.remove(&(*at, key)));
+            self.timers.extend(turn_at.map(|at| (at, key)));
+        }
+    }
+
+    fn remove(&mut self, key: usize) {
+        let mut slot = self.slots.remove(key);
+        slot.turn_at.inspect(|at| _ = self.timers.remove(&(*at, key)));
+        if slot.is_unsynced {
+            self.unsynced.retain(|(waiting, _)| *waiting != key);
+        }
+        self.worker.duty_counts[usize::from(slot.duty.socket().is_some())].fetch_sub(1, SeqCst);
+    }
+}
