@@ -66,8 +66,14 @@ impl Map {
         others.into_iter().filter(|other| cell.shares_zone(&self.cells[*other])).count()
     }
 
-    /// Gives every slot its count of homes among the cells in service: in other zones where possible, and then on the
-    /// cells with the least of the ring.
+    /// The core cells are dealt into as many teams as there are copies. Where each team has a copy of every slot, a cell
+    /// can forward to its own team alone, in fewer and larger messages.
+    pub fn team_of(&self, cell: &CellId) -> usize {
+        self.cells[cell].number as usize % self.copies()
+    }
+
+    /// Gives every slot its count of homes among the cells in service: in other zones where possible, then on the cells
+    /// with the least of the ring, and then in other teams.
     pub(crate) fn restore_copies(&mut self) {
         let mut shares: BTreeMap<CellId, Share> = self
             .cells()
@@ -80,11 +86,14 @@ impl Map {
         let copies = self.copies().min(shares.len());
         for slot in self.slots.clone().into_values() {
             let mut homes: Vec<_> = slot.homes.iter().filter(|home| shares.contains_key(*home)).cloned().collect();
-            let kept = homes.len();
+            let (kept, width) = (homes.len(), Share::width(slot.stretch));
             while homes.len() < copies {
                 let rank = |(name, share): &(&CellId, &Share)| {
                     let clashes = self.zone_clashes(&self.cells[*name], &homes);
-                    (clashes, share.as_home, xxh3_64_with_seed(name.as_str().as_bytes(), slot.id.into()))
+                    let has_teammate = homes.iter().any(|home| self.team_of(home) == self.team_of(name));
+                    // In whole slots, since the first ones differ a little in width.
+                    let slot_count = (share.as_home + width / 2) / width;
+                    (clashes, slot_count, has_teammate, xxh3_64_with_seed(name.as_str().as_bytes(), slot.id.into()))
                 };
                 let best = shares.iter().filter(|(name, _)| !homes.contains(name)).min_by_key(rank);
                 homes.push(best.expect("there are at least as many cells as copies").0.clone());
@@ -108,9 +117,13 @@ struct Share {
 }
 
 impl Share {
+    fn width(slot: Stretch) -> u64 {
+        (slot.end.0 - slot.start.0) / u64::from(HASH_SLOTS) + 1
+    }
+
     /// Counts the slot for all but the first `counted` of its homes.
     fn count(shares: &mut BTreeMap<CellId, Self>, slot: Stretch, homes: &[CellId], counted: usize) {
-        let width = (slot.end.0 - slot.start.0) / u64::from(HASH_SLOTS) + 1;
+        let width = Self::width(slot);
         for (place, home) in homes.iter().enumerate().skip(counted) {
             if let Some(share) = shares.get_mut(home) {
                 share.as_home += width;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Spans};
 use cellmesh_map::{Map, Range, Refusal};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -53,11 +54,19 @@ impl View {
         let Some(own) = map.cell(&self.cell).filter(|own| own.is_core()) else {
             return ranked_homes(map, range, &self.cell);
         };
-        // Core cells have links to spare, so they take turns, and each home gets the share that the balancer assumes.
+        // Core cells go by team or take turns, so that each home gets the share that the balancer assumes.
         let mut homes: Vec<_> = range.active_homes().filter(|home| **home != self.cell).cloned().collect();
         let turn = (own.number + map.slot_at(position).id) as usize % homes.len().max(1);
         homes.rotate_left(turn);
-        homes.sort_by_key(|home| !map.cell(home).is_some_and(|home| home.shares_zone(own)));
+        // A few cells make teams of unequal size, and have few links anyway.
+        let is_large =
+            || homes.iter().flat_map(|home| map.cell(home)).any(|home| home.number as usize >= 4 * map.copies());
+        let by_team =
+            homes.len() == map.copies() && homes.iter().map(|home| map.team_of(home)).all_unique() && is_large();
+        homes.sort_by_key(|home| {
+            let is_near = map.cell(home).is_some_and(|home| home.shares_zone(own));
+            (!is_near, by_team && map.team_of(home) != map.team_of(&self.cell))
+        });
         homes
     }
 }

@@ -1,10 +1,12 @@
 //! Which links a cell keeps, and what they carry.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Now, Tier};
-use cellmesh_map::{CellSpec, Change};
-use cellmesh_mesh::Effect;
+use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, first_voters};
+use cellmesh_mesh::{Effect, View};
 use proptest::prelude::*;
 
 use crate::world::{World, field};
@@ -107,4 +109,32 @@ fn bad_control_messages_end_the_link_and_nothing_else() {
         prop_assert!(is_closed || format == 1);
     });
     assert!(world.borrow().serves("c0", KEY));
+}
+
+#[test]
+fn core_cells_forward_evenly_and_in_a_large_cluster_mostly_to_their_team() {
+    for count in [4, 5, 7, 10, 16, 20, 40] {
+        let cells: Vec<_> = (0..count).map(|index| CellSpec::new(&format!("c{index}"), Tier::Core)).collect();
+        let mut map = Map::first(ClusterId(1), 3, &cells, &first_voters(&cells));
+        for spec in &cells {
+            map.apply(&Change::Announce { spec: spec.clone(), disk: DiskId(1), replaces: 0 }).unwrap();
+        }
+        for spec in &cells {
+            let claims =
+                map.ranges_of(&spec.name).map(|(range, own)| Claim { stretch: range.stretch, version: own.since });
+            map.apply(&Change::Activate(spec.name.clone(), claims.collect())).unwrap();
+        }
+        let (map, mut served, mut within_team) = (Arc::new(map), BTreeMap::new(), 0);
+        for spec in &cells {
+            let view = View { map: Some(map.clone()), ..View::empty(spec.name.clone()) };
+            for slot in map.slots() {
+                let is_home = slot.homes.contains(&spec.name);
+                let server = if is_home { spec.name.clone() } else { view.homes(slot.stretch.start).remove(0) };
+                within_team += usize::from(map.team_of(&server) == map.team_of(&spec.name));
+                *served.entry(server).or_insert(0) += 1;
+            }
+        }
+        assert!(served.values().all(|slots| slots * 100 <= map.slots().len() * 115), "{served:?}");
+        assert!(count < 40 || within_team * 100 >= count * map.slots().len() * 90, "{within_team} of {count}");
+    }
 }
