@@ -1,0 +1,74 @@
+# What is promised, and what checks it
+
+The list was drawn up from the brief, the interface and the docs, before reading the product's code, and then compared
+with the fault suite. *Suite* means a check of every recorded request under load and faults. Bold marks what the suite did
+not check before 0.2.0. A name with `::` is a test on real cells, which tries one case.
+
+| promise | checked by |
+| --- | --- |
+| A saved write survives kills, restarts, pauses, cuts, splits, moves and drains | suite `saved_writes_survive` |
+| It survives power loss, since the reply follows the sync | the suite with `--against`, on machines with slow disks |
+| After `WAIT 1` it survives the loss of one disk | suite `saved_writes_survive` |
+| All replicas give one value within 60 s, and it is the merge of the saved writes | suite `replicas_agree`; `merge_table::` for each rule |
+| A removal or an expiry stays | suite `removals_stay` |
+| **An assignment to a counter takes the increments that it saw, and no others** | suite, on keys that are reset |
+| An increment counts once: whole numbers, fields, scores, **floats and numbers in documents** | suite `increments_count_once` |
+| `MESH ONCE` applies once across crashes and moves, **and across a restored or emptied disk** | the same |
+| **A repeat gets the first reply** | suite `repeats_get_the_first_reply` |
+| A session sees its writes, and never an older state than it has read | suite `sessions_see_their_past` |
+| It sees the answered writes of the cell's other connections | suite `pools_see_answered_writes` |
+| **`MULTI` is whole at the cell that runs it, also after a crash** | suite `transactions_are_whole` |
+| A dark cell serves all that it holds, also after a restart | suite `held_keys_are_served` |
+| A refused write is not applied, and an uncertain one at most once | suite `refused_means_not_applied` |
+| An empty or old disk catches up before it answers, and never says "no such key" for want of data | suite: each read owes all that replicas last agreed on |
+| An empty or old disk does not vote | `an_old_disk_does_not_help_to_a_majority` |
+| **Behind a backlog a default read is right or counted, and a strict one right or refused** | suite `reads_are_right_or_counted` |
+| **Every request is answered**, with a reply that the interface allows | suite `requests_are_answered`, `replies_make_sense` |
+| **All of this holds in large collections, also for reads by score or incoming edge** | suite, on members of keys with over 16,000 |
+| **Counts and scans agree with the data** | suite `listings_are_complete` |
+| Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
+| Commands reply as Redis does | 177 public cases, at a core and at a field cell |
+| A full or damaged disk refuses clearly and loses no saved write that another cell has | `disks::` |
+| Wrong clocks lose nothing | `clocks::` |
+| A copy older than the horizon doubles nothing, and lists what may be off | the simulator and the scenarios |
+| Backups, courier files, imports and exports are whole, and harmless twice | `operations::`, `transfer::` |
+| A stolen field cell gets only its ranges | `stolen::` |
+| A subscriber hears of each change or is closed | `clients::a_subscriber` |
+| What 0.1.0 stored opens whole | `releases::` |
+
+Not checked under random faults: `MESH RETIRE` and `ADMIT`, `MESH CONFLICTS`, notifications, the order of `MESH PRIORITY`,
+that a write to a held key never waits on a link for less than 20 s, that the balancer keeps a transaction's tag whole, and
+that a forwarded transaction is whole to a concurrent reader. A client cannot tell which home ran that last one.
+
+## How the new checks were built
+
+| problem | options | chosen |
+| --- | --- | --- |
+| The checker looks at one key at a time, and a transaction spans several | Relate any two transactions: readers seldom hit two keys of one writer, and removals excuse most differences. Or keep pairs of keys for the purpose. | Pairs, with other commands between the two to widen the gap. |
+| Marks allow 24 writes to a key | A second checker for large keys, or a "key" that is 24 members of a shared one. | The second, so every promise applies unchanged. A scan after each round covers the other members. |
+| A reset has no mark of its own | A large value above all marks, which a score cannot hold exactly for long. Or let it assign 1, the mark of element 0. | 1. Two resets that added up show as a doubled mark. |
+| `stale_reads` is a sum, so no single read is known to be counted | Stop the load and read one key at a time, or compare totals. | Totals, under load. Strict sessions beside them give the exact check. |
+| A retry only tested tokens if a kill fell on the request: 9 in 51 s | Send answered requests again too. The cell cannot know that its reply arrived. | That: 2,269 in the same run. |
+
+## Each check has fired
+
+| check | bug | found |
+| --- | --- | --- |
+| `reads_are_right_or_counted` | real, in 0.1.0: strict reads lacked writes 13 s after the link returned | in the first round |
+| `increments_count_once`, `repeats_get_the_first_reply` | real, in 0.1.0: a token was forgotten by a restore | at the first restore |
+| `transactions_are_whole` | planted: a transaction's last write ran 1 ms early | in the second round |
+| `removals_stay` on counters | planted: no cut on another writer's run | within 40 s |
+| large collections | planted: the rank index kept one removed member in seven | in the first round or two |
+| `listings_are_complete` | planted: `SCAN` skipped one key in a hundred | at the end of the run |
+| `requests_are_answered` | planted: one transaction slept for 25 s | in the first round |
+
+These bugs were planted by hand and are not in the code.
+
+## Earlier changes to tests, reviewed
+
+| change | verdict |
+| --- | --- |
+| The scenario oracle excuses a lost write only once its leaver has asked to be removed | Stricter: it also compares the whole range, not one key. |
+| A copy of the in-memory disk leaves out unflushed rows | As strict. Opening a disk dropped them already. |
+| The drill's `--direct` | As strict. Dark cells still go through the relay, and only their links make the floor. |
+| The read-ahead fault test ran 8 seeds in place of 60 | Weaker, and it hid a fault: at seed 11 idle links were never silent. |
