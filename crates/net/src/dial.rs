@@ -2,6 +2,7 @@
 //!
 //! Attempts overlap. One that went into a silently cut link may hang for a long time, and so may a good one on a slow
 //! link; rather than guess which is which, a new attempt starts every second or so while the older ones go on.
+//! When the cell's line comes back, every dial tries at once.
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -29,17 +30,19 @@ pub(crate) const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(4);
 /// When the next attempt may start. It outlives one [`dial`], so that a link that keeps breaking backs off too.
 pub(crate) struct Backoff {
     pause: Duration,
+    paused_at: Instant,
     next_at: Instant,
 }
 
 impl Backoff {
     pub(crate) fn new() -> Self {
-        Self { pause: PAUSE_MIN, next_at: Instant::now() }
+        Self { pause: PAUSE_MIN, paused_at: Instant::now(), next_at: Instant::now() }
     }
 
     /// The jitter spreads out cells that lost their links at the same moment.
     pub(crate) fn wait(&mut self, pause: Duration) {
-        self.next_at = Instant::now() + pause.mul_f64(rand::random_range(0.5..1.0));
+        self.paused_at = Instant::now();
+        self.next_at = self.paused_at + pause.mul_f64(rand::random_range(0.5..1.0));
     }
 
     pub(crate) fn failed(&mut self) {
@@ -50,9 +53,13 @@ impl Backoff {
 
 /// Returns the first attempt that succeeds. Dropping the future abandons all of them.
 pub(crate) async fn dial(network: &Arc<Shared>, peer: &CellId, backoff: &mut Backoff) -> Secured {
-    let mut attempts = JoinSet::new();
+    let (mut attempts, mut returned_at) = (JoinSet::new(), network.returned_at.subscribe());
     loop {
+        if *returned_at.borrow_and_update() > Some(backoff.paused_at) {
+            *backoff = Backoff::new();
+        }
         tokio::select! {
+            Ok(()) = returned_at.changed() => {}
             () = sleep_until(backoff.next_at) => {
                 backoff.wait(PAUSE_MAX);
                 attempts.spawn(timeout(HANDSHAKE_TIME_MAX, attempt(network.clone(), peer.clone())));

@@ -12,7 +12,7 @@ use crate::wire::{self, Ack};
 const ACK_DELAY_MAX: Duration = Duration::from_millis(400);
 /// The same for a client's request, whose sender soon takes silence for a stall.
 const ACK_DELAY_MAX_URGENT: Duration = Duration::from_millis(100);
-/// A ping and its answer take about 210 bytes of IP, so an idle link costs 4.5 MB a day.
+/// A ping and its answer take about 220 bytes of IP, so an idle link costs 4.7 MB a day.
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 /// The side that accepted pings a little later, and so only when the dialer has stopped.
 const PING_INTERVAL_ACCEPTOR: Duration = Duration::from_secs(5);
@@ -40,6 +40,7 @@ pub(crate) enum Due {
 }
 
 pub(crate) struct Flow {
+    started_at: Instant,
     ping_interval: Duration,
     /// Whether each side wants the link, as far as the other was told. At first only the dialer does.
     told_wanted: bool,
@@ -68,6 +69,7 @@ pub(crate) struct Flow {
 impl Flow {
     pub(crate) fn new(now: Instant, dialed: bool, round_trip: Duration) -> Self {
         Self {
+            started_at: now,
             ping_interval: if dialed { PING_INTERVAL } else { PING_INTERVAL_ACCEPTOR + round_trip },
             told_wanted: dialed,
             peer_wants: !dialed,
@@ -166,7 +168,11 @@ impl Flow {
     pub(crate) fn poll_ack(&mut self, now: Instant) -> Option<Ack> {
         self.ack_due_at.take()?;
         self.reported_bytes = self.received_bytes;
-        Some(Ack { received_bytes: self.received_bytes, delay: now.duration_since(self.received_at) })
+        Some(Ack {
+            received_bytes: self.received_bytes,
+            received_at: self.received_at - self.started_at,
+            delay: now.duration_since(self.received_at),
+        })
     }
 
     /// The next thing that falls due, and when. An acknowledgement counts only if it could be written.
@@ -231,7 +237,10 @@ mod tests {
         assert_eq!(flow.next_due(true, true), (start + DOUBT_AFTER, Due::Doubtful));
         flow.handle_doubt();
         assert_eq!(flow.next_due(true, true), (start + SILENCE_MAX, Due::Silent));
-        flow.handle_ack(start + Duration::from_secs(1), Ack { received_bytes: 200, delay: Duration::ZERO });
+        flow.handle_ack(
+            start + Duration::from_secs(1),
+            Ack { received_bytes: 200, received_at: Duration::ZERO, delay: Duration::ZERO },
+        );
         assert!(!flow.is_stalled() && !flow.is_doubtful());
     }
 

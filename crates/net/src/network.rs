@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use cellmesh_crdt::CellId;
 use cellmesh_settings::{Address, Credentials, Identity};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -25,6 +25,8 @@ const HANDSHAKES_MAX: usize = 1024;
 const INCOMING_PER_PEER_MAX: usize = 4;
 /// Accepting fails when file descriptors run out; trying again at once would spin.
 const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
+/// A cell that had no link for this long was cut off, and its first link shows that its line is back.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 
 type Admission = Box<dyn Fn(&Identity) -> Result<(), String> + Send + Sync>;
 
@@ -94,6 +96,9 @@ pub(crate) struct Shared {
     handlers: RwLock<Handlers>,
     peers: RwLock<BTreeMap<CellId, PeerEntry>>,
     started: watch::Sender<bool>,
+    /// When the cell last came back from being cut off.
+    pub(crate) returned_at: watch::Sender<Option<tokio::time::Instant>>,
+    last_link_down_at: Mutex<Option<Instant>>,
 }
 
 impl Network {
@@ -114,6 +119,8 @@ impl Network {
             handlers: RwLock::default(),
             peers: RwLock::default(),
             started: watch::Sender::new(false),
+            returned_at: watch::Sender::new(None),
+            last_link_down_at: Mutex::default(),
         })))
     }
 
@@ -261,6 +268,10 @@ impl Shared {
     /// Publishes a link, and returns the handlers that were told.
     pub(crate) fn link_up(self: &Arc<Self>, link: &Link) -> Arc<Handlers> {
         tracing::info!(peer = %link.peer(), round_trip = ?link.round_trip(), "link up");
+        let has_no_link = self.peers.read().values().all(|entry| entry.link.borrow().is_none());
+        if has_no_link && self.last_link_down_at.lock().is_none_or(|at| at.elapsed() >= CUT_OFF_AFTER) {
+            self.returned_at.send_replace(Some(tokio::time::Instant::now()));
+        }
         self.with_peer(link.peer(), |entry| {
             entry.link.send_replace(Some(link.clone()));
             (entry.since, entry.failure) = (Instant::now(), None);
@@ -275,6 +286,7 @@ impl Shared {
     pub(crate) fn link_down(self: &Arc<Self>, link: &Link, handlers: &Handlers, cause: &NetError) {
         tracing::info!(peer = %link.peer(), %cause, "link down");
         link.close(cause);
+        *self.last_link_down_at.lock() = Some(Instant::now());
         self.with_peer(link.peer(), |entry| {
             entry.link.send_replace(None);
             (entry.since, entry.failure) =

@@ -3,6 +3,9 @@
 //! TCP alone would do so only as far as the next relay or satellite proxy, whose buffer can hold minutes of a thin
 //! link. An urgent message cannot overtake what waits there, so little may.
 //!
+//! The two directions queue apart. Acknowledgements say when they were read, which shows how much of a long round trip
+//! is this direction's own queue. The window has room for the rest, or a full upload would throttle the download.
+//!
 //! Where TCP runs end to end the window is not applied. Acknowledgements travel in the other direction's stream, and
 //! while that repairs a loss they would hold up a direction that has lost nothing.
 
@@ -17,7 +20,13 @@ pub(crate) const ACK_BYTES: u64 = 8 * 1024;
 const WINDOW_BYTES_MIN: u64 = 32 * 1024;
 const WINDOW_BYTES_MAX: u64 = 64 * 1024 * 1024;
 /// One round trip of data fills the link; the rest lets the rate grow.
-const WINDOW_ROUND_TRIPS: f64 = 1.5;
+const WINDOW_ROUND_TRIPS: f64 = 1.25;
+/// The same while this direction shows no queue, so that a new link is soon full.
+const WINDOW_ROUND_TRIPS_UNQUEUED: f64 = 2.5;
+/// A wait of this share of the round trip counts as a queue.
+const QUEUE_SHARE_MIN: f64 = 0.125;
+/// A queue on the way back is forgotten by this share in each round trip.
+const RETURN_QUEUE_DECAY: f64 = 0.25;
 /// While TCP repairs a loss the receiver reads nothing, and then a lot at once. The window has room for this many such
 /// bursts, so it is wide on a lossy link and narrow on a clean one.
 const WINDOW_BURSTS: u64 = 2;
@@ -54,6 +63,13 @@ pub(crate) struct Pacer {
     pub(crate) acked_bytes: u64,
     /// The shortest sample since the link was last drained.
     pub(crate) round_trip: Duration,
+    started_at: Instant,
+    /// The least seconds that bytes took to the peer since then, off by the difference between the two clocks.
+    outward_seconds_min: f64,
+    /// What the last flight took beyond that.
+    outward_queue: Duration,
+    /// What acknowledgements have lately waited on their way back, and when that was last measured.
+    return_queue: (Duration, Instant),
     flights: VecDeque<Flight>,
     /// While the link drains: the bytes that must be acknowledged before more bulk is sent.
     drain_bytes: Option<u64>,
@@ -69,6 +85,10 @@ impl Pacer {
             sent_bytes: 0,
             acked_bytes: 0,
             round_trip,
+            started_at: now,
+            outward_seconds_min: f64::INFINITY,
+            outward_queue: Duration::ZERO,
+            return_queue: (Duration::ZERO, now),
             flights: VecDeque::new(),
             drain_bytes: None,
             drained_at: now,
@@ -101,6 +121,7 @@ impl Pacer {
         let took = now.duration_since(flight.sent_at).saturating_sub(ack.delay).max(Duration::from_micros(1));
         self.sample_rate(now, &flight, took);
         self.sample_round_trip(now, &flight, took);
+        self.sample_queues(now, ack.received_at.as_secs_f64() - (flight.sent_at - self.started_at).as_secs_f64(), took);
     }
 
     fn sample_rate(&mut self, now: Instant, flight: &Flight, took: Duration) {
@@ -121,12 +142,23 @@ impl Pacer {
         match self.drain_bytes {
             Some(bytes) if flight.acked_bytes_then >= bytes => {
                 (self.round_trip, self.drain_bytes, self.drained_at) = (took, None, now);
+                self.outward_seconds_min = f64::INFINITY;
             }
             None if now.duration_since(self.drained_at) >= interval => {
                 self.drain_bytes = Some(self.sent_bytes.saturating_sub(ACK_BYTES).max(self.acked_bytes));
             }
             _ => {}
         }
+    }
+
+    fn sample_queues(&mut self, now: Instant, outward_seconds: f64, took: Duration) {
+        self.outward_seconds_min = self.outward_seconds_min.min(outward_seconds);
+        let queues = took.saturating_sub(self.round_trip);
+        self.outward_queue =
+            Duration::from_secs_f64((outward_seconds - self.outward_seconds_min).min(queues.as_secs_f64()));
+        let (earlier, measured_at) = self.return_queue;
+        let kept = (1.0 - RETURN_QUEUE_DECAY).powf((now - measured_at).div_duration_f64(took));
+        self.return_queue = (queues.saturating_sub(self.outward_queue).max(earlier.mul_f64(kept)), now);
     }
 
     /// The size of the next bulk piece, after `batched_bytes` more were sent. Zero while none may go.
@@ -148,7 +180,10 @@ impl Pacer {
     }
 
     fn window_bytes(&self) -> u64 {
-        let steady = self.bytes_in(self.round_trip.mul_f64(WINDOW_ROUND_TRIPS) + WINDOW_SLACK);
+        let round_trip = self.round_trip + self.return_queue.0;
+        let is_queued = self.outward_queue > self.round_trip.mul_f64(QUEUE_SHARE_MIN);
+        let round_trips = if is_queued { WINDOW_ROUND_TRIPS } else { WINDOW_ROUND_TRIPS_UNQUEUED };
+        let steady = self.bytes_in(round_trip.mul_f64(round_trips) + WINDOW_SLACK);
         let bursts = WINDOW_BURSTS * self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
         let bursts_max = self.bytes_in(self.round_trip.mul_f64(WINDOW_BURSTS_ROUND_TRIPS_MAX));
         (steady + bursts.min(bursts_max)).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
@@ -162,36 +197,43 @@ mod tests {
     const BYTES_PER_SECOND: f64 = 250_000.0;
     const ROUND_TRIP: Duration = Duration::from_millis(800);
 
-    /// Sends bulk for ten minutes over a link with an endless buffer. Returns the share of the link that was used, and
-    /// the longest wait in the buffer.
-    fn fill_link(first_estimate: Duration) -> (f64, Duration) {
+    /// Sends bulk over a link with an endless buffer, whose acknowledgements wait in a queue of their own. Returns the
+    /// share of the link that was used, and the longest wait in the buffer.
+    fn fill_link(first_estimate: Duration, return_queue: Duration, seconds: u32) -> (f64, Duration) {
         let start = Instant::now();
         let mut pacer = Pacer::new(start, first_estimate);
         let (mut free_at, mut queueing_max, mut acks) = (start, Duration::ZERO, VecDeque::new());
-        for now in (0..600_000).map(|milliseconds| start + Duration::from_millis(milliseconds)) {
-            while let Some((_, received_bytes)) = acks.pop_front_if(|(at, _)| *at <= now) {
-                pacer.handle_ack(now, Ack { received_bytes, delay: Duration::ZERO });
+        for now in (0..1000 * u64::from(seconds)).map(|milliseconds| start + Duration::from_millis(milliseconds)) {
+            while let Some((_, ack)) = acks.pop_front_if(|(at, _)| *at <= now) {
+                pacer.handle_ack(now, ack);
             }
             while let bytes @ 1.. = pacer.bulk_piece_bytes(0) {
                 pacer.handle_sent(now, bytes);
                 free_at = free_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND);
                 queueing_max = queueing_max.max(free_at - now);
-                acks.push_back((free_at + ROUND_TRIP, pacer.sent_bytes));
+                let ack = Ack { received_bytes: pacer.sent_bytes, received_at: free_at - start, delay: Duration::ZERO };
+                acks.push_back((free_at + ROUND_TRIP + return_queue, ack));
             }
         }
-        (pacer.acked_bytes as f64 / (600.0 * BYTES_PER_SECOND), queueing_max)
+        (pacer.acked_bytes as f64 / (f64::from(seconds) * BYTES_PER_SECOND), queueing_max)
     }
 
     #[test]
     fn bulk_fills_the_link_and_keeps_its_queue_short() {
-        let (used, queueing_max) = fill_link(ROUND_TRIP);
+        let (used, queueing_max) = fill_link(ROUND_TRIP, Duration::ZERO, 600);
         assert!(used > 0.97, "{used}");
         assert!(queueing_max < 2 * ROUND_TRIP, "{queueing_max:?}");
     }
 
     #[test]
     fn a_route_that_became_longer_is_soon_filled_again() {
-        let (used, _) = fill_link(Duration::from_millis(1));
+        let (used, _) = fill_link(Duration::from_millis(1), Duration::ZERO, 600);
         assert!(used > 0.97, "{used}");
+    }
+
+    #[test]
+    fn a_queue_on_the_way_back_does_not_throttle_this_direction() {
+        let (used, _) = fill_link(ROUND_TRIP, ROUND_TRIP, 50);
+        assert!(used > 0.85, "{used}");
     }
 }

@@ -19,13 +19,15 @@ const LAST: u8 = 0x08;
 const PING: u8 = 0x10;
 const ACK: u8 = 0x11;
 const RELEASE: u8 = 0x12;
-const ACK_BYTES: u16 = 12;
+const ACK_BYTES: u16 = 20;
 
 /// The receiver's report on its progress.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Ack {
     /// All the bytes of all pieces but acknowledgements that it has read, headers included.
     pub(crate) received_bytes: u64,
+    /// When it read the last of them, by its own clock since the link came up.
+    pub(crate) received_at: Duration,
     /// How long it held this report back.
     pub(crate) delay: Duration,
 }
@@ -61,6 +63,7 @@ pub(crate) fn put_ack(out: &mut BytesMut, ack: Ack) {
     out.put_u8(ACK);
     out.put_u16(ACK_BYTES);
     out.put_u64(ack.received_bytes);
+    out.put_u64(ack.received_at.as_micros() as u64);
     out.put_u32(u32::try_from(ack.delay.as_micros()).unwrap_or(u32::MAX));
 }
 
@@ -82,6 +85,7 @@ impl Decoder {
             (RELEASE, 0) => Piece::Release,
             (ACK, ACK_BYTES) => Piece::Ack(Ack {
                 received_bytes: payload.get_u64(),
+                received_at: Duration::from_micros(payload.get_u64()),
                 delay: Duration::from_micros(payload.get_u32().into()),
             }),
             _ => {
@@ -120,7 +124,7 @@ mod tests {
 
     #[test]
     fn a_piece_is_decoded_only_once_it_is_whole() {
-        let ack = Ack { received_bytes: 70_000, delay: Duration::from_millis(3) };
+        let ack = Ack { received_bytes: 70_000, received_at: Duration::from_secs(9), delay: Duration::from_millis(3) };
         let mut encoded = BytesMut::new();
         put_ack(&mut encoded, ack);
         let mut input = encoded.split_to(encoded.len() - 1);
