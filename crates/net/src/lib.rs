@@ -8,6 +8,7 @@
 //! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
 //! do no IO.
 
+mod congestion;
 mod connection;
 mod dial;
 mod error;
@@ -19,6 +20,7 @@ mod outbox;
 mod pacer;
 mod peer;
 mod socket;
+mod tcp_info;
 mod tls;
 mod wire;
 

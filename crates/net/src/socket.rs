@@ -2,8 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Once};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -13,7 +13,9 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::congestion::Bbr;
 use crate::pacer::Pacer;
+use crate::tcp_info::TcpInfo;
 
 /// Enough to keep a fast link busy between two writes.
 const UNSENT_BYTES_MAX: usize = 128 * 1024;
@@ -21,16 +23,6 @@ const UNSENT_BYTES_MAX: usize = 128 * 1024;
 const FLOOD_READ_BYTES: usize = 64 * 1024;
 /// A link with a shorter round trip counts as fast before its rate is known.
 const NEARBY: Duration = Duration::from_millis(10);
-
-/// The start of the kernel's `tcp_info`, as words, and the one of them with the smoothed round trip in microseconds.
-type TcpInfoWords = [u32; 18];
-const ROUND_TRIP_WORD: usize = 17;
-
-mod option {
-    use nix::{getsockopt_impl, libc, sockopt_impl};
-
-    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, super::TcpInfoWords);
-}
 
 /// TCP payload of all links since the cell started, handshakes and TLS overhead included.
 #[derive(Default)]
@@ -41,6 +33,7 @@ pub(crate) struct Traffic {
 
 pub(crate) struct Socket {
     stream: TcpStream,
+    bbr: Option<Bbr>,
     traffic: Arc<Traffic>,
     unsent_bytes_max: usize,
     /// What was read ahead. It exists only from a read that filled its buffer until the socket is empty.
@@ -52,14 +45,9 @@ pub(crate) struct Socket {
 impl Socket {
     pub(crate) fn new(stream: TcpStream, traffic: Arc<Traffic>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        let socket = SockRef::from(&stream);
-        // Loss-based congestion control takes a satellite link's random loss for congestion, and crawls.
-        if let Err(error) = socket.set_tcp_congestion(b"bbr") {
-            static WARNED: Once = Once::new();
-            WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
-        }
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
-        Ok(Self { stream, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, flood: None, progressed: false })
+        SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
+        let bbr = Bbr::start(&stream);
+        Ok(Self { stream, bbr, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, flood: None, progressed: false })
     }
 
     /// Bytes that wait in the kernel can no longer be overtaken, so on a thin link few may. Returns how many to write
@@ -75,8 +63,7 @@ impl Socket {
 
     /// Whether TCP runs all the way to the peer. A relay or satellite proxy acknowledges much sooner than the peer can.
     pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {
-        let microseconds = nix::sys::socket::getsockopt(&self.stream, option::TcpInfo)?[ROUND_TRIP_WORD];
-        Ok(Duration::from_micros(microseconds.into()) * 2 >= round_trip)
+        Ok(TcpInfo::of(&self.stream)?.smoothed_round_trip * 2 >= round_trip)
     }
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.
@@ -94,6 +81,15 @@ impl Socket {
         flood.advance(count);
         self.flood = Some(flood);
         Ok(true)
+    }
+
+    fn poll_send(&mut self, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        if self.unsent_bytes_max < UNSENT_BYTES_MAX {
+            ready!(self.poll_room(context))?;
+        }
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.traffic.sent_bytes.fetch_add(written as u64, Ordering::Relaxed);
+        Poll::Ready(Ok(written))
     }
 
     /// The kernel applies its limit only when it starts a new buffer, and small writes can add 64 KB to the last one.
@@ -140,12 +136,11 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if self.unsent_bytes_max < UNSENT_BYTES_MAX {
-            ready!(self.poll_room(context))?;
+        let (sent, Self { stream, bbr, .. }) = (self.poll_send(context, slices), &mut *self);
+        if let (Poll::Pending, Some(bbr)) = (&sent, bbr) {
+            bbr.handle_full(stream)?;
         }
-        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.traffic.sent_bytes.fetch_add(written as u64, Ordering::Relaxed);
-        Poll::Ready(Ok(written))
+        sent
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -1,0 +1,35 @@
+//! What the kernel knows of a connection.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+
+/// The start of the kernel's `tcp_info`, as words.
+type Words = [u32; 49];
+
+mod option {
+    use nix::{getsockopt_impl, libc, sockopt_impl};
+
+    sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, super::Words);
+}
+
+pub(crate) struct TcpInfo {
+    pub(crate) segment_bytes: u32,
+    pub(crate) smoothed_round_trip: Duration,
+    pub(crate) least_round_trip: Duration,
+    /// The segments that have reached the peer, in order or not. It wraps around.
+    pub(crate) delivered_segments: u32,
+}
+
+impl TcpInfo {
+    pub(crate) fn of(stream: &TcpStream) -> io::Result<Self> {
+        let words = nix::sys::socket::getsockopt(stream, option::TcpInfo)?;
+        Ok(Self {
+            segment_bytes: words[4],
+            smoothed_round_trip: Duration::from_micros(words[17].into()),
+            least_round_trip: Duration::from_micros(words[37].into()),
+            delivered_segments: words[48],
+        })
+    }
+}
