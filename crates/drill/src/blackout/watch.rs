@@ -98,33 +98,36 @@ impl Drill {
         let name = &self.names[usize::from(cell)];
         let connect = || self.cluster.wait_for("a cell to listen", || self.cluster.connect_local(name));
         let mut client = connect().await?;
-        let mut queue: VecDeque<_> = keys.into_iter().map(|key| (key, false)).collect();
+        let (mut unread, mut missing) = (VecDeque::from(keys), VecDeque::new());
         let mut batch_size = POLL_KEYS;
-        while !queue.is_empty() {
-            let (keys, were_missing): (Vec<_>, Vec<_>) = queue.drain(..batch_size.min(queue.len())).unzip();
+        while !unread.is_empty() || !missing.is_empty() {
+            // A missing key is asked for again at once, or its time would be that of the whole pass.
+            let again_count = missing.len().min(if unread.is_empty() { batch_size } else { batch_size / 2 });
+            let unread_count = unread.len().min(batch_size - again_count);
+            let keys: Vec<_> = missing.drain(..again_count).chain(unread.drain(..unread_count)).collect();
             let contents = loop {
                 match read_keys(&mut client, &keys).await {
                     Err(_) if self.has_outage(cell) => client = connect().await?,
                     contents => break contents?,
                 }
             };
-            let (answered_ns, queued_before) = (self.oracle.now_ns(), queue.len());
-            for ((key, was_missing), contents) in keys.into_iter().zip(were_missing).zip(contents) {
+            let (answered_ns, missing_before) = (self.oracle.now_ns(), missing.len());
+            for (index, (key, contents)) in keys.into_iter().zip(contents).enumerate() {
                 let expected = self.oracle.expect(key, None, Reader::Merged { before_ns });
                 if contents.and_then(|contents| expected.check(&contents)).is_err() {
-                    queue.push_back((key, true));
+                    missing.push_back(key);
                     continue;
                 }
                 counters.found.fetch_add(1, Relaxed);
                 if !self.oracle.was_written_since(key, before_ns) {
                     counters.progressed_ns.fetch_max(answered_ns, Relaxed);
                 }
-                if was_missing {
+                if index < again_count {
                     counters.last_arrival_ns.fetch_max(answered_ns, Relaxed);
                 }
             }
             // It slows down only while most keys are missing, so that it never trails far behind the merge.
-            if (queue.len() - queued_before) * 2 > batch_size.min(queue.len()) {
+            if (missing.len() - missing_before) * 2 > again_count + unread_count {
                 batch_size = POLL_KEYS;
                 sleep(POLL_PAUSE).await;
             } else {
