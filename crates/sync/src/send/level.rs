@@ -1,30 +1,55 @@
-//! Picks the zstd level by what holds a backlog back: the link or the CPU.
+//! Picks how hard to compress by what holds a backlog back: the link or the CPU.
+//!
+//! While the link is full, each byte saved shortens the merge, so the effort rises as far as half a core can keep up
+//! with. It falls when this cell's work waits for a processor, or when the link has room, since one at either end is
+//! then behind.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
 use std::time::Duration;
 
-/// A change of level starts the stream anew, so it is judged over some time.
+use crate::wire::Effort;
+
+/// A change of effort starts the stream anew, so it is judged over some time and some batches.
 const PERIOD: Duration = Duration::from_millis(250);
 const BATCHES_MIN: u32 = 6;
+/// An effort that is far too high makes few batches, and must not wait for more.
+const PERIOD_MAX: Duration = Duration::from_secs(2);
+/// How much a rate may still grow after the first period of a backlog.
+const FIRST_GROWTH: f64 = 4.0;
+/// An effort is kept until the rate passes its limit by this factor.
+const HYSTERESIS: f64 = 1.5;
+/// How long the effort does not rise after a processor was found short. It doubles each time.
+const HOLD_MIN: Duration = Duration::from_secs(1);
+const HOLD_MAX: Duration = Duration::from_secs(60);
+/// A link that has had no backlog for this long forgets the last.
+const CALM_AFTER: Duration = Duration::from_secs(10);
+/// The strongest effort takes this much more memory than the others.
+const STRONGEST_BYTES: usize = 4 << 20;
 
-const DEFAULT: i32 = zstd::DEFAULT_COMPRESSION_LEVEL;
-const LIGHT: i32 = 1;
-/// Little more than a copy.
-const LIGHTEST: i32 = -30;
-
-/// No satellite or mobile link is this fast, so bytes are not billed.
-const FAST_BYTES_PER_SECOND: f64 = 12e6;
-/// What the light level can produce.
-const LIGHT_BYTES_PER_SECOND: f64 = 100e6;
+/// Each effort, with the most bytes a second on the wire that it is worth its time for. No satellite or mobile link
+/// passes that of `Usual`, so beyond it bytes are not billed.
+const LADDER: [(Effort, f64); 6] = [
+    (Effort::Lightest, f64::INFINITY),
+    (Effort::Light, 100e6),
+    (Effort::Usual, 12e6),
+    (Effort::Firm, 8e6),
+    (Effort::Strong, 3.5e6),
+    (Effort::Strongest, 0.4e6),
+];
 
 pub(super) struct Level {
     /// Whether the link may be billed, unless it proves fast.
     bytes_are_dear: bool,
-    level: i32,
+    effort: Effort,
     period: Option<Period>,
+    /// When the last period ended, and its rate.
+    last_period: Option<(Duration, f64)>,
+    hold: Duration,
+    held_until: Duration,
 }
 
+#[derive(Default)]
 struct Period {
     started: Duration,
     bytes: usize,
@@ -33,55 +58,109 @@ struct Period {
     queued_batches: u32,
 }
 
+/// What the cell can spend on a backlog.
+#[derive(Clone, Copy)]
+pub(super) struct Means {
+    /// Whether its heavy work hardly waits for a processor.
+    pub has_spare_time: bool,
+    /// The memory that this half of the link may use.
+    pub bytes: usize,
+}
+
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
-        Self { bytes_are_dear, level: DEFAULT, period: None }
+        let (effort, hold, held_until) = (Effort::Usual, HOLD_MIN, Duration::ZERO);
+        Self { bytes_are_dear, effort, period: None, last_period: None, hold, held_until }
     }
 
-    pub fn get(&self) -> i32 {
-        self.level
+    pub fn get(&self) -> Effort {
+        self.effort
     }
 
-    /// Notes a batch. Only a link with a backlog shows what it can carry.
-    pub fn note_batch(&mut self, wire_bytes: usize, was_queued: bool, backlog: bool, now: Duration) {
-        let Some(period) = self.period.as_mut().filter(|_| backlog) else {
-            self.period = backlog.then_some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
-            self.level = if backlog { self.level } else { self.level.max(LIGHT) };
+    /// Notes a batch, and the means if a backlog waits behind it. Only then does a link show what it can carry.
+    pub fn note_batch(&mut self, wire_bytes: usize, was_queued: bool, backlog: Option<Means>, now: Duration) {
+        let Some((period, means)) = self.period.as_mut().zip(backlog) else {
+            if self.last_period.is_some_and(|(ended, _)| now >= ended + CALM_AFTER) {
+                *self = Self::new(self.bytes_are_dear);
+            }
+            self.period = backlog.map(|_| Period { started: now, ..Period::default() });
+            self.effort = if backlog.is_some() { self.effort } else { self.effort.max(Effort::Light) };
             return;
         };
         period.bytes += wire_bytes;
         period.batches += 1;
         period.queued_batches += u32::from(was_queued);
-        if now < period.started + PERIOD || period.batches < BATCHES_MIN {
+        let lasted = now - period.started;
+        if lasted < PERIOD || (period.batches < BATCHES_MIN && (lasted < PERIOD_MAX || period.batches < 2)) {
             return;
         }
-        let rate = period.bytes as f64 / (now - period.started).as_secs_f64();
-        let link_is_full = 2 * period.queued_batches > period.batches;
-        self.level = match (link_is_full, self.level) {
-            (true, LIGHTEST) if rate > LIGHT_BYTES_PER_SECOND => LIGHTEST,
-            (true, _) if rate < FAST_BYTES_PER_SECOND => DEFAULT,
-            (false, _) if !self.bytes_are_dear || rate >= FAST_BYTES_PER_SECOND => LIGHTEST,
-            _ => LIGHT,
+        let rate = period.bytes as f64 / lasted.as_secs_f64();
+        self.effort = if 2 * period.queued_batches >= period.batches && means.has_spare_time {
+            self.for_full_link(rate, means.bytes, now)
+        } else {
+            self.for_short_processor(rate, now)
         };
-        self.period = Some(Period { started: now, bytes: 0, batches: 0, queued_batches: 0 });
+        self.last_period = Some((now, rate));
+        self.period = Some(Period { started: now, ..Period::default() });
     }
+
+    fn for_full_link(&self, rate: f64, share_bytes: usize, now: Duration) -> Effort {
+        // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
+        let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
+        let rising = if now < self.held_until { self.effort } else { strongest_for(rate * growth) };
+        let affordable = if share_bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
+        rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(affordable)
+    }
+
+    fn for_short_processor(&mut self, rate: f64, now: Duration) -> Effort {
+        if now >= self.held_until {
+            self.held_until = now + self.hold;
+            self.hold = (2 * self.hold).min(HOLD_MAX);
+        }
+        if !self.bytes_are_dear || strongest_for(rate) < Effort::Usual {
+            return Effort::Lightest;
+        }
+        let lighter = LADDER.iter().map(|(effort, _)| *effort).rfind(|effort| *effort < self.effort);
+        lighter.unwrap_or(self.effort).max(Effort::Light)
+    }
+}
+
+fn strongest_for(bytes_per_second: f64) -> Effort {
+    LADDER.iter().rfind(|(_, limit)| bytes_per_second <= *limit).map_or(Effort::Lightest, |(effort, _)| *effort)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_level_follows_the_bottleneck() {
+    const STEP: Duration = Duration::from_millis(10);
+    const AMPLE: Means = Means { has_spare_time: true, bytes: usize::MAX };
+
+    /// The effort after each phase of (seconds, bytes a second, whether the link is full), on a link that may be billed.
+    fn efforts<const N: usize>(means: Means, phases: [(usize, usize, bool); N]) -> [Effort; N] {
         let (mut level, mut now) = (Level::new(true), Duration::ZERO);
-        let phases = [(6_000_000, true), (3_000_000, false), (40_000_000, false), (40_000_000, true)];
-        let levels = phases.map(|(bytes_per_second, was_queued)| {
-            for _ in 0..100 {
-                now += Duration::from_millis(10);
-                level.note_batch(bytes_per_second / 100, was_queued, true, now);
+        phases.map(|(seconds, bytes_per_second, was_queued)| {
+            for _ in 0..100 * seconds {
+                now += STEP;
+                level.note_batch(bytes_per_second / 100, was_queued, Some(means), now);
             }
             level.get()
-        });
-        assert_eq!(levels, [DEFAULT, LIGHT, LIGHTEST, LIGHT]);
+        })
+    }
+
+    #[test]
+    fn the_slower_a_full_link_the_harder_it_is_compressed() {
+        let phases = [40_000_000, 6_000_000, 1_750_000, 250_000, 1_750_000].map(|rate| (1, rate, true));
+        let expected = [Effort::Light, Effort::Firm, Effort::Strong, Effort::Strongest, Effort::Strong];
+        assert_eq!(efforts(AMPLE, phases), expected);
+        assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, true)]), [Effort::Strong]);
+    }
+
+    #[test]
+    fn a_link_with_room_spares_the_processor_and_tries_again_later() {
+        let phases = [(1, 250_000, true), (2, 100_000, false), (1, 250_000, true), (9, 250_000, true)];
+        assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
+        assert_eq!(efforts(AMPLE, [(1, 40_000_000, false)]), [Effort::Lightest]);
+        assert_eq!(efforts(Means { has_spare_time: false, ..AMPLE }, [(1, 250_000, true)]), [Effort::Light]);
     }
 }

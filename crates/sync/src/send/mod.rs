@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use self::chunk::{Chunk, Room};
+use self::level::Means;
 use self::outlet::{Load, Outlet, Sealed};
 use self::report::Reports;
 use self::sweep::Sweep;
@@ -42,6 +43,8 @@ const WANT_FRESH: Duration = Duration::from_secs(2);
 /// A poll is light if it reads at most this many records, and packs at most this weight.
 const LIGHT_RECORDS_MAX: u64 = 512;
 const LIGHT_WEIGHT_MAX: usize = 12 << 10;
+/// A link stops holding back the others on its line when its backlog is down to this.
+const HANDOVER_ROUND_TRIPS: u32 = 4;
 
 /// What the sending half is told between polls.
 pub(crate) enum Event {
@@ -281,7 +284,9 @@ impl Sender {
         } else {
             load = self.load_batch(replica, path, credit_bytes, now, step)?;
         }
-        let fills_line = self.config.shares_line && self.outlet.bytes_per_second_max.is_none();
+        // The next link takes some round trips to reach the line's rate, so it starts before this one ends.
+        let ends_soon = self.backlog_ends_at() < now + path.round_trip * HANDOVER_ROUND_TRIPS;
+        let fills_line = self.config.shares_line && self.outlet.bytes_per_second_max.is_none() && !ends_soon;
         let priority = self.next_priority(replica);
         self.share.set_pressing(priority.filter(|_| fills_line));
         Ok(load)
@@ -401,12 +406,12 @@ impl Sender {
         let Sealed { parcels, weight, is_sweep } = batch;
         let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
         let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
-        let (mut packer, level) =
-            (std::mem::take(&mut self.outlet.packer), self.outlet.level(self.share.has_spare_time()));
-        let pack = || packer.pack(&{ parcels }, level);
+        let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
+        let pack = || packer.pack(&{ parcels }, effort);
         let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
         self.outlet.packer = packer;
-        self.outlet.note_batch(weight, message.len(), path, self.has_backlog(), now);
+        let means = || Means { has_spare_time: self.share.has_spare_time(), bytes: self.share.bytes(&self.config) };
+        self.outlet.note_batch(weight, message.len(), path, self.has_backlog().then(means), now);
         self.timer.note_sent(if is_sweep { 0 } else { message.len() });
         self.peer.lock().note_packed(message.len());
         step.messages.push((Lane::Bulk, message));

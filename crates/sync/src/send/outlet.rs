@@ -6,10 +6,10 @@ use std::time::Duration;
 use cellmesh_crdt::{Frame, Knowledge};
 use cellmesh_replica::Replica;
 
-use super::level::Level;
+use super::level::{Level, Means};
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
-use crate::wire::{Packer, Parcel};
+use crate::wire::{Effort, Packer, Parcel};
 use crate::{Config, Path};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
@@ -140,13 +140,12 @@ impl Outlet {
         queued_until.max(Some(self.paid_at).filter(|paid_at| *paid_at > now))
     }
 
-    /// Level 1 makes about 1% more bytes than level 3, in under half the time.
-    pub fn level(&self, has_spare_time: bool) -> i32 {
-        if has_spare_time { self.level.get() } else { self.level.get().min(1) }
+    pub fn effort(&self) -> Effort {
+        self.level.get()
     }
 
     /// Takes note of a batch that was packed.
-    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, path: Path, backlog: bool, now: Duration) {
+    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, path: Path, backlog: Option<Means>, now: Duration) {
         let was_held_back = path.queued_bytes > 0 || self.bytes_per_second_max.is_some();
         self.level.note_batch(wire_bytes, was_held_back, backlog, now);
         const KEPT: f64 = 0.8;

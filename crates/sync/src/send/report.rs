@@ -44,6 +44,11 @@ impl Sender {
         }
     }
 
+    /// When the backlog will have been sent, by the last report.
+    pub(super) fn backlog_ends_at(&self) -> Duration {
+        self.reports.last_at + Duration::from_millis(self.peer.lock().outgoing.milliseconds)
+    }
+
     fn estimate(&mut self, replica: &Replica, path: Path) -> Backlog {
         self.plan_sweep(replica);
         let weight = self.tail.queue.weight() as f64 + self.sweep.weight_left(replica);

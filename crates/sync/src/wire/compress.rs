@@ -8,8 +8,8 @@ use std::io::Write;
 use serde::{Deserialize, Serialize};
 use zstd::stream::raw::{self, Operation};
 
-use super::Malformed;
 use super::column::Column;
+use super::{Effort, Malformed};
 
 /// The stream looks back one megabyte.
 const WINDOW_LOG: u32 = 20;
@@ -36,7 +36,7 @@ pub(crate) enum Packing {
 
 #[derive(Default)]
 pub(crate) struct Compressor {
-    stream: Option<(i32, zstd::Encoder<'static, Vec<u8>>)>,
+    stream: Option<(Effort, zstd::Encoder<'static, Vec<u8>>)>,
 }
 
 impl Compressor {
@@ -49,22 +49,23 @@ impl Compressor {
         self.stream = None;
     }
 
-    /// Packs the columns end to end. A change of level starts a new stream.
-    pub fn pack(&mut self, columns: &[Column], level: i32) -> (Packing, Vec<u8>) {
-        self.try_pack(columns, level).expect("compressing in memory fails only when memory does")
+    /// Packs the columns end to end. A change of effort starts a new stream.
+    pub fn pack(&mut self, columns: &[Column], effort: impl Into<Effort>) -> (Packing, Vec<u8>) {
+        self.try_pack(columns, effort.into()).expect("compressing in memory fails only when memory does")
     }
 
-    fn try_pack(&mut self, columns: &[Column], level: i32) -> std::io::Result<(Packing, Vec<u8>)> {
+    fn try_pack(&mut self, columns: &[Column], effort: Effort) -> std::io::Result<(Packing, Vec<u8>)> {
         let small = columns.iter().map(|column| column.0.len()).sum::<usize>() < WORTH_A_STREAM_BYTES;
         let (packing, stream) = match &mut self.stream {
-            Some((open_level, stream)) if small || *open_level == level => (Packing::Continuing, stream),
+            Some((open_effort, stream)) if small || *open_effort == effort => (Packing::Continuing, stream),
             None if small => {
                 return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect()));
             }
             slot => {
-                let mut stream = zstd::Encoder::new(Vec::new(), level)?;
+                let mut stream = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+                effort.parameters().iter().try_for_each(|parameter| stream.set_parameter(*parameter))?;
                 stream.window_log(WINDOW_LOG)?;
-                (Packing::Opening, &mut slot.insert((level, stream)).1)
+                (Packing::Opening, &mut slot.insert((effort, stream)).1)
             }
         };
         let mut block_bytes = 0;

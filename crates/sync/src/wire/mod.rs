@@ -5,6 +5,7 @@
 
 mod column;
 mod compress;
+mod effort;
 mod frames;
 mod items;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
+pub(crate) use effort::Effort;
 pub(crate) use frames::{FrameCodec, Parcel};
 pub(crate) use vectors::{pack_knowledge, unpack_knowledge};
 
@@ -62,8 +64,8 @@ pub(crate) struct Packer {
 
 impl Packer {
     /// The whole message.
-    pub fn pack(&mut self, parcels: &[Parcel], level: i32) -> Bytes {
-        let (packing, bytes) = self.compressor.pack(&self.codec.encode(parcels), level);
+    pub fn pack(&mut self, parcels: &[Parcel], effort: Effort) -> Bytes {
+        let (packing, bytes) = self.compressor.pack(&self.codec.encode(parcels), effort);
         encode(&Message::Batch(Batch { packing, bytes: bytes.into() }))
     }
 }

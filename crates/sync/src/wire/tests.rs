@@ -52,6 +52,9 @@ fn parcel() -> impl Strategy<Value = Parcel> {
     })
 }
 
+const EFFORTS: [Effort; 6] =
+    [Effort::Lightest, Effort::Light, Effort::Usual, Effort::Firm, Effort::Strong, Effort::Strongest];
+
 fn flat(columns: Vec<Column>) -> Vec<u8> {
     columns.into_iter().flat_map(|column| column.0).collect()
 }
@@ -60,14 +63,14 @@ proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
 
     #[test]
-    fn a_stream_of_batches_comes_back(batches in vec((vec(parcel(), 0..4), 1..4_i32, any::<bool>()), 1..5)) {
+    fn a_stream_of_batches_comes_back(batches in vec((vec(parcel(), 0..4), proptest::sample::select(&EFFORTS[..]), any::<bool>()), 1..5)) {
         let (mut encoder, mut decoder) = (FrameCodec::default(), FrameCodec::default());
         let (mut compressor, mut decompressor) = (Compressor::default(), Decompressor::default());
-        for (parcels, level, rests) in batches {
+        for (parcels, effort, rests) in batches {
             if rests {
                 compressor.close();
             }
-            let (packing, bytes) = compressor.pack(&encoder.encode(&parcels), level);
+            let (packing, bytes) = compressor.pack(&encoder.encode(&parcels), effort);
             prop_assert_eq!(decoder.decode(&decompressor.unpack(packing, &bytes)?)?, parcels);
         }
     }

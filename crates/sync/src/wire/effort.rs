@@ -1,0 +1,47 @@
+//! How hard a stream is compressed.
+//!
+//! zstd's own levels above 3 take short matches, which cost more than they save among ids and numbers, and tables for a
+//! far longer window than a link has. `journal/compression.md` compares them with these.
+
+use zstd::zstd_safe::CParameter::{self, ChainLog, CompressionLevel, HashLog, MinMatch, SearchLog, Strategy};
+use zstd::zstd_safe::Strategy::{ZSTD_btopt, ZSTD_greedy, ZSTD_lazy2};
+
+/// From the fastest to the tightest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Effort {
+    /// Little more than a copy.
+    Lightest,
+    Light,
+    /// zstd's default.
+    Usual,
+    Firm,
+    Strong,
+    Strongest,
+}
+
+/// The nearest to one of zstd's own levels.
+impl From<i32> for Effort {
+    fn from(level: i32) -> Self {
+        if level < zstd::DEFAULT_COMPRESSION_LEVEL { Self::Light } else { Self::Usual }
+    }
+}
+
+impl Effort {
+    pub(super) fn parameters(self) -> &'static [CParameter] {
+        match self {
+            Self::Lightest => &[CompressionLevel(-30)],
+            Self::Light => &[CompressionLevel(1)],
+            Self::Usual => &[],
+            Self::Firm => &[Strategy(ZSTD_greedy), MinMatch(6), SearchLog(6), HashLog(17)],
+            Self::Strong => &[Strategy(ZSTD_lazy2), MinMatch(6), SearchLog(6), HashLog(18)],
+            Self::Strongest => &[
+                Strategy(ZSTD_btopt),
+                MinMatch(5),
+                SearchLog(5),
+                HashLog(17),
+                ChainLog(20),
+                CParameter::TargetLength(48),
+            ],
+        }
+    }
+}
