@@ -59,7 +59,7 @@ pub struct Step {
     pub on_synced: Option<Lsn>,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
-    /// Whether the spans that are worth reading ahead in have changed.
+    /// Whether the spans that are worth reading ahead in may have changed.
     pub pending_changed: bool,
 }
 
@@ -78,12 +78,23 @@ impl Step {
 /// The two full `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
 pub struct Link {
+    pub(crate) source: Source,
     config: Arc<Config>,
     peer: Arc<Mutex<Peer>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     receiver: Mutex<Receiver>,
     steadiness: Mutex<Steadiness>,
+}
+
+/// What reading ahead needs to know of a link's sending half.
+pub(crate) struct Outlook {
+    /// The spans that both ends want.
+    pub shared: Spans,
+    pub confirmed: Knowledge,
+    pub has_backlog: bool,
+    /// The age from which a write that the peer has not confirmed is overdue.
+    pub lag_max: Duration,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -110,6 +121,7 @@ impl Link {
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             inbox: Mutex::default(),
             steadiness: Mutex::default(),
+            source,
             config,
             peer,
         }
@@ -202,7 +214,10 @@ impl Link {
     pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
         let mut sender = self.sender.lock();
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
-        sender.poll(events, replica, path, now.uptime)
+        let pending_changed =
+            events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(_)));
+        let step = sender.poll(events, replica, path, now.uptime)?;
+        Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
     }
 
     /// Does the half's step if that is brief and waits for nothing. If it returns none, the half must be polled in full.
@@ -248,9 +263,14 @@ impl Link {
         self.inbox.lock().spans.clone()
     }
 
-    /// The spans that wait in a long backlog at this end.
-    pub(crate) fn pending(&self) -> Spans {
-        self.peer.lock().pending.clone()
+    pub(crate) fn outlook(&self) -> Outlook {
+        let (spans, peer) = (self.spans(), self.peer.lock());
+        Outlook {
+            shared: spans.intersection(&peer.wanted).collect(),
+            confirmed: peer.confirmed.clone(),
+            has_backlog: peer.outgoing.bytes > 0,
+            lag_max: self.config.long_backlog,
+        }
     }
 
     /// The time that the longer of the two backlogs is expected to take.

@@ -45,8 +45,6 @@ pub(crate) struct Peer {
     pub credit_bytes: usize,
     pub incoming: Backlog,
     pub outgoing: Backlog,
-    /// The spans that the outgoing backlog is in, if it is a long one.
-    pub pending: Spans,
     pub counters: Counters,
     /// The spans that the peer has ever stopped.
     stops: RangeMap<Border, Stop>,

@@ -1,65 +1,118 @@
-//! Which spans a cell tells each peer are pending: its own backlog to that peer, and what its other peers announce.
+//! Which spans a cell tells a peer are pending: where the peer lacks what is overdue, and what other peers announce.
+//!
+//! A span stays pending until the peer has confirmed what made it so. No timer can end it while data is on its way.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Span, Spans};
+use cellmesh_crdt::{Border, Knowledge, Span, Spans};
+use cellmesh_replica::Replica;
 use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
 
-use crate::spans::entries_within;
+use super::inner;
+use crate::link::Outlook;
+use crate::spans::{entries_within, without};
 
-/// Links form a tree, but may hold a cycle for a while. An announcement or a fetch then ends after this many hops.
+/// Links form a tree, but may hold a cycle for a while. Whatever is passed on then ends after this many hops.
 pub(super) const HOPS_MAX: u8 = 6;
 
-/// Pending spans, each with the number of cells that have passed it on.
+/// How often knowledge is sampled in the time that it takes to fall due.
+const SAMPLES_PER_LAG: u32 = 8;
+
+/// Spans, each with the number of cells that have passed it on.
 pub(super) type Pending = RangeMap<Border, u8>;
 
-/// The announcement for a peer with which `shared` is synced.
-pub(super) fn announcement<'a>(own: &Spans, others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
-    let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
-    let passed_on = heard.filter(|(_, hops)| *hops < HOPS_MAX).map(|(span, hops)| (span, hops + 1));
-    union(passed_on.chain(own.iter().map(|span| (span.clone(), 0))))
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Announcement {
+    pub pending: Vec<(Span, u8)>,
+    /// Where a link has just begun to sync, here or further away, so that earlier answers say nothing of its data.
+    pub renewed: Vec<(Span, u8)>,
 }
 
-/// Where spans overlap, the fewest hops count.
-fn union(spans: impl Iterator<Item = (Span, u8)>) -> Pending {
-    let mut all = Vec::from_iter(spans);
+/// Makes the announcements for one peer.
+#[derive(Default)]
+pub(super) struct Herald {
+    announced: Pending,
+    shared: Spans,
+    passed_on: Spans,
+    /// What the peer must confirm before its spans stop being pending.
+    owed: Knowledge,
+    /// What this cell knew during a backlog, with the time at which it is overdue.
+    falling_due: VecDeque<(Duration, Arc<Knowledge>)>,
+}
+
+impl Herald {
+    pub fn announced(&self) -> &Pending {
+        &self.announced
+    }
+
+    /// Whether there is nothing to announce until something else happens.
+    pub fn is_idle(&self) -> bool {
+        self.announced.is_empty() && self.falling_due.is_empty()
+    }
+
+    /// The next announcement, if there is news. `heard` and `renewed` are from the cell's other peers.
+    pub fn update<'a>(
+        &mut self,
+        outlook: &Outlook,
+        [heard, renewed]: [impl Iterator<Item = &'a Pending>; 2],
+        replica: &Replica,
+        now: Duration,
+    ) -> Option<Announcement> {
+        let (passed_on, mut renewed) = (pass_on(heard, &outlook.shared), pass_on(renewed, &outlook.shared));
+        let passed_spans = passed_on.iter().map(|(span, _)| span.clone()).collect();
+        // What has just arrived here has still to reach the peer.
+        for span in without(&self.passed_on, &passed_spans) {
+            self.owed.join(&replica.latest(&span).0);
+        }
+        // Nothing says how old the writes are that a new peer lacks.
+        let known = replica.published().knowledge;
+        for span in without(&outlook.shared, &self.shared) {
+            self.owed.join(&known.within(&span));
+            renewed.insert(span, 0);
+        }
+        (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
+        self.owe_overdue(outlook, known, now);
+
+        let lacked: Spans = outlook.confirmed.lacks(&self.owed).intersection(&self.shared).collect();
+        self.owed = Vec::from_iter(lacked.iter().flat_map(|span| self.owed.pieces(span))).into();
+        // What was passed on keeps its hops while it is owed, or it could go round a cycle of links for ever.
+        let owed = lacked.iter().map(whole_positions).flat_map(|span| {
+            let new = self.announced.gaps(&span).map(|gap| (gap, 0)).collect::<Vec<_>>();
+            entries_within(&self.announced, &span).into_iter().chain(new)
+        });
+        let pending: Pending = owed.chain(passed_on).collect();
+        let has_news = pending != self.announced || !renewed.is_empty();
+        self.announced = pending.clone();
+        has_news.then(|| Announcement { pending: Vec::from_iter(pending), renewed: Vec::from_iter(renewed) })
+    }
+
+    fn owe_overdue(&mut self, outlook: &Outlook, known: Arc<Knowledge>, now: Duration) {
+        let due_at = now + outlook.lag_max;
+        if !outlook.has_backlog {
+            self.falling_due.clear();
+        } else if self.falling_due.back().is_none_or(|(last, _)| *last + outlook.lag_max / SAMPLES_PER_LAG <= due_at) {
+            self.falling_due.push_back((due_at, known));
+        }
+        while let Some((_, overdue)) = self.falling_due.pop_front_if(|(due_at, _)| *due_at <= now) {
+            self.shared.iter().for_each(|span| self.owed.join(&overdue.within(span)));
+        }
+    }
+}
+
+/// The shared parts of other peers' spans, one hop further. Where they overlap, the fewest hops count.
+fn pass_on<'a>(others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
+    let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
+    let mut all = Vec::from_iter(heard.filter(|(_, hops)| *hops < HOPS_MAX).map(|(span, hops)| (span, hops + 1)));
     // Later entries win, so the fewest hops go last.
     all.sort_by_key(|(_, hops)| std::cmp::Reverse(*hops));
     all.into_iter().collect()
 }
 
-/// What one peer has announced.
-///
-/// A span that it no longer has pending may still be on its way, and so lingers. Only the peer's own spans do: those
-/// that it passed on would go round a cycle of links for a long time.
-#[derive(Default)]
-pub(super) struct Announced {
-    latest: Pending,
-    lingering_until: RangeMap<Border, Duration>,
-    both: Pending,
-}
-
-impl Announced {
-    pub fn pending(&self) -> &Pending {
-        &self.both
-    }
-
-    pub fn replace(&mut self, latest: Pending, linger_until: Duration) {
-        let own = std::mem::replace(&mut self.latest, latest).into_iter().filter(|(_, hops)| *hops == 0);
-        self.lingering_until.extend(own.map(|(span, _)| (span, linger_until)));
-        self.combine();
-    }
-
-    pub fn expire(&mut self, now: Duration) {
-        if self.lingering_until.iter().any(|(_, until)| *until < now) {
-            let all = std::mem::take(&mut self.lingering_until);
-            self.lingering_until = all.into_iter().filter(|(_, until)| *until >= now).collect();
-            self.combine();
-        }
-    }
-
-    fn combine(&mut self) {
-        let lingering = self.lingering_until.iter().map(|(span, _)| (span.clone(), 0));
-        self.both = union(lingering.chain(self.latest.clone()));
-    }
+/// Widens a span to whole positions, so that keys which were merged by themselves cut no holes in an announcement.
+pub(super) fn whole_positions(Span { start, end }: &Span) -> Span {
+    let end = inner(end).map_or(end.clone(), |(position, _)| Border::after(position));
+    start.position().map_or(Border::End, Border::before)..end
 }

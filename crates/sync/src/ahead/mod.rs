@@ -1,28 +1,40 @@
 //! Reading ahead of a backlog, so that answers are right long before a slow link has carried everything.
 //!
-//! A link with a long backlog announces its pending spans, and cells pass that on. A read in such a span first
-//! fetches its key from the peers that announced it, which may fetch it in turn. What comes back is kept in an
-//! overlay and not merged, because each key that is merged by itself cuts the knowledge into more pieces. Only a
-//! write to the key merges it, so that the write replaces what its client has read.
+//! A link with a backlog announces its pending spans, and cells pass that on. A read in such a span first fetches its
+//! key from the peers that announced it, which may fetch it in turn. It also starts a survey, whose filter spares
+//! later reads the fetch unless their own key is pending.
+//!
+//! What comes back is kept in an overlay and not merged, because each key that is merged by itself cuts the knowledge
+//! into more pieces. Only a write that replaces something fetched merges its key.
 
 mod announce;
+mod channel;
+mod draft;
+mod filter;
+mod kept;
 mod overlay;
+mod source;
+mod survey;
 mod table;
+mod tally;
 mod wire;
 mod worker;
+mod written;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Border, Key, Knowledge, Now, Position, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span, Spans, probe};
 use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica, Source};
 use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use self::kept::Kept;
 use self::overlay::{Fetched, MergedKey};
 use self::table::{Demand, Table};
 use self::worker::Worker;
@@ -34,61 +46,78 @@ const SOURCE: Source = Source(0);
 /// The limits and timings of reading ahead.
 #[derive(Clone, Debug)]
 pub struct AheadConfig {
-    /// A key that was checked longer ago is checked again, while reads go on.
+    /// A key that the peer wrote again longer ago is fetched again, while reads go on. A refusal holds this long.
     pub recheck_after: Duration,
-    /// A key that was checked longer ago makes reads wait.
+    /// A key that the peer wrote again longer ago makes reads wait.
     pub trusted_for: Duration,
-    /// The same for a peer's fetch. It is short because it adds up over the hops.
+    /// The same for a peer's fetch.
     pub relayed_for: Duration,
     /// No fetch is started behind this much of others, nor answered if it would take this long.
     pub queue_time_max: Duration,
     /// A read gives up after this long.
     pub wait_max: Duration,
-    /// How long a span counts as pending after its sender has let it go.
+    /// How long the backlog of a link that has ended still counts, since the link may only have flapped.
     pub linger: Duration,
-    /// The least time between two announcements.
+    /// The usual time between two announcements.
     pub tick: Duration,
     /// The most fetches under way on one link.
     pub fetches_max: usize,
-    /// A key that weighs more is not fetched.
-    pub key_bytes_max: usize,
-    /// The memory for the overlay. No new key is fetched while it is full.
+    /// The memory for the overlay. Filters take up to half as much again, and one key at most a quarter.
     pub overlay_bytes_max: usize,
     /// After writes have merged this many keys ahead of the backlog, no new key is fetched while writes go on.
     pub merged_keys_max: usize,
     /// A fetched key that no backlog has held for this long is merged.
     pub orphan_after: Duration,
-    /// Such keys wait in the overlay while this many keys have knowledge of their own.
-    pub orphans_max: usize,
 }
 
 impl Default for AheadConfig {
     fn default() -> Self {
         Self {
-            recheck_after: Duration::from_secs(3),
+            recheck_after: Duration::from_secs(2),
             trusted_for: Duration::from_secs(5),
-            relayed_for: Duration::from_secs(1),
-            queue_time_max: Duration::from_secs(4),
-            wait_max: Duration::from_secs(9),
-            linger: Duration::from_secs(3),
+            relayed_for: Duration::from_secs(2),
+            queue_time_max: Duration::from_secs(8),
+            wait_max: Duration::from_millis(9500),
+            linger: Duration::from_secs(5),
             tick: Duration::from_millis(250),
-            fetches_max: 4096,
-            key_bytes_max: 2 << 20,
+            fetches_max: 1 << 14,
             overlay_bytes_max: 64 << 20,
-            merged_keys_max: 64,
+            merged_keys_max: 512,
             orphan_after: Duration::from_secs(10),
-            orphans_max: 256,
         }
     }
 }
 
 /// Whether a read would show all that the linked cells are known to have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Freshness {
     /// It would, but for the last few seconds.
     Current,
     /// A backlog may hold more, and its link cannot bring that in time.
     Stale,
+}
+
+/// How far one cell's state of a key is behind another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Lag {
+    Level,
+    /// It lacks only writes that are at most this old.
+    Behind(Duration),
+    Unknown,
+}
+
+impl Lag {
+    fn since(first_lacked_at: Duration, now: Duration) -> Self {
+        Self::Behind(now.saturating_sub(first_lacked_at))
+    }
+}
+
+/// The position and key of a border that lies inside a position.
+fn inner(border: &Border) -> Option<(Position, &[u8])> {
+    match border {
+        Border::At { position, key, unit } if !key.is_empty() || !unit.is_empty() => Some((*position, key)),
+        _ => None,
+    }
 }
 
 /// A link that is up, as [`ReadAhead::poll`] sees it.
@@ -117,9 +146,9 @@ pub struct AheadStep {
 /// What reading ahead has cost since the start.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct AheadTotals {
-    /// The fetches that this cell's own reads started.
+    /// This cell's own reads that started a fetch.
     pub fetches: u64,
-    /// The bytes sent on fetch lanes.
+    /// The bytes sent on fetch lanes, filters included.
     pub bytes_sent: u64,
     /// The bytes received on them.
     pub bytes_received: u64,
@@ -166,8 +195,38 @@ impl ReadAhead {
         if !self.watches(keys) {
             return Poll::Ready(Freshness::Current);
         }
-        let (mut table, demand) = (self.table.lock(), Demand::of_read(&self.config, waker, now.uptime));
-        table::worst(keys.iter().map(|key| table.require(key, &demand, now.uptime)))
+        let AheadConfig { trusted_for: lag_max, recheck_after: renewed_after, .. } = self.config;
+        let demand = Demand { from: None, hops: 0, lag_max, renewed_after, waker: Some(waker) };
+        let mut table = self.table.lock();
+        let lag = table::worst(keys.iter().map(|key| table.require(key, &demand, now.uptime)));
+        lag.map(|lag| if lag == Lag::Unknown { Freshness::Stale } else { Freshness::Current })
+    }
+
+    /// How long a read may wait for all its fetches.
+    pub fn wait_max(&self) -> Duration {
+        self.config.wait_max
+    }
+
+    /// Whether a backlog may hold keys in this span, which only their names could fetch.
+    pub fn is_pending(&self, span: &Span) -> bool {
+        self.is_active() && self.table.lock().is_pending(span)
+    }
+
+    /// The first keys of the overlay in a range, in order. Keys at one position come together.
+    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
+        let (table, mut keys) = (self.is_active().then(|| self.table.lock()), Vec::<(Position, Blob)>::new());
+        for (name, _) in table.iter().flat_map(|table| table.all_kept(positions.clone())) {
+            if keys.len() >= count && keys.last().is_none_or(|(last, _)| *last != name.0) {
+                break;
+            }
+            keys.push(name.clone());
+        }
+        keys
+    }
+
+    fn fetched(&self, key: &[u8]) -> Result<Option<(Kept, Arc<Fetched>)>, Refusal> {
+        let Some(kept) = self.table.lock().kept(key) else { return Ok(None) };
+        Ok(kept.load(key, &self.replica)?.map(|fetched| (kept, fetched)))
     }
 
     /// [`Replica::execute`], for a client that may read ahead or has done so.
@@ -184,14 +243,16 @@ impl ReadAhead {
         }
         if access == Access::Write {
             self.table.lock().note_write(now.uptime);
-            keys.iter().try_for_each(|key| self.merge(key, now))?;
+            for key in keys {
+                self.merge(key, now)?.then(|| self.table.lock().note_merged(Position::of(key)));
+            }
             return self.replica.execute(keys, access, now, command);
         }
-        let fetched = keys.iter().map(|key| self.table.lock().fetched(key)).collect_vec();
+        let fetched: Vec<_> = keys.iter().map(|key| self.fetched(key)).try_collect()?;
         self.replica.execute(keys, access, now, |locked, notes| {
             let pairs = locked.iter_mut().zip(&fetched);
             let views = pairs.map(|(local, fetched)| match fetched {
-                Some(fetched) => Either::Left(MergedKey::new(*local, &self.replica, fetched)),
+                Some((_, fetched)) => Either::Left(MergedKey::new(*local, &self.replica, fetched)),
                 None => Either::Right(local),
             });
             let mut views = views.collect_vec();
@@ -203,26 +264,61 @@ impl ReadAhead {
         })
     }
 
-    /// Moves a key from the overlay into the replica.
-    fn merge(&self, key: &[u8], now: Now) -> Result<(), Refusal> {
-        let Some(fetched) = self.table.lock().fetched(key) else { return Ok(()) };
+    /// The same for a command that changes nothing but its keys. It may be tried several times, to spare a merge.
+    #[inline]
+    pub fn execute_plain<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl Fn(&mut [&mut dyn Key]) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        if let ([key], Access::Write) = (keys, access)
+            && self.watches(keys)
+            && let Some((_, fetched)) = self.fetched(key)?
+        {
+            let beside =
+                |local: &mut dyn Key| draft::write_beside(local, &self.replica, &fetched, |key| command(&mut [key]));
+            let tried = self.replica.execute(keys, access, now, |locked, _| beside(locked[0]))?;
+            if let Executed { value: Some(value), lsn, dot } = tried {
+                probe!("sync: a key that was read ahead was written without a merge");
+                return Ok(Executed { value, lsn, dot });
+            }
+        }
+        self.execute(keys, access, now, |locked, _| command(locked))
+    }
+
+    /// Moves a key from the overlay into the replica. Returns whether it was there.
+    fn merge(&self, key: &[u8], now: Now) -> Result<bool, Refusal> {
+        let Some((kept, fetched)) = self.fetched(key)? else { return Ok(false) };
         probe!("sync: a key that was read ahead was merged");
-        fetched.merge_into(&self.replica, SOURCE, now)?;
-        self.table.lock().note_merged(key, &fetched);
-        Ok(())
+        // A cell that has stopped serving the key still takes frames for it, and hands them on when it leaves.
+        let frame = match self.replica.execute(&[key], Access::Browse, now, |locked, _| fetched.beyond(locked[0])) {
+            Err(Refusal::NotServed) => fetched.frame.clone(),
+            executed => executed?.value,
+        };
+        // The replica covers the base, so the frame is not rejected.
+        self.replica.accept(&frame, SOURCE, now)?;
+        self.table.lock().swap(key, &kept, None);
+        Ok(true)
     }
 
     /// What reads in the span may have shown beyond the replica's own knowledge.
     pub fn knowledge(&self, span: &Span) -> Knowledge {
-        let fetched: Vec<Arc<Fetched>> = if self.is_active() { self.table.lock().all_fetched() } else { Vec::new() };
-        let pieces = fetched.iter().map(|fetched| fetched.knowledge());
+        let (Some(first), true) = (span.start.position(), self.is_active()) else { return Knowledge::default() };
+        let (last, table) = (span.end.position().unwrap_or(Position(u64::MAX)), self.table.lock());
+        let kept = table.all_kept(first..=last);
+        let pieces = kept.map(|((position, key), kept)| (Border::around_key(*position, key), kept.upto().clone()));
         Knowledge::from(pieces.collect_vec()).within(span)
     }
 
     /// The same for one key.
     pub fn knowledge_of(&self, key: &[u8]) -> Knowledge {
-        let fetched = self.watches(&[key]).then(|| self.table.lock().fetched(key)).flatten();
-        Vec::from_iter(fetched.as_deref().map(Fetched::knowledge)).into()
+        if self.watches(&[key]) {
+            self.knowledge(&Border::around_key(Position::of(key), key))
+        } else {
+            Knowledge::default()
+        }
     }
 
     /// Handles the fetch lanes' messages, and sends what is due. It may read the disk.

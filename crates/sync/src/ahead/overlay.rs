@@ -1,12 +1,13 @@
 //! A key's fetched state, and the key as it would be if that were merged.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{
-    Actor, Blob, Border, Closing, Closings, Frame, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Now, Position, Reach,
-    Span, Unit, Vector, Version,
+    Actor, Blob, Border, Closing, Closings, Frame, Key, KeyDelta, Knowledge, Memo, NAME_BYTES, Part, Position, Reach,
+    Span, Unit, Vector, Version, Versions,
 };
-use cellmesh_replica::{Refusal, Replica, Source};
+use cellmesh_replica::Replica;
 
 use crate::fingerprint::Fingerprinter;
 use crate::weight;
@@ -17,6 +18,8 @@ pub(super) struct Fetched {
     pub frame: Frame,
     /// The closings that came with it.
     pub closings: Vec<(Span, Closing)>,
+    /// The time of its latest version.
+    pub latest_ms: u64,
 }
 
 impl Fetched {
@@ -24,8 +27,9 @@ impl Fetched {
     pub fn new(key: Blob, base: Vector, upto: Vector, units: Vec<Unit>) -> Self {
         let position = Position::of(&key);
         let span = Border::around_key(position, &key);
+        let latest_ms = versions(&units).map(|version| version.time_ms).max().unwrap_or(0);
         let keys = vec![KeyDelta { position, key, whole: true, units: units.into() }];
-        Self { frame: Frame { span, base, upto, swept: false, keys }, closings: Vec::new() }
+        Self { frame: Frame { span, base, upto, swept: false, keys }, closings: Vec::new(), latest_ms }
     }
 
     /// All of a key, unless it weighs more than this or the knowledge changes inside it.
@@ -52,7 +56,7 @@ impl Fetched {
     }
 
     pub fn weight(&self) -> usize {
-        weight::of_frame(&self.frame) + size_of_val(self.frame.upto.dots())
+        weight::of_frame(&self.frame)
     }
 
     /// Equal for two states with the same live versions.
@@ -75,10 +79,35 @@ impl Fetched {
         Frame { base, ..self.frame }
     }
 
-    pub fn merge_into(&self, replica: &Replica, source: Source, now: Now) -> Result<(), Refusal> {
-        // The base is empty, so the frame is never rejected.
-        replica.accept(&self.frame, source, now).map(drop)
+    /// A frame with just the items in which the key may differ, so that the others are not passed on to every peer.
+    pub fn beyond(&self, local: &mut dyn Key) -> Frame {
+        let Frame { span, upto, .. } = &self.frame;
+        let (base, mut units) = (local.seen().meet(upto), BTreeMap::new());
+        units.extend(self.delta().units.iter().map(|unit| (unit.name.clone(), unit.clone())));
+        local.scan(&[], &mut |mine| {
+            let listed = units.entry(mine.name.clone()).or_insert_with(|| Unit::named(mine.name.clone()));
+            for Part { name, versions } in &mine.parts {
+                let theirs = listed.versions(name);
+                let is_same = versions.iter().map(|it| it.dot).eq(theirs.iter().map(|it| it.dot));
+                if is_same && theirs.iter().all(|version| base.has(version.dot)) {
+                    listed.parts.retain(|part| part.name != *name);
+                } else if theirs.is_empty() && versions.iter().any(|version| upto.has(version.dot)) {
+                    listed.list(Part { name: name.clone(), versions: Versions::new() });
+                }
+            }
+            ControlFlow::Continue(())
+        });
+        let (KeyDelta { position, key, .. }, units) = (self.delta(), units.into_values());
+        let units = units.filter(|unit| !unit.parts.is_empty()).collect();
+        let delta = KeyDelta { position: *position, key: key.clone(), whole: false, units };
+        let keys = Vec::from_iter((!delta.units.is_empty()).then_some(delta));
+        Frame { span: span.clone(), base, upto: upto.clone(), swept: true, keys }
     }
+}
+
+/// All the versions of some units.
+pub(super) fn versions(units: &[Unit]) -> impl Iterator<Item = &Version> {
+    units.iter().flat_map(|unit| &unit.parts).flat_map(|part| &part.versions)
 }
 
 /// A locked key with a fetched state merged in, unit by unit as it is read. It cannot be written.

@@ -1,12 +1,15 @@
 //! The messages of a fetch lane. Each holds some notes, and a batch with one frame for each note that has a key.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Frame, RING, Span, overlap};
+use cellmesh_crdt::{Frame, RING, overlap};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use super::Freshness;
+use super::Lag;
+use super::announce::Announcement;
+use super::filter::PackedMarks;
 use super::overlay::Fetched;
+use super::survey::Signal;
 use crate::Error;
 use crate::wire::{self, Batch, Compressor, Decompressor, FrameCodec, Malformed, Parcel};
 
@@ -16,31 +19,44 @@ pub(super) enum Note {
     /// Send the key, unless you have one of these digests for it. The frame's `base` is what I know of it.
     Ask { digests: [Option<[u8; 8]>; 2], hops: u8 },
     /// I have the digest with this index.
-    Same { digest: u8, freshness: Freshness },
+    Same { digest: u8, lag: Lag },
     /// The frame is the key.
-    State(Freshness),
+    State(Lag),
     /// The link cannot bring it in time, or I cannot read it.
     Refused,
 }
 
+/// Says that some keys in the pending spans were just written.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Touched {
+    pub hops: u8,
+    /// None if they were too many to mark.
+    pub marks: Option<PackedMarks>,
+}
+
+/// What a message says besides its keys. The announcement counts before those, and the rest after them.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct News {
+    pub announcement: Option<Announcement>,
+    pub signals: Vec<(u8, Signal)>,
+    pub touched: Vec<Touched>,
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.announcement.is_none() && self.signals.is_empty() && self.touched.is_empty()
+    }
+
+    fn ends_backlog(&self) -> bool {
+        self.announcement.as_ref().is_some_and(|announcement| announcement.pending.is_empty())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Message {
-    pending: Option<Vec<(Span, u8)>>,
+    news: News,
     notes: Vec<Note>,
     batch: Batch,
-}
-
-/// What one message says.
-pub(super) struct Contents<K = Frame> {
-    /// A new announcement.
-    pub pending: Option<Vec<(Span, u8)>>,
-    pub keys: Vec<(Note, K)>,
-}
-
-impl Default for Contents {
-    fn default() -> Self {
-        Self { pending: None, keys: Vec::new() }
-    }
 }
 
 /// Both directions of one lane.
@@ -53,8 +69,8 @@ pub(super) struct Codec {
 }
 
 impl Codec {
-    pub fn encode(&mut self, Contents { pending, keys }: Contents, replica: &Replica) -> Bytes {
-        if pending.as_ref().is_some_and(Vec::is_empty) {
+    pub fn encode(&mut self, news: News, keys: Vec<(Note, Frame)>, replica: &Replica) -> Bytes {
+        if news.ends_backlog() {
             self.compressor.close();
         }
         // The key says where a frame lies. One span for all keeps the codec's memory of spans small.
@@ -64,12 +80,12 @@ impl Codec {
         };
         let (notes, parcels): (Vec<_>, Vec<_>) = keys.into_iter().map(widen).unzip();
         let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), zstd::DEFAULT_COMPRESSION_LEVEL);
-        wire::encode(&Message { pending, notes, batch: Batch { packing, bytes: bytes.into() } })
+        wire::encode(&Message { news, notes, batch: Batch { packing, bytes: bytes.into() } })
     }
 
-    pub fn decode(&mut self, bytes: &[u8]) -> Result<Contents<Fetched>, Error> {
-        let Message { pending, notes, batch } = wire::decode(bytes)?;
-        if pending.as_ref().is_some_and(Vec::is_empty) {
+    pub fn decode(&mut self, bytes: &[u8]) -> Result<(News, Vec<(Note, Fetched)>), Error> {
+        let Message { news, notes, batch } = wire::decode(bytes)?;
+        if news.ends_backlog() {
             // This end has only asked, so the stream that it keeps is of no more use.
             self.compressor.close();
         }
@@ -80,6 +96,6 @@ impl Codec {
             let inside = closings.iter().all(|(span, _)| overlap(span, &fetched.frame.span).as_ref() == Some(span));
             inside.then_some((note, Fetched { closings, ..fetched })).ok_or(Malformed("a closing lies outside its key"))
         };
-        Ok(Contents { pending, keys: notes.into_iter().zip(parcels).map(one_key).collect::<Result<_, _>>()? })
+        Ok((news, notes.into_iter().zip(parcels).map(one_key).collect::<Result<_, _>>()?))
     }
 }

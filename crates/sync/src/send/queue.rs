@@ -24,10 +24,6 @@ impl Queue {
         self.levels.last_key_value().map(|(priority, _)| *priority)
     }
 
-    pub fn spans(&self) -> impl Iterator<Item = Span> {
-        self.levels.values().flatten().map(|(frame, _)| frame.span.clone())
-    }
-
     pub fn push(&mut self, frame: Frame, priorities: &Priorities) {
         match priorities.pieces(&frame.span).as_slice() {
             [(_, priority)] => self.push_at(*priority, frame),

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Spans;
 use cellmesh_replica::Replica;
 
 use super::Sender;
@@ -12,7 +11,6 @@ use crate::{Backlog, Lane, Path, Step};
 #[derive(Default)]
 pub(super) struct Reports {
     last_at: Duration,
-    backlog_since: Duration,
 }
 
 impl Sender {
@@ -24,23 +22,12 @@ impl Sender {
             return;
         }
         let backlog = if has_backlog { self.estimate(replica, path) } else { Backlog::default() };
-        if reported.bytes == 0 {
-            self.reports.backlog_since = now;
-        }
-        // Estimates are poor at first, when the rate is that of an idle link, and may stay so.
-        let lasted = now - self.reports.backlog_since;
-        let expected = 2 * lasted + Duration::from_millis(backlog.milliseconds);
-        let is_long = has_backlog && !lasted.is_zero() && expected > self.config.long_backlog;
-        let pending = if is_long { self.sweep.unswept().union(&self.tail.behind()).collect() } else { Spans::new() };
-        let mut peer = self.peer.lock();
-        step.pending_changed = peer.pending != pending;
-        (self.reports.last_at, peer.outgoing, peer.pending) = (now, backlog, pending);
+        (self.reports.last_at, self.peer.lock().outgoing) = (now, backlog);
         // A backlog that stands still, as it does behind a full disk, is not worth a word or a timer.
         if backlog != reported {
             step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
-        }
-        if has_backlog && (backlog != reported || !is_long) {
-            step.again_at(now + self.config.report_every);
+            step.pending_changed |= has_backlog;
+            has_backlog.then(|| step.again_at(now + self.config.report_every));
         }
     }
 

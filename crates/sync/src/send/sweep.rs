@@ -43,10 +43,6 @@ impl Sweep {
         self.unswept.is_empty()
     }
 
-    pub fn unswept(&self) -> &Spans {
-        &self.unswept
-    }
-
     pub fn add(&mut self, span: Span) {
         self.unswept.insert(span);
         self.replan();

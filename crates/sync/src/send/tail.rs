@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, Spans, probe};
+use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, probe};
 use cellmesh_replica::{Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -21,8 +21,6 @@ pub(super) struct Tail {
     peer: Arc<Mutex<Peer>>,
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
-    /// Whether the last read left records for want of room.
-    is_stalled: bool,
     pub window: Window,
     pub queue: Queue,
     pub priorities: Priorities,
@@ -31,7 +29,7 @@ pub(super) struct Tail {
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
         let (cursors, window, queue, priorities) = Default::default();
-        Self { source, peer, cursors, is_stalled: false, window, queue, priorities }
+        Self { source, peer, cursors, window, queue, priorities }
     }
 
     pub fn weight(&self) -> usize {
@@ -48,12 +46,6 @@ impl Tail {
         self.cursors.remove(span.clone());
         self.window.take(span);
         self.queue.discard(span);
-    }
-
-    /// The spans with queued frames, or with records that there was no room for.
-    pub fn behind(&self) -> Spans {
-        let stalled = self.is_stalled.then(|| self.spans_before(u64::MAX));
-        self.queue.spans().chain(stalled.into_iter().flatten()).collect()
     }
 
     pub fn close_window(&mut self) {
@@ -93,7 +85,6 @@ impl Tail {
             }
             self.spans_before(reached).into_iter().for_each(|span| self.cursors.insert(span, reached));
         }
-        self.is_stalled = self.weight() >= weight_max;
         lost
     }
 

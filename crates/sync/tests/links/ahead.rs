@@ -4,7 +4,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Position};
-use cellmesh_sync::{Freshness, Pace};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_sync::{AheadConfig, Freshness, Pace};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::costs::{NO_HISTORY, fill};
 use crate::net::Net;
@@ -14,14 +17,29 @@ const SHIP: usize = 0;
 const HOME: usize = 1;
 const FAR: usize = 2;
 
+/// It holds a few seconds of a merge, and far less than the backlog.
+const SHORT_HISTORY: usize = 500_000;
+
 /// Keys near the end of the ring, which a sweep reaches last.
 fn late_keys() -> impl Iterator<Item = String> {
     (0..).map(|index| format!("late:{index}")).filter(|key| Position::of(key.as_bytes()).0 > u64::MAX / 8 * 7)
 }
 
-/// Three cells that share 40 late keys. The ship makes `changes` in the dark, behind 100 s of other data.
+fn late<const COUNT: usize>() -> [String; COUNT] {
+    Vec::from_iter(late_keys().take(COUNT)).try_into().expect("there are enough")
+}
+
 fn returning_ship(changes: impl FnOnce(&mut Net)) -> Net {
-    let mut net = Net::new(3, NO_HISTORY);
+    let mut net = ship_just_linked(AheadConfig::default(), changes);
+    net.run(Duration::from_secs(3));
+    net
+}
+
+/// Three cells that share 40 late keys. The ship makes `changes` in the dark, behind 100 s of other data.
+fn ship_just_linked(config: AheadConfig, changes: impl FnOnce(&mut Net)) -> Net {
+    let mut net = Net::new(3, SHORT_HISTORY);
+    net.ahead_config = config;
+    (0..3).for_each(|cell| net.restart(cell, MemoryDisk::default()));
     late_keys().take(40).for_each(|key| net.set(SHIP, &key, b"old"));
     net.connect(SHIP, HOME);
     net.connect(HOME, FAR);
@@ -31,8 +49,11 @@ fn returning_ship(changes: impl FnOnce(&mut Net)) -> Net {
     changes(&mut net);
     (net.delay, net.bytes_per_second, net.config.pace) = (Duration::from_millis(100), 50_000, Pace::FIELD);
     net.connect(SHIP, HOME);
-    net.run(Duration::from_secs(3));
     net
+}
+
+fn pieces(net: &Net, cell: usize) -> usize {
+    net.cells[cell].replica.published().knowledge.iter().count()
 }
 
 /// Reads as a client does. Returns how fresh the answer is, its payloads, and how long it took.
@@ -50,7 +71,7 @@ fn read(net: &mut Net, cell: usize, key: &str) -> (Freshness, Vec<Blob>, Duratio
 
 #[test]
 fn changes_and_removals_show_two_hops_away_long_before_they_merge() {
-    let [changed, removed, same] = late_keys().take(3).collect::<Vec<_>>().try_into().expect("there are three");
+    let [changed, removed, same] = late();
     let mut net = returning_ship(|net| {
         net.set(SHIP, &changed, b"new");
         net.write(SHIP, &removed, Change::Clear);
@@ -61,7 +82,7 @@ fn changes_and_removals_show_two_hops_away_long_before_they_merge() {
         assert!(took < Duration::from_millis(450), "two round trips of 200 ms took {took:?}");
         assert_eq!(read(&mut net, HOME, key).2, Duration::ZERO);
     }
-    assert!(net.cells[FAR].replica.published().knowledge.iter().count() <= 3);
+    assert!(pieces(&net, FAR) <= 3);
     assert!(net.catch_up() > Duration::from_secs(90));
     net.run(Duration::from_secs(10));
     assert!(net.cells.iter().all(|cell| !cell.ahead.is_active()));
@@ -89,7 +110,8 @@ fn a_write_replaces_what_its_cell_has_read_ahead() {
 #[test]
 fn a_key_that_the_link_cannot_bring_in_time_is_stale() {
     let key = late_keys().next().expect("there is one");
-    let mut net = returning_ship(|net| net.set(SHIP, &key, &[7; 1_500_000]));
+    let noise = Vec::from_iter(StdRng::seed_from_u64(1).random_iter::<u8>().take(600_000));
+    let mut net = returning_ship(|net| net.set(SHIP, &key, &noise));
     for (cell, most) in [(FAR, Duration::from_millis(450)), (FAR, Duration::ZERO), (HOME, Duration::ZERO)] {
         let (freshness, payloads, took) = read(&mut net, cell, &key);
         assert_eq!((freshness, payloads), (Freshness::Stale, vec!["old".into()]));
@@ -114,6 +136,167 @@ fn a_key_that_did_not_change_costs_few_bytes() {
     for key in late_keys().take(40) {
         let _ = net.cells[HOME].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
     }
-    net.run(Duration::from_millis(300));
-    assert!(net.fetch_bytes < 40 * 40, "{} bytes", net.fetch_bytes);
+    net.run(Duration::from_secs(2));
+    assert!(net.fetch_bytes < 40 * 40 + 1000 * 5 + 1000, "{} bytes, with a filter of 1,000 keys", net.fetch_bytes);
+}
+
+#[test]
+fn a_filter_spares_just_the_keys_that_are_not_pending() {
+    let keys: [String; 40] = late();
+    let mut net = returning_ship(|net| {
+        keys[1..5].iter().for_each(|key| net.set(SHIP, key, b"new"));
+        keys[5..10].iter().for_each(|key| net.write(SHIP, key, Change::Clear));
+        keys[10..15].iter().for_each(|key| net.set(HOME, key, b"the home's"));
+    });
+    read(&mut net, FAR, &keys[0]);
+    net.run(Duration::from_secs(3));
+    net.set(SHIP, &keys[15], b"later");
+    net.write(SHIP, &keys[16], Change::Clear);
+    net.run(Duration::from_secs(6));
+    for (index, key) in keys.iter().enumerate() {
+        let (is_pending, expected): (_, &[&str]) = match index {
+            1..5 => (true, &["new"]),
+            5..10 | 16 => (true, &[]),
+            10..15 => (false, &["the home's"]),
+            15 => (true, &["later"]),
+            _ => (false, &["old"]),
+        };
+        let (freshness, payloads, took) = read(&mut net, FAR, key);
+        assert_eq!((freshness, payloads), (Freshness::Current, expected.iter().map(|&it| it.into()).collect()));
+        assert_eq!(!took.is_zero(), is_pending, "key {index} took {took:?}");
+    }
+    assert_eq!(read(&mut net, FAR, &late::<41>()[40]).2, Duration::ZERO);
+}
+
+#[test]
+fn an_answer_holds_until_its_key_is_written_again() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    read(&mut net, FAR, &key);
+    net.run(Duration::from_secs(30));
+    assert_eq!(read(&mut net, FAR, &key), (Freshness::Current, vec!["new".into()], Duration::ZERO));
+    net.set(SHIP, &key, b"newer");
+    net.run(Duration::from_secs(6));
+    assert_eq!(read(&mut net, FAR, &key).1, [Blob::from("newer")]);
+}
+
+#[test]
+fn a_later_write_shows_though_history_was_too_short_to_mark_it() {
+    let ([key], mut net) = (late(), Net::new(2, NO_HISTORY));
+    fill(&mut net, SHIP, "bulk", 1000, 5000);
+    net.bytes_per_second = 50_000;
+    net.connect(SHIP, HOME);
+    net.run(Duration::from_secs(1));
+    assert!(read(&mut net, HOME, &key).1.is_empty());
+    net.run(Duration::from_secs(3));
+    net.set(SHIP, &key, b"later");
+    net.run(Duration::from_secs(6));
+    assert_eq!(read(&mut net, HOME, &key).1, [Blob::from("later")]);
+}
+
+#[test]
+fn a_second_ship_ends_earlier_answers_and_filters() {
+    let [fetched, filtered] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &fetched, b"first"));
+    read(&mut net, FAR, &fetched);
+    net.run(Duration::from_secs(3));
+    let second = net.add_cell();
+    fill(&mut net, second, "more", 1000, 5000);
+    [&fetched, &filtered].into_iter().for_each(|key| net.write(second, key, Change::Put(1, 0, "second".into())));
+    net.connect(second, HOME);
+    net.run(Duration::from_millis(600));
+    assert_eq!(read(&mut net, FAR, &fetched).1, [Blob::from("first"), "second".into()]);
+    assert_eq!(read(&mut net, FAR, &filtered).1, [Blob::from("old"), "second".into()]);
+}
+
+/// The home has the backlog long before the far cell does.
+#[test]
+fn reads_are_right_from_the_first_announcement_to_the_last_frame() {
+    let mut net = ship_just_linked(AheadConfig::default(), |_| ());
+    net.link(HOME, FAR).set_rate_limit(Some(30_000));
+    net.run(Duration::from_millis(600));
+    for key in (0..1000).map(|index| format!("bulk:{index}")) {
+        let (freshness, payloads, _) = read(&mut net, FAR, &key);
+        assert_eq!((freshness, payloads.len()), (Freshness::Current, 1), "{key} at {:?}", net.now);
+    }
+}
+
+#[test]
+fn a_pending_key_is_stale_while_its_link_flaps() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    net.cut(SHIP, HOME);
+    net.run(Duration::from_secs(2));
+    assert_eq!([HOME, FAR].map(|cell| read(&mut net, cell, &key).0), [Freshness::Stale; 2]);
+    net.connect(SHIP, HOME);
+    net.run(Duration::from_secs(3));
+    assert_eq!(read(&mut net, FAR, &key).1, [Blob::from("new")]);
+}
+
+#[test]
+fn a_write_beside_what_was_fetched_merges_nothing() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"from the ship"));
+    read(&mut net, HOME, &key);
+    net.write(HOME, &key, Change::Put(1, 0, "beside".into()));
+    assert!(pieces(&net, HOME) <= 3);
+    assert_eq!(read(&mut net, HOME, &key).1, [Blob::from("from the ship"), "beside".into()]);
+    net.catch_up();
+}
+
+#[test]
+fn a_large_collection_with_a_small_change_is_fetched() {
+    let ([key], mut net) = (late(), Net::new(2, NO_HISTORY));
+    (0..25_000).for_each(|member| net.write(SHIP, &key, Change::Put(member, 0, Blob::default())));
+    net.connect(SHIP, HOME);
+    net.catch_up();
+    net.cut(SHIP, HOME);
+    fill(&mut net, SHIP, "bulk", 1000, 5000);
+    net.write(SHIP, &key, Change::Remove(7, 0));
+    net.bytes_per_second = 100_000;
+    net.connect(SHIP, HOME);
+    net.run(Duration::from_secs(1));
+    let (freshness, payloads, _) = read(&mut net, HOME, &key);
+    assert_eq!((freshness, payloads.len()), (Freshness::Current, 24_999));
+}
+
+/// Reads 600 new keys of 2 kB at the home, with memory for a quarter of them.
+fn read_many_keys() -> (Net, [String; 600]) {
+    let keys = late();
+    let config = AheadConfig { overlay_bytes_max: 500_000, ..AheadConfig::default() };
+    let mut net = ship_just_linked(config, |net| keys.iter().for_each(|key| net.set(SHIP, key, &[1; 2000])));
+    net.run(Duration::from_secs(1));
+    for some in keys.chunks(20) {
+        let names = Vec::from_iter(some.iter().map(String::as_bytes));
+        let _ = net.cells[HOME].ahead.poll_current(&names, Waker::noop(), net.clock());
+        some.iter().for_each(|key| assert_eq!(read(&mut net, HOME, key).0, Freshness::Current));
+    }
+    (net, keys)
+}
+
+#[test]
+fn more_keys_are_read_ahead_than_memory_holds() {
+    let (mut net, keys) = read_many_keys();
+    let notes = |net: &Net| net.cells[HOME].replica.notes(b"ahead/", &[], 1000).expect("the disk reads").len();
+    assert!(keys.iter().all(|key| read(&mut net, HOME, key).1 == [Blob::from(&[1; 2000][..])]));
+    assert!(notes(&net) > 400);
+    net.catch_up();
+    net.run(Duration::from_secs(2));
+    assert_eq!(notes(&net), 0);
+
+    let (mut net, _) = read_many_keys();
+    net.restart(HOME, net.cells[HOME].disk.clone());
+    net.run(Duration::from_secs(5));
+    assert_eq!(notes(&net), 0);
+}
+
+#[test]
+fn replicas_agree_after_the_source_of_many_fetched_keys_is_lost() {
+    let (mut net, keys) = read_many_keys();
+    net.cut(SHIP, HOME);
+    net.run(Duration::from_secs(30));
+    for key in &keys {
+        assert_eq!(read(&mut net, FAR, key).1, [Blob::from(&[1; 2000][..])]);
+    }
+    assert!(!net.cells[HOME].ahead.is_active());
 }

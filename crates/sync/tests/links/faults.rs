@@ -15,6 +15,7 @@ use crate::net::{Net, TICK, everything};
 use crate::oracle::Change;
 
 const CELLS: usize = 4;
+const THREADS: u64 = 4;
 
 fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(random).expect("there are choices")
@@ -135,9 +136,12 @@ fn run(seed: u64, reads_ahead: bool) {
 
 fn run_seeds(seeds: u64, reads_ahead: bool) {
     let seeds = std::env::var("SYNC_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
-    for seed in 0..seeds {
-        assert!(std::panic::catch_unwind(|| run(seed, reads_ahead)).is_ok(), "seed {seed} failed");
-    }
+    let run_share = |first: u64| {
+        for seed in (first..seeds).step_by(THREADS as usize) {
+            assert!(std::panic::catch_unwind(|| run(seed, reads_ahead)).is_ok(), "seed {seed} failed");
+        }
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|first| _ = scope.spawn(move || run_share(first))));
 }
 
 #[test]
@@ -147,5 +151,5 @@ fn replicas_hold_what_they_know_and_converge() {
 
 #[test]
 fn reads_ahead_show_just_what_was_fetched() {
-    run_seeds(8, true);
+    run_seeds(60, true);
 }

@@ -102,6 +102,12 @@ impl Net {
         Cell { disk, replica, ahead, fetch_messages: Vec::new(), budget: Budget::new(64 << 20) }
     }
 
+    pub fn add_cell(&mut self) -> usize {
+        let cell = self.open(MemoryDisk::default());
+        self.cells.push(cell);
+        self.cells.len() - 1
+    }
+
     /// Starts a cell again on this disk. Its links end.
     pub fn restart(&mut self, cell: usize, disk: MemoryDisk) {
         self.ends.retain(|(from, to), _| *from != cell && *to != cell);

@@ -55,7 +55,8 @@ impl Oracle {
             }
             seen
         };
-        let done = ahead.execute(&[&key], Access::Write, now, |keys, _| command(keys[0])).expect("the write is taken");
+        let done =
+            ahead.execute_plain(&[&key], Access::Write, now, |keys| command(keys[0])).expect("the write is taken");
         replica.settle().expect("the write is saved");
         let Some(dot) = done.dot else { return };
         for (name, _) in done.value {

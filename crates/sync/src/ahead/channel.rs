@@ -1,0 +1,281 @@
+//! One link's fetch lane: it sends fetches and answers them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
+use cellmesh_replica::Access;
+
+use super::announce::{Announcement, HOPS_MAX, Herald, Pending};
+use super::filter::{Mark, PackedMarks};
+use super::kept::Kept;
+use super::overlay::{self, Fetched, MergedKey};
+use super::survey::{Inquirer, Signal, Surveyor};
+use super::table::{Ask, Demand};
+use super::wire::{Codec, News, Note, Touched};
+use super::{Lag, Neighbor, ReadAhead};
+use crate::spans::entries_within;
+use crate::wire::Malformed;
+use crate::{Error, Path};
+
+/// A link that is not full shows less than its rate, so this much may always be queued.
+const QUEUED_BYTES_FREE: usize = 128 << 10;
+
+/// About what a version takes on the wire besides its payload.
+const VERSION_WIRE_BYTES: usize = 8;
+
+/// Larger answers are compressed on trial before they are judged too slow or fast enough.
+const GUESSED_BYTES_MAX: usize = 32 << 10;
+
+/// Each tick may mark this many written keys, or one for every so many bytes a second that the link carries.
+const TOUCHED_MARKS_FREE: usize = 1024;
+const LINK_BYTES_PER_TOUCHED_MARK: u64 = 128;
+
+/// The marks of keys that were just written, or none if they are not known.
+pub(super) type Marks = Option<BTreeSet<Mark>>;
+
+/// A peer's fetch that waits for this cell's own.
+struct Request {
+    key: Blob,
+    base: Vector,
+    digests: [Option<u64>; 2],
+    hops: u8,
+}
+
+#[derive(Default)]
+pub(super) struct Channel {
+    codec: Codec,
+    pub herald: Herald,
+    inquirer: Inquirer,
+    surveyor: Surveyor,
+    /// Whether the peer has had answers, so that it must hear of later writes.
+    pub is_followed: bool,
+    requests: Vec<Request>,
+    /// The digests that were sent with each fetch under way.
+    offered: BTreeMap<Blob, [Option<u64>; 2]>,
+    news: News,
+    keys: Vec<(Note, Frame)>,
+}
+
+/// One poll's view of the cell, and what it has heard that other peers must be told.
+pub(super) struct Turn<'a> {
+    pub ahead: &'a ReadAhead,
+    pub now: Now,
+    /// Whether a key was read. The knowledge that came with it may be ahead of the key's own last change.
+    pub has_read: bool,
+    /// By link.
+    pub renewed: BTreeMap<u64, Pending>,
+    /// Each with its link and its hops.
+    pub touched: Vec<(u64, u8, Marks)>,
+}
+
+impl Channel {
+    pub fn is_idle(&self) -> bool {
+        self.herald.is_idle() && self.surveyor.is_idle() && self.requests.is_empty()
+    }
+
+    pub fn receive(&mut self, neighbor: &Neighbor, bytes: &[u8], turn: &mut Turn) -> Result<(), Error> {
+        let ((news, keys), shared) = (self.codec.decode(bytes)?, neighbor.link.spans());
+        let (ahead, link, now) = (turn.ahead, neighbor.id, turn.now.uptime);
+        if let Some(Announcement { pending, renewed }) = news.announcement {
+            let [pending, renewed] = [pending, renewed].map(|spans| {
+                let spans: Pending = spans.into_iter().filter(|(span, _)| !span.is_empty()).collect();
+                Pending::from_iter(shared.iter().flat_map(|span| entries_within(&spans, span)))
+            });
+            let watched = ahead.watched.read().clone();
+            ahead.watch(watched.into_iter().chain(pending.iter().map(|(span, _)| span.clone())).collect());
+            let anew = ahead.table.lock().announce(link, pending, &renewed);
+            turn.renewed.entry(link).or_default().extend(anew);
+        }
+        keys.into_iter().try_for_each(|(note, fetched)| self.receive_key(link, &shared, note, fetched, turn))?;
+        for (slot, signal) in news.signals {
+            let answer = match signal {
+                Signal::Ask(span, base) => self.surveyor.handle_ask(slot, &span, base, now).map(|()| None)?,
+                Signal::Need(need) => Some(self.surveyor.handle_need(slot, &need, neighbor.path, now)),
+                answer => self.inquirer.handle(link, (slot, answer), ahead, now)?,
+            };
+            self.news.signals.extend(answer.map(|answer| (slot, answer)));
+        }
+        for Touched { hops, marks } in news.touched {
+            let (marks, mut table) = (marks.as_ref().map(PackedMarks::unpack), ahead.table.lock());
+            match &marks {
+                Some(marks) => table.touch(link, marks, now),
+                None => table.sources.get_mut(&link).into_iter().for_each(|source| source.touch_all(now)),
+            }
+            turn.touched.extend((hops < HOPS_MAX).then(|| (link, hops + 1, marks)));
+        }
+        Ok(())
+    }
+
+    fn receive_key(
+        &mut self,
+        link: u64,
+        shared: &Spans,
+        note: Note,
+        fetched: Fetched,
+        turn: &mut Turn,
+    ) -> Result<(), Malformed> {
+        let (key, is_shared) = (fetched.delta().key.clone(), shared.gaps(&fetched.frame.span).next().is_none());
+        if let Note::Ask { digests, hops } = note {
+            if self.requests.len() > turn.ahead.config.fetches_max {
+                return Err(Malformed("the peer has too many fetches under way"));
+            } else if is_shared && hops <= HOPS_MAX {
+                let digests = digests.map(|digest| digest.map(u64::from_le_bytes));
+                self.requests.push(Request { key, base: fetched.frame.base, digests, hops });
+            } else {
+                self.keys.push((Note::Refused, bare(key, Vector::default())));
+            }
+            return Ok(());
+        }
+        let offered = self.offered.remove(&key).ok_or(Malformed("a fetch was answered but never asked"))?;
+        let (lag, digest) = match note {
+            Note::Same { digest, lag } => (lag, offered.get(usize::from(digest)).copied().flatten()),
+            Note::State(lag) if is_shared && turn.absorb(&fetched) => (lag, Some(fetched.digest())),
+            _ => (Lag::Unknown, None),
+        };
+        turn.ahead.table.lock().answer(link, &key, lag, digest, turn.now.uptime);
+        Ok(())
+    }
+
+    pub fn announce(&mut self, announcement: Announcement) {
+        if announcement.pending.is_empty() {
+            self.is_followed = false;
+            self.surveyor.forget_pages();
+        }
+        self.news.announcement = Some(announcement);
+    }
+
+    /// Tells a peer that has had answers which of its pending keys were just written.
+    pub fn touch(&mut self, hops: u8, marks: &Marks, path: Path) {
+        if !self.is_followed || self.herald.announced().is_empty() {
+            return;
+        }
+        let is_pending = |mark: &Mark| self.herald.announced().overlaps(&mark.span());
+        let marks: Marks = marks.as_ref().map(|marks| marks.iter().copied().filter(is_pending).collect());
+        let marks_max = TOUCHED_MARKS_FREE.max((path.bytes_per_second / LINK_BYTES_PER_TOUCHED_MARK) as usize);
+        if marks.as_ref().is_none_or(|marks| !marks.is_empty()) {
+            let marks = marks.filter(|marks| marks.len() <= marks_max).as_ref().map(PackedMarks::of);
+            self.news.touched.push(Touched { hops, marks });
+        }
+    }
+
+    pub fn ask(&mut self, Ask { link, key, hops, their_digest }: &Ask, turn: &mut Turn) {
+        let Some(mine) = turn.look(key) else {
+            return turn.ahead.table.lock().answer(*link, key, Lag::Unknown, None, turn.now.uptime);
+        };
+        let digests = [Some(mine.digest()), their_digest.filter(|digest| *digest != mine.digest())];
+        let note = Note::Ask { digests: digests.map(|digest| digest.map(u64::to_le_bytes)), hops: *hops };
+        self.offered.insert(key.clone(), digests);
+        self.keys.push((note, bare(key.clone(), mine.frame.upto)));
+    }
+
+    /// Answers the requests whose keys this cell has from its other peers.
+    pub fn serve(&mut self, &Neighbor { id, path, .. }: &Neighbor, turn: &mut Turn) {
+        let config = &turn.ahead.config;
+        let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
+        let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
+        self.requests.retain(|Request { key, base, digests, hops }| {
+            let (lag_max, renewed_after) = (config.relayed_for, config.relayed_for / 2);
+            let demand = Demand { from: Some(id), hops: hops + 1, lag_max, renewed_after, waker: None };
+            let Poll::Ready(lag) = turn.ahead.table.lock().require(key, &demand, turn.now.uptime) else {
+                probe!("sync: a fetch was passed on");
+                return true;
+            };
+            let answer = turn.look(key).and_then(|mine| {
+                let same = digests.iter().position(|digest| *digest == Some(mine.digest()));
+                if let Some(digest) = same.or(base.covers(&mine.frame.upto).then_some(digests.len())) {
+                    return Some((Note::Same { digest: digest as u8, lag }, bare(key.clone(), base.clone())));
+                }
+                let frame = mine.for_peer(base.clone());
+                room_bytes = room_bytes.checked_sub(wire_bytes(&frame))?;
+                Some((Note::State(lag), frame))
+            });
+            self.keys.push(answer.unwrap_or_else(|| (Note::Refused, bare(key.clone(), base.clone()))));
+            self.is_followed = true;
+            false
+        });
+    }
+
+    /// Answers a survey, if one is ready. Returns whether one was.
+    pub fn serve_survey(&mut self, &Neighbor { id, path, .. }: &Neighbor, turn: &Turn) -> bool {
+        if self.surveyor.is_idle() {
+            return false;
+        }
+        let pending = self.herald.announced().iter().map(|(span, _)| span.clone()).collect();
+        let Some(answer) = self.surveyor.answer(id, &pending, path, turn.ahead, turn.now.uptime) else { return false };
+        self.news.signals.push(answer);
+        self.is_followed = true;
+        true
+    }
+
+    pub fn ask_for_surveys(&mut self, link: u64, turn: &Turn) {
+        self.news.signals.extend(self.inquirer.ask(link, turn.ahead, turn.now.uptime));
+    }
+
+    /// The messages for all that there is to say. Keys go by themselves, so that they never wait for a page.
+    pub fn take_messages(&mut self, ahead: &ReadAhead) -> Vec<Bytes> {
+        let (mut news, keys) = (std::mem::take(&mut self.news), std::mem::take(&mut self.keys));
+        let first = News { announcement: news.announcement.take(), ..News::default() };
+        let parts = [(first, keys), (news, Vec::new())].into_iter();
+        let parts = parts.filter(|(news, keys)| !news.is_empty() || !keys.is_empty());
+        parts.map(|(news, keys)| self.codec.encode(news, keys, &ahead.replica)).collect()
+    }
+}
+
+impl Turn<'_> {
+    /// Runs `look` on a key as reads see it, and on whether the overlay is a part of that.
+    fn with_key<T>(&mut self, name: &Blob, look: impl FnOnce(&mut dyn Key, bool) -> Option<T>) -> Option<T> {
+        let has_state = self.ahead.table.lock().kept(name).is_some();
+        self.has_read = true;
+        self.ahead.execute(&[name], Access::Read, self.now, |keys, _| look(keys[0], has_state)).ok()?.value
+    }
+
+    fn key_bytes_max(&self) -> usize {
+        self.ahead.config.overlay_bytes_max / 4
+    }
+
+    fn look(&mut self, name: &Blob) -> Option<Fetched> {
+        let (replica, bytes_max) = (&self.ahead.replica, self.key_bytes_max());
+        self.with_key(name, |key, _| Fetched::of(name, key, replica, bytes_max))
+    }
+
+    /// Joins a peer's answer into the overlay. Returns whether reads now show it.
+    fn absorb(&mut self, theirs: &Fetched) -> bool {
+        let (ReadAhead { replica, table, .. }, name, bytes_max) =
+            (self.ahead, &theirs.delta().key, self.key_bytes_max());
+        if !table.lock().is_pending(&theirs.frame.span) || replica.add_closings(&theirs.closings).is_err() {
+            return false;
+        }
+        let joined = self.with_key(name, |key, has_state| {
+            let mine = Fetched::of(name, key, replica, bytes_max)?;
+            let known = Knowledge::from(vec![mine.knowledge()]);
+            let joined = Fetched::of(name, &mut MergedKey::over(key, known, theirs), replica, bytes_max)?;
+            let is_news = has_state || joined.digest() != mine.digest();
+            mine.frame.upto.covers(&theirs.frame.base).then_some(is_news.then_some(joined))
+        });
+        let keep = |joined| table.lock().keep(name, Some(Kept::InMemory(Arc::new(joined))));
+        joined.is_some_and(|news| news.is_none_or(keep))
+    }
+}
+
+/// About what an answer takes on the link.
+fn wire_bytes(frame: &Frame) -> usize {
+    let delta = &frame.keys[0];
+    let payloads = || overlay::versions(&delta.units).map(|version| &*version.payload);
+    let content_bytes = match delta.content_bytes() {
+        bytes @ ..GUESSED_BYTES_MAX => bytes / 2,
+        bytes => {
+            let names = delta.units.iter().map(|unit| &*unit.name);
+            zstd::bulk::compress(&Vec::from_iter(names.chain(payloads())).concat(), 1)
+                .map_or(bytes, |packed| packed.len())
+        }
+    };
+    content_bytes + VERSION_WIRE_BYTES * payloads().count()
+}
+
+/// A frame that only names a key and carries a vector.
+fn bare(key: Blob, known: Vector) -> Frame {
+    Fetched::new(key, known.clone(), known, Vec::new()).frame
+}
