@@ -139,7 +139,7 @@ impl Router {
             let Some(link) = self.peers[peer].any_link() else { continue };
             match (link.take(number).ok_or(WireError::Unasked)?, answer) {
                 (Sent::Request(request), answer) => {
-                    answers.ended.extend(self.handle_reply(request, (answer, reply), peer, &mut affected)?)
+                    answers.ended.extend(self.handle_reply(request, (answer, reply), peer, &mut affected, now)?)
                 }
                 (Sent::Probe { start, epoch }, Answer::Probed(sight)) => {
                     let index = self.route_at(start);
@@ -170,6 +170,7 @@ impl Router {
         (answer, reply): (Answer, Blob),
         peer: PeerIndex,
         affected: &mut BTreeSet<usize>,
+        now: Now,
     ) -> Result<Option<Request>, WireError> {
         let is_direct = matches!(request.job.goal, Goal::Ask(_));
         for index in self.routes_of(&request.job) {
@@ -181,7 +182,8 @@ impl Router {
             if route.server().is_some_and(|server| is_refusal || server != Server::Peer(peer)) {
                 self.leave(index);
             }
-            if self.routes[index].server().is_none() && self.routes[index].in_flight == 0 {
+            let route = &self.routes[index];
+            if (route.server().is_none() && route.in_flight == 0) || route.is_detour_due(now.uptime) {
                 affected.insert(index);
             }
         }

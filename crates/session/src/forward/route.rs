@@ -53,6 +53,17 @@ pub(super) struct Route {
     /// Whether a replica that the map lists as active has refused, so that the map alone is not to be trusted.
     pub was_refused: bool,
     pub survey: Survey,
+    pub detour: Option<Detour>,
+}
+
+/// A core cell's route opened on another home than its best. Were it to stay there, each restart would leave the
+/// homes loaded more unevenly.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Detour {
+    /// When the next answer makes it look at the best home again.
+    pub review_at: Duration,
+    /// It doubles with each return that fails, since requests wait while one is tried.
+    pub length: Duration,
 }
 
 #[derive(Debug)]
@@ -104,6 +115,7 @@ impl Route {
             wish: None,
             was_refused: false,
             survey: Survey::default(),
+            detour: None,
         }
     }
 
@@ -124,6 +136,11 @@ impl Route {
     /// Whether connections may run its requests themselves, without the router.
     pub fn is_local(&self) -> bool {
         matches!(self.phase, Phase::Open { server: Server::Here, gap: None })
+    }
+
+    pub fn is_detour_due(&self, uptime: Duration) -> bool {
+        self.detour.is_some_and(|detour| uptime >= detour.review_at)
+            && matches!(self.phase, Phase::Open { gap: None, .. })
     }
 
     pub fn is_field_peer(&self, server: Server) -> bool {

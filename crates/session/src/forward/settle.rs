@@ -14,7 +14,7 @@ use cellmesh_crdt::{Border, CellId, Knowledge, Now, Span, probe};
 
 use super::Failure;
 use super::ledger::meet;
-use super::route::{Gap, Holder, Own, Phase, Route, Server, Survey};
+use super::route::{Detour, Gap, Holder, Own, Phase, Route, Server, Survey};
 use super::router::{Request, Router};
 use crate::work::Work;
 
@@ -23,6 +23,10 @@ const ROUND_TRIPS_PER_WAIT: u32 = 4;
 
 /// How long a core cell waits for the home that it prefers to be linked and current: a handshake between depots.
 const BEST_HOME_WAIT: Duration = Duration::from_millis(300);
+
+/// The first and the longest time before a route tries to go back to that home.
+const DETOUR_MIN: Duration = Duration::from_secs(2);
+const DETOUR_MAX: Duration = Duration::from_secs(300);
 
 impl Router {
     pub(super) fn advance_all(&mut self, now: Now) {
@@ -38,6 +42,9 @@ impl Router {
     pub(super) fn advance(&mut self, index: usize, now: Now) {
         if self.routes[index].gap().is_some() {
             self.review_gap(index, now);
+        }
+        if self.routes[index].is_detour_due(now.uptime) {
+            self.review_detour(index, now);
         }
         if self.routes[index].server().is_none() {
             self.settle(index, now);
@@ -115,10 +122,25 @@ impl Router {
         let gap = is_stopgap.then(|| Gap { answered: answered.clone(), known, since: now.uptime });
         let route = &mut self.routes[index];
         (route.phase, route.was_refused) = (Phase::Open { server, gap }, false);
+        let is_second_best = matches!(server, Server::Peer(peer) if route.holders[0].peer != peer);
+        let length = route.detour.map_or(DETOUR_MIN, |last| (last.length * 2).min(DETOUR_MAX));
+        route.detour = (is_second_best && route.wish.is_none() && !self.executor.is_field())
+            .then_some(Detour { review_at: now.uptime + length, length });
         if route.is_local() {
             self.publish_table();
         }
         true
+    }
+
+    /// Leaves the server once the best home has said that it serves, and until then keeps asking it.
+    fn review_detour(&mut self, index: usize, now: Now) {
+        let route = &mut self.routes[index];
+        if route.survey.sights.get(&route.holders[0].peer).is_some_and(|sight| sight.serves) {
+            probe!("session: a route goes back to its best home");
+            return self.leave(index);
+        }
+        route.detour = route.detour.map(|detour| Detour { review_at: now.uptime + DETOUR_MIN, ..detour });
+        self.ask_holders(index, Duration::ZERO, now);
     }
 
     /// The servers that the route may open on, best first.
@@ -142,8 +164,8 @@ impl Router {
         servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
     }
 
-    /// How many of the linked holders the route may choose from yet. It keeps its server, so if it took whichever was
-    /// linked or current first, the homes would be loaded unevenly for good.
+    /// How many of the linked holders the route may choose from yet. If it took whichever was linked or current
+    /// first, most routes would start on a detour.
     fn choice_count(&self, route: &Route, now: Now) -> usize {
         let is_fresh = matches!(route.phase, Phase::Settling { since } if now.uptime < since + BEST_HOME_WAIT);
         let best = route.holders.first().filter(|best| best.is_active).map(|best| &self.peers[best.peer]);

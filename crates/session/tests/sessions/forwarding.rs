@@ -64,6 +64,32 @@ fn only_a_session_that_saw_a_lost_homes_last_write_must_wait() {
 }
 
 #[test]
+fn a_core_cell_goes_back_to_its_best_home_once_that_has_what_it_missed() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let client = world.connect(CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap());
+    assert_eq!(world.run(client, "INCR k"), "1");
+    let [best, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };
+    world.replicate(best, other);
+    world.isolate(best);
+    assert_eq!(world.run(client, "INCR k"), "2");
+    world.rejoin(best);
+    let keep_reading = |world: &mut World| {
+        for _ in 0..30 {
+            world.pass(Duration::from_secs(1));
+            assert_eq!(world.run(client, "GET k"), "2");
+        }
+    };
+    keep_reading(&mut world);
+    world.replicate(other, best);
+    keep_reading(&mut world);
+    assert_eq!(
+        [world.run(client, "INCR k"), world.run_at(best, "GET k"), world.run_at(other, "GET k")],
+        ["3", "3", "2"]
+    );
+}
+
+#[test]
 fn the_planted_bug_gives_a_stale_read() {
     let mut world = World::new();
     let client = world.connect(FIELD);
