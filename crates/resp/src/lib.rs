@@ -11,7 +11,7 @@ mod request;
 
 pub use number::{format_double, parse_integer};
 pub use reply::{Protocol, Reply, write_array_header, write_bulk};
-pub use reply_parser::parse_reply;
+pub use reply_parser::{is_one_reply, parse_reply};
 pub use request::{Args, Request, RequestLimits, RequestParser, write_request};
 
 /// Bytes that are not RESP, or that pass a limit. The stream cannot be read any further.

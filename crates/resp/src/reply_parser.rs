@@ -17,6 +17,12 @@ pub fn parse_reply(input: &[u8]) -> Result<Option<(Reply, usize)>, ProtocolError
     }
 }
 
+/// Whether a client would take `input` for exactly one reply. It builds nothing, so it costs little for any size.
+pub fn is_one_reply(input: &[u8]) -> bool {
+    let mut reader = Reader { rest: input };
+    reader.skip().is_ok() && reader.rest.is_empty()
+}
+
 enum Stop {
     Incomplete,
     Invalid(&'static str),
@@ -31,8 +37,7 @@ impl<'a> Reader<'a> {
         if depth > DEPTH_MAX {
             return Err(Stop::Invalid("reply is nested too deeply"));
         }
-        let line_length = memchr::memchr(b'\r', self.rest).ok_or(Stop::Incomplete)?;
-        let (&marker, line) = self.take(line_length)?.split_first().ok_or(Stop::Invalid("empty reply line"))?;
+        let (marker, line) = self.line()?;
         Ok(match (marker, line) {
             (b'_', b"") | (b'$', b"-1") => Reply::Null,
             (b'*', b"-1") => Reply::NullArray,
@@ -56,6 +61,30 @@ impl<'a> Reader<'a> {
             ),
             _ => return Err(Stop::Invalid("unknown reply type")),
         })
+    }
+
+    fn skip(&mut self) -> Result<(), Stop> {
+        let mut owed: usize = 1;
+        while owed > 0 {
+            let elements = match self.line()? {
+                (b'_', b"") | (b'$' | b'*', b"-1") | (b'+' | b'-' | b'#' | b'(', _) => 0,
+                (b':', line) => parse_integer(line).map(|_| 0).ok_or(Stop::Invalid("invalid number"))?,
+                (b',', line) => number::<f64>(line).map(|_| 0)?,
+                (b'$' | b'!' | b'=', line) => self.take(length(line)?).map(|_| 0)?,
+                (b'*' | b'~', line) => length(line)?,
+                (b'%', line) => length(line)?.saturating_mul(2),
+                _ => return Err(Stop::Invalid("unknown reply type")),
+            };
+            owed = (owed - 1).saturating_add(elements);
+        }
+        Ok(())
+    }
+
+    /// Takes a line, and returns its first byte and the rest.
+    fn line(&mut self) -> Result<(u8, &'a [u8]), Stop> {
+        let line_length = memchr::memchr(b'\r', self.rest).ok_or(Stop::Incomplete)?;
+        let (&marker, line) = self.take(line_length)?.split_first().ok_or(Stop::Invalid("empty reply line"))?;
+        Ok((marker, line))
     }
 
     fn list(&mut self, header: &[u8], depth: usize) -> Result<Vec<Reply>, Stop> {

@@ -1,4 +1,4 @@
-use cellmesh_resp::{Protocol, Reply, format_double, parse_reply};
+use cellmesh_resp::{Protocol, Reply, format_double, is_one_reply, parse_reply};
 
 pub fn encode(reply: &Reply, protocol: Protocol) -> Vec<u8> {
     let mut bytes = Vec::new();
@@ -51,4 +51,11 @@ fn a_hostile_reply_costs_neither_stack_nor_memory() {
     assert!(parse_reply("*1\r\n".repeat(100_000).as_bytes()).is_err());
     assert_eq!(parse_reply(b"*9223372036854775807\r\n"), Ok(None));
     assert_eq!(parse_reply(b"$9223372036854775807\r\n"), Ok(None));
+}
+
+#[test]
+fn one_reply_is_told_from_less_and_from_more() {
+    let reply = b"*3\r\n$3\r\na\r\n\r\n%1\r\n:1\r\n,-inf\r\n_\r\n";
+    assert!(is_one_reply(reply) && !is_one_reply(&reply.repeat(2)) && !is_one_reply(b"?\r\n"));
+    assert!((0..reply.len()).all(|length| !is_one_reply(&reply[..length])));
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_replica::Lsn;
+use cellmesh_resp::is_one_reply;
 
 use super::ledger::Stamp;
 use super::peer::{Link, LinkFacts, PeerIndex, Sent, Want};
@@ -187,7 +188,14 @@ impl Router {
                 affected.insert(index);
             }
         }
+        let is_relayed =
+            matches!(request.job.work, Work::Command(_) | Work::Read(..) | Work::Script(_) | Work::Change(_));
         match answer {
+            // It would go to the client as it is, and put the session's later replies out of step.
+            Answer::Done { .. } if is_relayed && !is_one_reply(&reply) => {
+                self.fail(&request, Failure::Uncertain);
+                return Err(WireError::BadReply);
+            }
             Answer::Done { dot, .. } => {
                 self.remember(&request, peer);
                 let written = request.job.written(&self.peers[peer].name, dot);

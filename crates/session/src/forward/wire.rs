@@ -44,6 +44,9 @@ pub enum WireError {
     /// It is shorter than the replies that it names.
     #[error("a forwarding message lacks replies")]
     Short,
+    /// An answer's bytes are not one whole reply.
+    #[error("a forwarded reply is malformed")]
+    BadReply,
     /// An answer fits nothing that was asked.
     #[error("a forwarded answer matches no request")]
     Unasked,
