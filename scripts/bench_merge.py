@@ -1,7 +1,7 @@
 """Measures syncing over loopback, and then checks every key.
 
 In a timed merge each cell gets four cores, and restarts first, so that it must sweep. The `documents`
-case needs valkey-server on the path. Run it as `PYTHONPATH=examples python3 scripts/bench_merge.py CASE`.
+case needs valkey-server and couchdb on the path. Run it as `PYTHONPATH=examples python3 scripts/bench_merge.py CASE`.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from typing import Any
 
 import redis
 from bench_commands import valkey
+from couch_peer import replication_seconds
 from local_cluster import PROGRAM, LocalCluster, wait_until
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -28,6 +29,7 @@ LAUNCHERS = {
     for cell, cores in (("ship", CORES[:4]), ("depot", CORES[4:8] or CORES))
 }
 DOCUMENT_BYTES = 5000
+COUCHDB_DOCUMENTS_MAX = 50_000
 
 Item = tuple[bytes, bytes | None]
 
@@ -63,13 +65,13 @@ def check(port: int, items: Iterable[Item], as_json: bool = False) -> None:
     exchange(port, ((head + bulk(key), bulk(value)) for key, value in items))
 
 
-def documents(count: int, varied_bytes: int) -> Callable[[], Iterator[Item]]:
+def documents(count: int, varied_bytes: int) -> Callable[[], Iterator[tuple[bytes, bytes]]]:
     """Each has this much text that compresses about 2.5 times, repeated to fill it."""
     draw = random.Random(1)
     words = ["".join(draw.choices("etaoinshrdlucmfwyp", k=draw.randint(3, 10))) for _ in range(300)]
     text = " ".join(draw.choices(words * 10 + [str(number) for number in range(1000)], k=8_000_000)).encode()
 
-    def make() -> Iterator[Item]:
+    def make() -> Iterator[tuple[bytes, bytes]]:
         for index in range(count):
             start = index * 7_368_787 % (len(text) - varied_bytes)
             manifest = text[start : start + varied_bytes] * (DOCUMENT_BYTES // varied_bytes)
@@ -143,6 +145,9 @@ def merge_documents(arguments: argparse.Namespace) -> dict[str, Any]:
     result["mb_per_second"] = round(megabytes / result["seconds"])
     if not arguments.alone:
         result["valkey_mb_per_second"] = round(megabytes / valkey_copy_seconds(make()))
+        some = min(count, COUCHDB_DOCUMENTS_MAX)
+        seconds = replication_seconds(itertools.islice(make(), some), LAUNCHERS.values())
+        result["couchdb_mb_per_second"] = round(some * DOCUMENT_BYTES / 1e6 / seconds, 1)
     return result
 
 
@@ -193,6 +198,55 @@ def merge_beside_clients(arguments: argparse.Namespace) -> dict[str, Any]:
     return {"calm_p99_ms": calm, "merging_p99_ms": merging, "outlasted_the_load": outlasted_the_load}
 
 
+def merge_storm(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Sixty ships return to one depot at 14 Mbit/s each. Each six share a tag, so every link has a backlog both ways."""
+    regions = {f"ship-{index}": f"{{region-{index // 6}}}" for index in range(60)}
+    make, limit = documents(arguments.count or 2500, DOCUMENT_BYTES), 'sync_limit = "1750kB"'
+
+    def cargo(ship: str) -> Iterator[Item]:
+        return ((f"{regions[ship]}{ship}".encode() + key, value) for key, value in make())
+
+    holds = {ship: [region] for ship, region in regions.items()}
+    with LocalCluster(core=["depot"], field=holds, memory=arguments.memory, field_settings=limit) as cluster:
+        cluster.stop("depot")
+        for ship in regions:
+            write(cluster.ports[ship], cargo(ship), as_json=True)
+        depot, started = cluster.start("depot", options=["--threads", "8"]), time.monotonic()
+        cluster.wait_until_caught_up()
+        result = {"seconds": round(time.monotonic() - started, 1), "depot_peak_mib": peak_mib(depot)}
+        for ship, other in itertools.product(regions, repeat=2):
+            if regions[ship] == regions[other]:
+                check(cluster.ports[ship], cargo(other), as_json=True)
+    return result
+
+
+def cpu_seconds(process: int) -> float:
+    fields = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def compare_write_costs(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Microseconds of CPU for a write: at a cell with no link that takes it from clients, and at a second home."""
+
+    def measure(homes: list[str], test: str) -> float:
+        with LocalCluster(core=homes, field={}, memory=arguments.memory) as cluster:
+            for home, launcher in zip(homes, LAUNCHERS.values(), strict=False):
+                cluster.stop(home)
+                last = cluster.start(home, launcher, ["--threads", "4"])
+            cluster.wait_until_caught_up()
+            load = f"bench --address 127.0.0.1:{cluster.ports[homes[0]]} --tests {test} --rate {rate} --duration 10s"
+            before = cpu_seconds(last)
+            subprocess.run([PROGRAM, *load.split(), "--skew", "0"], check=True, capture_output=True)
+            cluster.wait_until_caught_up()
+            return round((cpu_seconds(last) - before) / (10 * rate) * 1e6, 1)
+
+    rate = arguments.count or 15_000
+    return {
+        test: {"from_a_client": measure(["a"], test), "replicated": measure(["a", "b"], test)}
+        for test in ("set", "incr", "sadd", "json-set")
+    }
+
+
 def spread_hot_counter(arguments: argparse.Namespace) -> dict[str, Any]:
     """Every field cell increments one counter 100 times a second."""
     ships = {f"ship-{index}": ["{stock}"] for index in range(arguments.count or 200)}
@@ -221,14 +275,16 @@ def main() -> None:
         "documents": merge_documents,
         "small": merge_small_items,
         "clients": merge_beside_clients,
+        "storm": merge_storm,
+        "writes": compare_write_costs,
         "hot": spread_hot_counter,
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
-    parser.add_argument("--count", type=int, help="how many keys, or field cells in the hot case")
+    parser.add_argument("--count", type=int, help="how many keys, writes a second, or field cells in the hot case")
     parser.add_argument("--memory", default="1GiB", help="for each cell")
     parser.add_argument("--varied-bytes", type=int, default=DOCUMENT_BYTES, help="less makes documents compress more")
-    parser.add_argument("--alone", action="store_true", help="leave out Valkey")
+    parser.add_argument("--alone", action="store_true", help="leave out Valkey and CouchDB")
     arguments = parser.parse_args()
     print(json.dumps(cases[arguments.case](arguments)))
 
