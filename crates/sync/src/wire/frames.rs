@@ -4,7 +4,7 @@ use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, o
 
 use super::Malformed;
 use super::column::{Column, Cursor};
-use super::items::{COLUMNS, ItemReader, ItemWriter};
+use super::items::{self, COLUMNS, Memory};
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
 use crate::sketch::Summary;
 
@@ -32,20 +32,20 @@ pub(crate) struct FrameCodec {
     span: Span,
     base: Vector,
     upto: Vector,
-    time_ms: u64,
+    items: Memory,
 }
 
 impl Default for FrameCodec {
     fn default() -> Self {
-        let (actors, uptos, base, upto) = Default::default();
-        Self { actors, uptos, span: Border::End..Border::End, base, upto, time_ms: 0 }
+        let (actors, uptos, base, upto, items) = Default::default();
+        Self { actors, uptos, span: Border::End..Border::End, base, upto, items }
     }
 }
 
 impl FrameCodec {
     /// The columns of a batch. The first holds the others' lengths and the frames' headers.
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
-        let (mut headers, mut items) = (Column::default(), ItemWriter::default());
+        let mut headers = Column::default();
         headers.count(parcels.len());
         for Parcel { frame, summary, closings } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
@@ -54,9 +54,9 @@ impl FrameCodec {
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
             headers.put(&(frame.swept, summary, closings));
             self.remember(frame);
-            items.put_keys(&frame.keys);
         }
-        let columns = items.finish(&mut self.actors, &mut self.time_ms);
+        let keys = Vec::from_iter(parcels.iter().map(|parcel| &parcel.frame.keys[..]));
+        let columns = items::encode(&keys, &mut self.actors, &mut self.items);
         let mut head = Column::default();
         columns.iter().for_each(|column| head.count(column.0.len()));
         head.bytes(&headers.0);
@@ -81,9 +81,9 @@ impl FrameCodec {
         for (column, length) in columns.iter_mut().zip(lengths) {
             *column = Cursor(input.bytes(length)?);
         }
-        let mut items = ItemReader::new(columns, &mut self.actors, &mut self.time_ms)?;
-        for Parcel { frame, closings, .. } in &mut parcels {
-            frame.keys = items.get_keys()?;
+        let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items)?;
+        for (Parcel { frame, closings, .. }, keys) in parcels.iter_mut().zip(keys) {
+            frame.keys = keys;
             check(frame, closings)?;
         }
         Ok(parcels)

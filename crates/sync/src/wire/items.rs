@@ -1,165 +1,239 @@
 //! The items of a batch, in columns, so that the compressor sees like beside like.
 //!
-//! Keys go in byte order, not ring order, and their positions are computed again on arrival.
+//! Keys go in byte order, not ring order, and their positions are computed again on arrival. A unit's name, and a part's
+//! name with its [`Form`]s, take one byte if the stream has lately had them.
 
-use cellmesh_crdt::{Blob, Dot, KeyDelta, Part, Position, Unit, Version};
+use cellmesh_crdt::{Blob, KeyDelta, Part, Position, Unit, Version};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Malformed;
 use super::column::{Column, Cursor, NameCursor, Names, after_step, step};
+use super::recent::{Recent, Word};
 use super::vectors::Actors;
 
 /// How many columns the items take.
-pub(crate) const COLUMNS: usize = 16;
+pub(crate) const COLUMNS: usize = 20;
 
 /// Payloads from this length on are mostly text, and shorter ones mostly numbers. Each kind has a column.
 const LONG_PAYLOAD_BYTES: usize = 48;
 
+/// What many versions have in common.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Form {
+    /// The actor's number.
+    writer: u32,
+    is_timed: bool,
+    /// How many zeros a short payload starts with, and how many bytes follow. A long one has neither.
+    short: Option<(u8, u8)>,
+}
+
+type Forms = SmallVec<[Form; 1]>;
+
+impl Word for Blob {
+    fn bytes(&self) -> usize {
+        self.len()
+    }
+}
+
+impl Word for (Blob, Forms) {
+    fn bytes(&self) -> usize {
+        self.0.len() + size_of_val(&self.1[..])
+    }
+}
+
+/// What both ends remember of the items so far.
+#[derive(Default)]
+pub(crate) struct Memory {
+    units: Recent<Blob>,
+    parts: Recent<(Blob, Forms)>,
+    time_ms: u64,
+}
+
 /// Writes the keys of a batch's frames, one frame after another.
 #[derive(Default)]
-pub(crate) struct ItemWriter<'a> {
-    shapes: Column,
+struct Writer<'a> {
+    key_shapes: Column,
+    part_counts: Column,
+    unit_ranks: Column,
+    part_ranks: Column,
+    forms: Column,
+    ids: Column,
     keys: Names<'a>,
     units: Names<'a>,
     parts: Names<'a>,
-    payload_lengths: Column,
-    short_payloads: Column,
+    /// The low byte of a step between dots is noise and the high ones are mostly zero, so each has its own column.
+    steps: [Column; 3],
+    long_lengths: Column,
+    /// Those without a time, and those with one.
+    short_payloads: [Column; 2],
     long_payloads: Column,
-    stamps: Vec<(Dot, u64)>,
 }
 
-impl<'a> ItemWriter<'a> {
-    pub fn put_keys(&mut self, keys: &'a [KeyDelta]) {
+/// The columns for the keys of a batch's frames.
+pub(crate) fn encode(frames: &[&[KeyDelta]], actors: &mut Actors, memory: &mut Memory) -> [Column; COLUMNS] {
+    let mut out = Writer::default();
+    frames.iter().for_each(|keys| out.put_keys(keys, actors, memory));
+    // An actor's clock runs with its dots, so in order of dot the times differ little.
+    let parts = frames.iter().copied().flatten().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
+    let timed = parts.flat_map(|part| &part.versions).filter(|version| version.time_ms != 0);
+    let (mut stamps, mut times) = (Vec::from_iter(timed.map(|it| (it.dot, it.time_ms))), Column::default());
+    stamps.sort_by_key(|(dot, _)| *dot);
+    for (_, time_ms) in stamps {
+        times.put(&step(std::mem::replace(&mut memory.time_ms, time_ms), time_ms));
+    }
+    let ([low, middle, high], [untimed, timed]) = (out.steps, out.short_payloads);
+    [
+        out.ids,
+        out.forms,
+        out.units.lengths,
+        out.parts.lengths,
+        out.part_counts,
+        out.key_shapes,
+        out.keys.lengths,
+        out.part_ranks,
+        out.unit_ranks,
+        out.long_lengths,
+        high,
+        times,
+        middle,
+        low,
+        out.parts.suffixes,
+        out.units.suffixes,
+        out.keys.suffixes,
+        untimed,
+        timed,
+        out.long_payloads,
+    ]
+}
+
+impl<'a> Writer<'a> {
+    fn put_keys(&mut self, keys: &'a [KeyDelta], actors: &mut Actors, memory: &mut Memory) {
         let mut sorted: Vec<(&[u8], &KeyDelta)> = keys.iter().map(|delta| (&*delta.key, delta)).collect();
         sorted.sort_unstable_by_key(|(key, _)| *key);
-        self.shapes.count(sorted.len());
+        self.key_shapes.count(sorted.len());
         for (key, delta) in sorted {
             self.keys.put(key);
-            self.shapes.count(delta.units.len() << 1 | usize::from(delta.whole));
+            self.key_shapes.count(delta.units.len() << 1 | usize::from(delta.whole));
             for unit in &delta.units {
-                self.units.put(&unit.name);
-                self.shapes.count(unit.parts.len());
-                unit.parts.iter().for_each(|part| self.put_part(part));
+                memory.units.put(unit.name.clone(), &mut self.unit_ranks, |_| self.units.put(&unit.name));
+                self.part_counts.count(unit.parts.len());
+                unit.parts.iter().for_each(|part| self.put_part(part, actors, memory));
             }
         }
     }
 
-    fn put_part(&mut self, part: &'a Part) {
-        self.parts.put(&part.name);
-        self.shapes.count(part.versions.len());
-        for version in &part.versions {
-            self.stamps.push((version.dot, version.time_ms));
-            self.payload_lengths.count(version.payload.len());
-            let long = version.payload.len() >= LONG_PAYLOAD_BYTES;
-            if long { &mut self.long_payloads } else { &mut self.short_payloads }.bytes(&version.payload);
-        }
+    fn put_part(&mut self, part: &'a Part, actors: &mut Actors, memory: &mut Memory) {
+        let forms = part.versions.iter().map(|version| self.put_version(version, actors)).collect();
+        memory.parts.put((part.name.clone(), forms), &mut self.part_ranks, |(_, forms)| {
+            self.parts.put(&part.name);
+            self.forms.put(forms);
+        });
     }
 
-    /// The columns. `last_time_ms` is the last time that the stream carried.
-    pub fn finish(mut self, actors: &mut Actors, last_time_ms: &mut u64) -> [Column; COLUMNS] {
-        let [mut writers, mut ids, mut low, mut middle, mut high, mut times] = Default::default();
-        let columns: [&mut Column; 3] = [&mut low, &mut middle, &mut high];
-        for (dot, time_ms) in &self.stamps {
-            let number = actors.number(dot.actor, &mut ids);
-            Column::count(&mut writers, number << 1 | usize::from(*time_ms != 0));
-            // The low byte of a step is noise and the high ones are mostly zero, so each has its own column.
-            let step = step(std::mem::replace(&mut actors.last_dot(number).sequence, dot.sequence), dot.sequence);
-            columns[0].bytes(&[step as u8]);
-            columns[1].bytes(&[(step >> 8) as u8]);
-            columns[2].put(&(step >> 16));
-        }
-        // An actor's clock runs with its dots, so in order of dot the times differ little.
-        self.stamps.retain(|(_, time_ms)| *time_ms != 0);
-        self.stamps.sort_by_key(|(dot, _)| *dot);
-        for (_, time_ms) in self.stamps {
-            Column::put(&mut times, &step(std::mem::replace(last_time_ms, time_ms), time_ms));
-        }
-        [
-            self.shapes,
-            self.keys.lengths,
-            self.units.lengths,
-            self.parts.lengths,
-            self.payload_lengths,
-            writers,
-            high,
-            times,
-            middle,
-            low,
-            ids,
-            self.parts.suffixes,
-            self.keys.suffixes,
-            self.units.suffixes,
-            self.short_payloads,
-            self.long_payloads,
-        ]
+    /// Writes all but the version's form and time.
+    fn put_version(&mut self, Version { dot, time_ms, payload }: &Version, actors: &mut Actors) -> Form {
+        let (writer, is_timed) = (actors.number(dot.actor, &mut self.ids), *time_ms != 0);
+        let step = step(std::mem::replace(&mut actors.last_dot(writer).sequence, dot.sequence), dot.sequence);
+        self.steps[0].bytes(&[step as u8]);
+        self.steps[1].bytes(&[(step >> 8) as u8]);
+        self.steps[2].put(&(step >> 16));
+        let short = if payload.len() < LONG_PAYLOAD_BYTES {
+            let zeros = payload.iter().take_while(|byte| **byte == 0).count();
+            self.short_payloads[usize::from(is_timed)].bytes(&payload[zeros..]);
+            Some((zeros as u8, (payload.len() - zeros) as u8))
+        } else {
+            self.long_lengths.count(payload.len());
+            self.long_payloads.bytes(payload);
+            None
+        };
+        Form { writer: writer as u32, is_timed, short }
     }
 }
 
-/// Reads what [`ItemWriter`] wrote.
-pub(crate) struct ItemReader<'a> {
-    shapes: Cursor<'a>,
+/// Reads what a [`Writer`] wrote.
+struct Reader<'a, 'b> {
+    actors: &'b mut Actors,
+    memory: &'b mut Memory,
+    key_shapes: Cursor<'a>,
+    part_counts: Cursor<'a>,
+    unit_ranks: Cursor<'a>,
+    part_ranks: Cursor<'a>,
+    forms: Cursor<'a>,
+    ids: Cursor<'a>,
     keys: NameCursor<'a>,
     units: NameCursor<'a>,
     parts: NameCursor<'a>,
-    payload_lengths: Cursor<'a>,
-    short_payloads: Cursor<'a>,
+    steps: [Cursor<'a>; 3],
+    long_lengths: Cursor<'a>,
+    short_payloads: [Cursor<'a>; 2],
     long_payloads: Cursor<'a>,
-    stamps: std::vec::IntoIter<(Dot, u64)>,
 }
 
-impl<'a> ItemReader<'a> {
-    pub fn new(columns: [Cursor<'a>; COLUMNS], actors: &mut Actors, last_time_ms: &mut u64) -> Result<Self, Malformed> {
-        let [
-            shapes,
-            key_lengths,
-            unit_lengths,
-            part_lengths,
-            payload_lengths,
-            mut writers,
-            mut high,
-            mut times,
-            middle,
-            low,
-            mut ids,
-            part_suffixes,
-            key_suffixes,
-            unit_suffixes,
-            short_payloads,
-            long_payloads,
-        ] = columns;
-        let (mut stamps, mut timed) = (Vec::new(), Vec::new());
-        for (low, middle) in low.0.iter().zip(middle.0) {
-            let writer = writers.count()?;
-            let dot = actors.read(writer >> 1, &mut ids)?;
-            let step = high.get::<u64>()? << 16 | u64::from(*middle) << 8 | u64::from(*low);
-            dot.sequence = after_step(dot.sequence, step);
-            if writer & 1 == 1 {
-                timed.push((*dot, stamps.len()));
-            }
-            stamps.push((*dot, 0));
-        }
-        timed.sort_unstable();
-        for (_, index) in timed {
-            *last_time_ms = after_step(*last_time_ms, times.get()?);
-            stamps[index].1 = *last_time_ms;
-        }
-        Ok(Self {
-            shapes,
-            keys: NameCursor::new(key_lengths, key_suffixes),
-            units: NameCursor::new(unit_lengths, unit_suffixes),
-            parts: NameCursor::new(part_lengths, part_suffixes),
-            payload_lengths,
-            short_payloads,
-            long_payloads,
-            stamps: stamps.into_iter(),
-        })
+/// The keys of each of this many frames, in ring order.
+pub(crate) fn decode(
+    columns: [Cursor; COLUMNS],
+    frames: usize,
+    actors: &mut Actors,
+    memory: &mut Memory,
+) -> Result<Vec<Vec<KeyDelta>>, Malformed> {
+    let [
+        ids,
+        forms,
+        unit_lengths,
+        part_lengths,
+        part_counts,
+        key_shapes,
+        key_lengths,
+        part_ranks,
+        unit_ranks,
+        long_lengths,
+        high,
+        mut times,
+        middle,
+        low,
+        part_suffixes,
+        unit_suffixes,
+        key_suffixes,
+        untimed,
+        timed,
+        long_payloads,
+    ] = columns;
+    let mut input = Reader {
+        actors,
+        memory,
+        key_shapes,
+        part_counts,
+        unit_ranks,
+        part_ranks,
+        forms,
+        ids,
+        keys: NameCursor::new(key_lengths, key_suffixes),
+        units: NameCursor::new(unit_lengths, unit_suffixes),
+        parts: NameCursor::new(part_lengths, part_suffixes),
+        steps: [low, middle, high],
+        long_lengths,
+        short_payloads: [untimed, timed],
+        long_payloads,
+    };
+    let mut frames: Vec<_> = (0..frames).map(|_| input.get_keys()).collect::<Result<_, _>>()?;
+    let parts = frames.iter_mut().flatten().flat_map(|delta| &mut delta.units).flat_map(|unit| &mut unit.parts);
+    let timed = parts.flat_map(|part| &mut part.versions).filter(|version| version.time_ms != 0);
+    let mut stamps = Vec::from_iter(timed.map(|version| (version.dot, &mut version.time_ms)));
+    stamps.sort_by_key(|(dot, _)| *dot);
+    for (_, time_ms) in stamps {
+        memory.time_ms = after_step(memory.time_ms, times.get()?);
+        *time_ms = memory.time_ms;
     }
+    Ok(frames)
+}
 
-    /// The keys of the next frame, in ring order.
-    pub fn get_keys(&mut self) -> Result<Vec<KeyDelta>, Malformed> {
-        let count = self.shapes.count()?;
-        let mut keys = Vec::with_capacity(count.min(self.shapes.0.len()));
+impl Reader<'_, '_> {
+    fn get_keys(&mut self) -> Result<Vec<KeyDelta>, Malformed> {
+        let count = self.key_shapes.count()?;
+        let mut keys = Vec::with_capacity(count.min(self.key_shapes.0.len()));
         for _ in 0..count {
-            let (key, shape) = (self.keys.get()?, self.shapes.count()?);
+            let (key, shape) = (self.keys.get()?, self.key_shapes.count()?);
             let mut delta = KeyDelta { position: Position::of(&key), key, whole: shape & 1 == 1, ..Default::default() };
             for _ in 0..shape >> 1 {
                 delta.units.push(self.get_unit()?);
@@ -174,21 +248,34 @@ impl<'a> ItemReader<'a> {
     }
 
     fn get_unit(&mut self) -> Result<Unit, Malformed> {
-        let mut unit = Unit::named(self.units.get()?);
-        for _ in 0..self.shapes.count()? {
-            let mut part = Part { name: self.parts.get()?, ..Part::default() };
-            for _ in 0..self.shapes.count()? {
-                let (dot, time_ms) = self.stamps.next().ok_or(Malformed("a version has no dot"))?;
-                let length = self.payload_lengths.count()?;
-                let column =
-                    if length >= LONG_PAYLOAD_BYTES { &mut self.long_payloads } else { &mut self.short_payloads };
-                part.versions.push(Version { dot, time_ms, payload: Blob::from(column.bytes(length)?) });
+        let mut unit = Unit::named(self.memory.units.get(&mut self.unit_ranks, || self.units.get())?);
+        for _ in 0..self.part_counts.count()? {
+            let (name, forms) =
+                self.memory.parts.get(&mut self.part_ranks, || Ok((self.parts.get()?, self.forms.get()?)))?;
+            let mut part = Part { name, ..Part::default() };
+            for form in forms {
+                part.versions.push(self.get_version(form)?);
             }
             in_order(&part.versions, |version| &version.dot)?;
             unit.parts.push(part);
         }
         in_order(&unit.parts, |part| &part.name)?;
         Ok(unit)
+    }
+
+    /// A version that has a time gets 1 for now.
+    fn get_version(&mut self, Form { writer, is_timed, short }: Form) -> Result<Version, Malformed> {
+        let [low, middle, high] = &mut self.steps;
+        let step = high.get::<u64>()? << 16 | u64::from(middle.get::<u8>()?) << 8 | u64::from(low.get::<u8>()?);
+        let last = self.actors.read(writer as usize, &mut self.ids)?;
+        last.sequence = after_step(last.sequence, step);
+        let payload = match short {
+            Some((zeros, rest)) => {
+                Blob::fused(&[0; 256][..zeros.into()], self.short_payloads[usize::from(is_timed)].bytes(rest.into())?)
+            }
+            None => Blob::from(self.long_payloads.bytes(self.long_lengths.count()?)?),
+        };
+        Ok(Version { dot: *last, time_ms: is_timed.into(), payload })
     }
 }
 

@@ -8,6 +8,7 @@ mod compress;
 mod effort;
 mod frames;
 mod items;
+mod recent;
 #[cfg(test)]
 mod tests;
 mod vectors;
