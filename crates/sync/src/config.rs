@@ -27,6 +27,8 @@ pub struct Config {
     pub share_bytes_min: usize,
     /// What each half of a link may hold, however few links share the [`Budget`](crate::Budget).
     pub share_bytes_max: usize,
+    /// The most that a receiver lets be under way, in packed bytes.
+    pub credit_bytes_max: usize,
     /// History that would send less than this in vain is always preferred to a sweep.
     pub waste_bytes_free: usize,
     /// How many history records are read at a time.
@@ -55,8 +57,9 @@ impl Default for Config {
             batch_bytes_max: 1 << 20,
             heavy_wire_bytes: 8 << 10,
             compared_items_max: 1 << 16,
-            share_bytes_min: 2 << 20,
+            share_bytes_min: 512 << 10,
             share_bytes_max: 48 << 20,
+            credit_bytes_max: 12 << 20,
             waste_bytes_free: 16 << 10,
             records_per_read: 256,
             batches_per_turn: 64,
@@ -75,7 +78,13 @@ impl Config {
         match (own, peer) {
             // A backlog between homes mostly means that they are overloaded, and fetches would add to that.
             (Tier::Core, Tier::Core) => {
-                Self { pace: core_pace, long_backlog: Duration::from_secs(30), ..Self::default() }
+                // They also pass on all that field cells bring, so their shares stay larger.
+                Self {
+                    pace: core_pace,
+                    long_backlog: Duration::from_secs(30),
+                    share_bytes_min: 2 << 20,
+                    ..Self::default()
+                }
             }
             _ => Self { pace: Pace::FIELD, shares_line: peer == Tier::Core, ..Self::default() },
         }

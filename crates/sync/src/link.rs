@@ -181,11 +181,11 @@ impl Link {
         Ok(Half::Receive)
     }
 
-    /// A sender starts a batch only within its credit, and a packed batch is no larger than its weight.
+    /// A sender starts a batch only within its credit.
     fn count_packed(&self, bytes: usize) -> Result<(), Malformed> {
         const SLACK_BYTES: usize = 16 << 20;
         let (left, since) = &mut self.inbox.lock().packed_bytes;
-        let within_credit = *left + *since <= self.config.share_bytes_max + SLACK_BYTES;
+        let within_credit = *left + *since <= self.config.credit_bytes_max + SLACK_BYTES;
         *since += bytes;
         within_credit.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
     }

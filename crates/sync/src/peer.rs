@@ -27,6 +27,16 @@ pub(crate) struct Flight {
     pub wire_bytes: usize,
 }
 
+impl Flight {
+    /// The credit that it uses: the peer holds it packed, and this end holds its fingerprints. One that is packed very
+    /// tightly counts for more, since all later frames wait until it is merged.
+    fn credit_bytes(&self) -> usize {
+        const WEIGHT_PER_CREDIT_BYTE_MAX: usize = 8;
+        let fingerprints = self.frames.iter().flat_map(|frame| &frame.fingerprints).map(|set| size_of_val(&**set));
+        (self.wire_bytes + fingerprints.sum::<usize>()).max(self.weight.div_ceil(WEIGHT_PER_CREDIT_BYTE_MAX))
+    }
+}
+
 /// How many batches each end had sent when the peer stopped a span. It may have dropped the span since, so those
 /// batches no longer show what it knows there.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +51,7 @@ pub(crate) struct Peer {
     pub confirmed: Knowledge,
     /// The spans that the peer wants.
     pub wanted: Spans,
-    /// The weight that may be in flight.
+    /// How much may be in flight.
     pub credit_bytes: usize,
     pub incoming: Backlog,
     pub outgoing: Backlog,
@@ -50,7 +60,7 @@ pub(crate) struct Peer {
     stops: RangeMap<Border, Stop>,
     flights: VecDeque<Flight>,
     batches_confirmed: u64,
-    weight_in_flight: usize,
+    credit_used_bytes: usize,
 }
 
 impl Peer {
@@ -58,8 +68,8 @@ impl Peer {
         self.batches_confirmed + self.flights.len() as u64
     }
 
-    pub fn weight_in_flight(&self) -> usize {
-        self.weight_in_flight
+    pub fn credit_used_bytes(&self) -> usize {
+        self.credit_used_bytes
     }
 
     pub fn wire_bytes_in_flight(&self) -> usize {
@@ -67,13 +77,16 @@ impl Peer {
     }
 
     pub fn launch(&mut self, flight: Flight) {
-        self.weight_in_flight += flight.weight;
+        self.credit_used_bytes += flight.credit_bytes();
         self.flights.push_back(flight);
     }
 
     /// Notes the size of the last batch, now that it is packed.
     pub fn note_packed(&mut self, wire_bytes: usize) {
-        self.flights.back_mut().into_iter().for_each(|flight| flight.wire_bytes = wire_bytes);
+        if let Some(flight) = self.flights.pop_back() {
+            self.credit_used_bytes -= flight.credit_bytes();
+            self.launch(Flight { wire_bytes, ..flight });
+        }
     }
 
     pub fn sent_frame(&mut self, id: FrameId) -> Option<&mut SentFrame> {
@@ -86,7 +99,7 @@ impl Peer {
             let flight = self.flights.pop_front().ok_or(Malformed("a batch was confirmed but never sent"))?;
             let batch = self.batches_confirmed;
             flight.frames.iter().for_each(|frame| self.raise(&frame.span, &frame.upto, |stop| batch < stop.mine));
-            self.weight_in_flight -= flight.weight;
+            self.credit_used_bytes -= flight.credit_bytes();
             self.batches_confirmed += 1;
         }
         self.credit_bytes = credit_bytes;

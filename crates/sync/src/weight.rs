@@ -1,4 +1,4 @@
-//! About how much memory decoded items take. Batches, credit and the budget are all counted in it.
+//! About how much memory decoded items take. Batches and the budget are counted in it.
 
 use cellmesh_crdt::{Frame, KeyDelta, Part, Unit, Vector};
 

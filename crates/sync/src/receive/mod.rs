@@ -18,7 +18,7 @@ use crate::budget::Share;
 use crate::peer::Peer;
 use crate::spans::{within, without};
 use crate::wire::{Batch, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker, pack_knowledge};
-use crate::{Background, Config, Error, Lane, Step};
+use crate::{Background, Config, Error, Lane, Step, weight};
 
 /// Writes count as going on for this long after the last.
 const WRITES_PAUSE: Duration = Duration::from_secs(2);
@@ -39,6 +39,7 @@ struct Held {
     frame: Frame,
     closings: Vec<(Span, Closing)>,
     search: Search,
+    weight: usize,
     /// Whether its `base` was not yet covered, so that it must wait for the frames before it.
     early: bool,
 }
@@ -126,7 +127,7 @@ impl Receiver {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
-                let worked = self.compare_ahead(replica, &mut step)? || self.unpack()?;
+                let worked = self.compare_ahead(replica, &mut step)? || (self.has_room() && self.unpack()?);
                 worked.then(|| step.again_at(now.uptime));
             }
             _ if !self.held.is_empty() || !self.packed.is_empty() => step.again_at(now.uptime),
@@ -235,10 +236,16 @@ impl Receiver {
         let batches = self.held.front().map_or(self.batches_unpacked, |held| held.id.batch);
         let credit_bytes =
             if self.share.is_busy() { self.share.bytes(&self.config) } else { self.config.share_bytes_min };
+        let credit_bytes = credit_bytes.min(self.config.credit_bytes_max);
         if batches > self.confirmed.0 || credit_bytes > 2 * self.confirmed.1 {
             self.confirmed = (batches, credit_bytes);
             self.answer(ToSender::Ack { batches, credit_bytes });
         }
+    }
+
+    /// Whether more batches may be unpacked before their turn.
+    fn has_room(&self) -> bool {
+        self.held.iter().map(|held| held.weight).sum::<usize>() < 2 * self.share.bytes(&self.config)
     }
 
     /// Unpacks the next batch. Returns whether there was one.
@@ -271,9 +278,9 @@ impl Receiver {
         self.batches_unpacked += 1;
         for (index, parcel) in parcels.into_iter().enumerate() {
             peer.hear(batch, &parcel.frame);
-            let search = Search::new(parcel.summary);
+            let (search, weight) = (Search::new(parcel.summary), weight::of_frame(&parcel.frame));
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
-            self.held.push_back(Held { id, frame: parcel.frame, closings, search, early: false });
+            self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight, early: false });
         }
     }
 

@@ -271,7 +271,7 @@ impl Sender {
         now: Duration,
         step: &mut Step,
     ) -> Result<Option<Load>, Error> {
-        if !self.has_backlog() || self.peer.lock().weight_in_flight() >= credit_bytes {
+        if !self.has_backlog() || self.peer.lock().credit_used_bytes() >= credit_bytes {
             self.share.set_pressing(None);
             return Ok(None);
         }

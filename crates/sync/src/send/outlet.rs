@@ -123,7 +123,7 @@ impl Outlet {
     /// The weight to fill a batch to. Several must fit in the credit, or the link would stop and go.
     pub fn batch_weight(&self, config: &Config, path: Path, credit_bytes: usize) -> usize {
         let weight = (self.batch_wire_bytes(config, path) / self.wire_bytes_per_weight()) as usize;
-        weight.min(config.batch_bytes_max).min(credit_bytes / 8).max(config.batch_bytes_min)
+        weight.min(config.batch_bytes_max).min(credit_bytes / 2).max(config.batch_bytes_min)
     }
 
     /// Whether the link carries the largest batch so soon that one thread may not keep it full.
