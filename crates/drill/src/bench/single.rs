@@ -1,16 +1,20 @@
 //! One command over and over. Each reply is checked, and afterwards each key against the writes that it was sent.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Client, Command, Findings, PATIENCE, Reply, ReplyExt, render};
+use futures_util::future::try_join_all;
 use itertools::Itertools;
 use rand::RngExt;
 use rand::distr::Alphanumeric;
 use rand::rngs::SmallRng;
 use rand_distr::Zipf;
+use tokio::runtime::Builder;
+use tokio::sync::{Barrier, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -35,6 +39,21 @@ pub struct Single {
     documents: Vec<String>,
     /// For each key, the writes sent to it.
     write_counts: Vec<AtomicU32>,
+}
+
+/// When the threads begin to send.
+struct Start {
+    connected: Barrier,
+    at: OnceLock<Instant>,
+}
+
+/// Threads that share a runtime wait for sockets one at a time and keep waking each other, which would limit the rate
+/// before a large server does.
+async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = Result<T>> + Send + 'static) -> Result<T> {
+    let (done, outcome) = oneshot::channel();
+    let run = || Builder::new_current_thread().enable_all().build()?.block_on(work);
+    thread::Builder::new().spawn(|| drop(done.send(run())))?;
+    outcome.await?
 }
 
 impl Single {
@@ -62,15 +81,16 @@ impl Single {
             let missing = self.read_back().await?;
             ensure!(missing.count == 0, "the values to read did not arrive: {missing}");
         }
-        let clients = self.options.connect_all(0..self.options.connections as usize).await?;
-        let start = Instant::now();
-        let connections: JoinSet<_> =
-            (0..).zip(clients).map(|(index, client)| Arc::clone(&self).drive(client, index, start)).collect();
-        let results = connections.join_all().await;
-        let elapsed = start.elapsed();
+        let thread_count = thread::available_parallelism()?.get().min(self.options.connections as usize);
+        let start = Arc::new(Start { connected: Barrier::new(thread_count), at: OnceLock::new() });
+        let shares = (0..thread_count).map(|first| {
+            let indexes = (first..self.options.connections as usize).step_by(thread_count).collect();
+            on_own_thread(Arc::clone(&self).drive_all(indexes, Arc::clone(&start)))
+        });
+        let results = try_join_all(shares).await?;
+        let elapsed = start.at.get().context("no connection was made")?.elapsed();
         let (mut latencies, mut wrong) = (Latencies::default(), Findings::default());
-        for result in results {
-            let (own_latencies, own_wrong) = result?;
+        for (own_latencies, own_wrong) in results.into_iter().flatten() {
             latencies.absorb(&own_latencies);
             wrong.absorb(own_wrong);
         }
@@ -80,12 +100,22 @@ impl Single {
         Ok(Measured::new(self.test, &latencies, elapsed, wrong))
     }
 
-    async fn drive(self: Arc<Self>, mut client: Client, index: u32, start: Instant) -> Result<(Latencies, Findings)> {
+    /// Drives the connections with these indexes, once every thread has made its own.
+    async fn drive_all(self: Arc<Self>, indexes: Vec<usize>, start: Arc<Start>) -> Result<Vec<(Latencies, Findings)>> {
+        let clients = self.options.connect_all(indexes.iter().copied()).await?;
+        start.connected.wait().await;
+        let start = *start.at.get_or_init(Instant::now);
+        let drives =
+            indexes.into_iter().zip(clients).map(|(index, client)| Arc::clone(&self).drive(client, index, start));
+        drives.collect::<JoinSet<_>>().join_all().await.into_iter().collect()
+    }
+
+    async fn drive(self: Arc<Self>, mut client: Client, index: usize, start: Instant) -> Result<(Latencies, Findings)> {
         let (mut latencies, mut wrong) = (Latencies::default(), Findings::default());
         let mut random: SmallRng = rand::make_rng();
         let end = start + self.options.duration;
         // The connections take turns on one schedule.
-        let turns = (u64::from(index)..).step_by(self.options.connections as usize);
+        let turns = (index as u64..).step_by(self.options.connections as usize);
         let due_at = |rate: u32, turn: u64| start + Duration::from_secs_f64(turn as f64 / f64::from(rate));
         let mut schedule = self.options.rate.map(|rate| turns.map(move |turn| due_at(rate, turn)).peekable());
         loop {
