@@ -12,6 +12,7 @@ use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::watch;
 
+use crate::beat::{Beat, Rhythm};
 use crate::flow::{Due, Flow};
 use crate::network::Handlers;
 use crate::tls::Stream;
@@ -33,13 +34,27 @@ pub(crate) struct Connection {
     output: BytesMut,
     /// Whether all output has reached the socket. Only then is the next batch chosen, as late as possible.
     flushed: bool,
+    rhythm: Rhythm,
+    /// The beat that all new output waits for.
+    held_until: Option<Instant>,
 }
 
 impl Connection {
-    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, dialed: bool) -> Self {
+    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, dialed: bool, beat: Arc<Beat>) -> Self {
         let flow = Flow::new(Instant::now(), dialed, link.round_trip());
         let (decoder, input, output) = Default::default();
-        Self { stream, link, handlers, flow, decoder, input, output, flushed: true }
+        Self {
+            stream,
+            link,
+            handlers,
+            flow,
+            decoder,
+            input,
+            output,
+            flushed: true,
+            rhythm: Rhythm::new(beat),
+            held_until: None,
+        }
     }
 
     /// Runs until the link fails or is closed. `needs_spare` is true while it is wanted and may have been cut.
@@ -64,15 +79,15 @@ impl Connection {
                 needs_spare.send_modify(|needed| *needed = !*needed);
             }
             // Deadlines mostly move later, and an early wake costs less than moving the timer for each message.
-            let (due_at, _) = self.flow.next_due(wanted, self.flushed);
+            let due_at = self.held_until.unwrap_or_else(|| self.flow.next_due(wanted, self.flushed).0);
             if timer.is_elapsed() || due_at < timer.deadline().into_std() {
                 timer.as_mut().reset(due_at.into());
             }
             tokio::select! {
                 biased;
                 result = poll_fn(|context| self.poll_io(context)) => result.map_err(|error| self.explain(error))?,
-                () = link.changed() => {}
-                () = &mut timer => self.release_buffers(),
+                () = link.changed(), if self.held_until.is_none() => {}
+                () = &mut timer => if self.held_until.is_none() { self.release_buffers() },
                 Ok(()) = wants.changed() => {}
             }
         }
@@ -157,6 +172,10 @@ impl Connection {
     /// Chooses the next batch once the last has left, and acts on whatever is due.
     fn fill_output(&mut self, wanted: bool) -> Result<(), NetError> {
         let now = Instant::now();
+        self.held_until.take_if(|until| *until <= now);
+        if self.held_until.is_some() {
+            return Ok(());
+        }
         if self.flushed {
             self.batch_messages(now)?;
         }
@@ -200,7 +219,11 @@ impl Connection {
         }
         let ready =
             Lane::ALL.map(|lane| was_full[lane as usize] && state.outbox.queued_bytes(lane) <= Link::READY_BYTES);
+        let is_drained = Lane::ALL.iter().all(|lane| state.outbox.queued_bytes(*lane) == 0);
         drop(state);
+        if urgent {
+            self.held_until = self.rhythm.handle_batch(now, self.flow.pacer.round_trip).filter(|_| is_drained);
+        }
         if !self.output.is_empty() {
             self.flow.handle_sent(now, self.output.len(), urgent);
         }

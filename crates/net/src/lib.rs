@@ -8,6 +8,7 @@
 //! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
 //! do no IO.
 
+mod beat;
 mod congestion;
 mod connection;
 mod dial;

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
+use crate::beat::Beat;
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Answer, Secured, Stamp};
 use crate::peer::{Incoming, Peer};
@@ -86,6 +87,7 @@ impl Handlers {
 pub(crate) struct Shared {
     pub(crate) name: CellId,
     pub(crate) traffic: Arc<Traffic>,
+    pub(crate) beat: Arc<Beat>,
     runtime: Handle,
     process: u64,
     sequence: AtomicU64,
@@ -109,6 +111,7 @@ impl Network {
         Ok(Self(Arc::new(Shared {
             name: tls.identity.name.clone(),
             traffic: Arc::default(),
+            beat: Beat::new(Instant::now()),
             runtime: Handle::current(),
             process: rand::random(),
             sequence: AtomicU64::new(1),

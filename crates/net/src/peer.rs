@@ -154,7 +154,8 @@ impl Peer {
         let started = Instant::now();
         let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip);
         let handlers = self.network.link_up(&link);
-        let connection = Connection::new(secured.stream, link.clone(), handlers.clone(), dialed);
+        let connection =
+            Connection::new(secured.stream, link.clone(), handlers.clone(), dialed, self.network.beat.clone());
         let (needs_spare, spare_needed) = watch::channel(false);
         let (cause, replacement) = tokio::select! {
             // A link that is heard again wins over a spare that is ready at the same time.
