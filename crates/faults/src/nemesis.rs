@@ -60,6 +60,10 @@ pub enum Fault {
     Hold,
     /// Drain the last core cell, or let it take slots again
     Drain,
+    /// Retire a cell that is running, and admit it again
+    Retire,
+    /// Carry a courier's file between a field cell and a core cell
+    Courier,
     /// Empty one cell's disk
     Wipe,
     /// Put an earlier copy of one cell's disk back
@@ -74,6 +78,7 @@ const LINK_FAULTS: [Fault; 6] =
     [Fault::Isolate, Fault::Isolate, Fault::Crawl, Fault::Partition, Fault::Slow, Fault::Strand];
 const MAP_FAULTS: [Fault; 7] =
     [Fault::Split, Fault::Split, Fault::Move, Fault::Move, Fault::Move, Fault::Hold, Fault::Drain];
+const OPERATOR_FAULTS: [Fault; 4] = [Fault::Courier, Fault::Courier, Fault::Courier, Fault::Retire];
 
 /// A copy of a cell's disk, and when it was made.
 struct Backup {
@@ -89,6 +94,8 @@ pub struct Nemesis<'a> {
     backup: Mutex<Option<Backup>>,
     /// Cells that a link fault is on, so that no other ends it early.
     cut_cells: Mutex<BTreeSet<usize>>,
+    /// The one cell that may have been retired in this round, and since when.
+    retired: Mutex<Option<(usize, Time)>>,
     pub counts: Mutex<BTreeMap<Fault, u64>>,
 }
 
@@ -107,7 +114,15 @@ pub enum Weather {
 impl<'a> Nemesis<'a> {
     pub fn new(suite: &'a Suite, cluster: &'a Cluster) -> Self {
         let random = Mutex::new(SmallRng::seed_from_u64(suite.options.seed));
-        Self { suite, cluster, random, backup: Mutex::default(), cut_cells: Mutex::default(), counts: Mutex::default() }
+        Self {
+            suite,
+            cluster,
+            random,
+            backup: Mutex::default(),
+            cut_cells: Mutex::default(),
+            retired: Mutex::default(),
+            counts: Mutex::default(),
+        }
     }
 
     pub fn forecast(&self, round: usize) -> Weather {
@@ -147,7 +162,9 @@ impl<'a> Nemesis<'a> {
                 }
                 Ok(())
             };
-            tokio::try_join!(processes, self.repeat(&LINK_FAULTS, end), self.repeat(&LINK_FAULTS, end)).map(drop)
+            let links = || self.repeat(&LINK_FAULTS, end);
+            tokio::try_join!(processes, links(), links(), self.repeat(&OPERATOR_FAULTS, end))?;
+            self.admit_retired().await
         };
         tokio::try_join!(storm, self.repeat(&MAP_FAULTS, end))?;
         sleep(end.saturating_sub(self.suite.now())).await;
@@ -179,6 +196,11 @@ impl<'a> Nemesis<'a> {
                 self.change_map(fault, None).await;
                 Ok(())
             }
+            Fault::Retire => {
+                self.retire(cell).await;
+                Ok(())
+            }
+            Fault::Courier => self.send_courier().await,
             _ if self.cut_cells.lock().insert(cell) => {
                 self.disturb_links(fault, cell).await;
                 self.cut_cells.lock().remove(&cell);
@@ -282,6 +304,61 @@ impl<'a> Nemesis<'a> {
         ensure!(!homes.is_empty() && !others.is_empty(), "the slot has nowhere to go");
         let from = away_from.map_or_else(|| self.pick(&homes), str::to_owned);
         Ok(command!["MESH", "MOVE", location.slot, from, self.pick(&others)])
+    }
+
+    /// Either command may be refused or time out, and one that timed out may still take effect.
+    async fn retire(&self, cell: usize) {
+        // Rounds go on without a retired cell, so like an old disk it merges exactly only within the horizon.
+        if self.suite.options.horizon < 2 * self.suite.options.round {
+            return;
+        }
+        let (cell, _) = *self.retired.lock().get_or_insert((cell, self.suite.now()));
+        for verb in ["RETIRE", "ADMIT"] {
+            let (operator, change) = (self.operator_besides(cell), command!["MESH", verb, self.name(cell)]);
+            if let Ok(Ok(_)) = timeout(MAP_PATIENCE, self.cluster.run(&operator, &change)).await {
+                self.announce(Fault::Retire, &format!("{change:?} at {operator}"));
+            }
+            self.linger(FAULT_MS_MAX / 2).await;
+        }
+    }
+
+    async fn admit_retired(&self) -> Result<()> {
+        let Some((cell, since)) = self.retired.lock().take() else { return Ok(()) };
+        // Time for a request that a cut held up to arrive.
+        sleep(MAP_PATIENCE).await;
+        let admit = || async {
+            self.cluster.run(&self.operator_besides(cell), command!["MESH", "ADMIT", self.name(cell)]).await
+        };
+        self.cluster.wait_for(&format!("{} to be admitted", self.name(cell)), admit).await?;
+        self.note_outage(cell, since);
+        Ok(())
+    }
+
+    fn operator_besides(&self, cell: usize) -> String {
+        self.pick(&self.cluster.names_in(Tier::Core).into_iter().filter(|core| core != self.name(cell)).collect_vec())
+    }
+
+    /// The file is unpacked late, and either step may fail because its cell is down.
+    async fn send_courier(&self) -> Result<()> {
+        let [field, core] = [Tier::Field, Tier::Core].map(|tier| self.pick(&self.cluster.names_in(tier)));
+        let (from, to) = self.pick(&[(&field, &core), (&core, &field)]);
+        let file = self.cluster.file_path().with_file_name("courier");
+        let step = async |verb: &str, cell: &str| {
+            let mut command = self.cluster.program();
+            command.args(["courier", verb]).arg(&file).arg("--dir").arg(self.cluster.folder(cell));
+            command.args((verb == "pack" && cell == core).then_some(["--for", &field]).into_iter().flatten());
+            matches!(timeout(START_GRACE, command.kill_on_drop(true).output()).await, Ok(Ok(output)) if output.status.success())
+        };
+        if step("pack", from).await {
+            self.linger(FAULT_MS_MAX / 3).await;
+            if step("unpack", to).await {
+                self.announce(Fault::Courier, &format!("from {from} to {to}"));
+            }
+        }
+        if file.exists() {
+            std::fs::remove_file(file)?;
+        }
+        Ok(())
     }
 
     /// Copies a disk while its cell is down, and lets the cell write on, so that the copy is out of date.

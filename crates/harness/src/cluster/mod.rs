@@ -89,11 +89,16 @@ impl Cluster {
         let path = self.file_path();
         self.file.lock().add(cells, &self.relay)?;
         fs::write(&path, toml::to_string(&*self.file.lock())?)?;
-        let mut command = tokio::process::Command::new(&self.plan.program);
+        let mut command = self.program();
         command.arg("provision").arg(&path).arg("--out").arg(self.directory.join("cells"));
         let output = command.output().await.with_context(|| format!("cannot run {}", self.plan.program.display()))?;
         ensure!(output.status.success(), "provision failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
+    }
+
+    /// The program that the cells run, to be given a subcommand.
+    pub fn program(&self) -> tokio::process::Command {
+        tokio::process::Command::new(&self.plan.program)
     }
 
     /// The names of all cells, in the order of the plan.
