@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::ops::ControlFlow;
 
-use crate::{Actor, Blob, Closings, Unit, Vector, Version};
+use crate::{Actor, Blob, Closings, Index, Unit, Vector, Version};
 
 /// The length of a name from [`Key::fresh_name`].
 pub const NAME_BYTES: usize = 16;
@@ -33,8 +33,16 @@ pub trait Key {
     /// Removes every item, at the cost of one record however many there are, and drops the memo.
     fn clear(&mut self);
 
-    /// The index that the data types keep beside this key while it is cached.
+    /// What the data types keep beside this key while it is cached.
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>>;
+
+    /// The stored index, which a key gains as it grows large.
+    fn index(&mut self) -> Option<&mut dyn Index> {
+        None
+    }
+
+    /// Reads a large key whole to give it an index, if it has none: it was salvaged, or stored before indexes were.
+    fn ensure_index(&mut self) {}
 
     /// The actor that writes.
     fn actor(&self) -> Actor;

@@ -6,6 +6,7 @@
 mod cell;
 mod closing;
 mod frame;
+mod index;
 mod item;
 mod key;
 mod knowledge;
@@ -18,6 +19,7 @@ mod vector;
 pub use cell::CellId;
 pub use closing::{Closing, Closings};
 pub use frame::{Frame, Reach};
+pub use index::{Derive, Derived, Index, TALLIES};
 pub use item::{KeyDelta, Part, Unit, Version, Versions};
 pub use key::{Key, Memo, NAME_BYTES};
 pub use knowledge::Knowledge;

@@ -1,5 +1,7 @@
 //! The replica's limits.
 
+use cellmesh_crdt::Derive;
+
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
@@ -28,6 +30,8 @@ pub struct Config {
     pub shared_row_bytes_max: usize,
     /// A scan of a key with at most this many units keeps them all in the cache.
     pub units_cached_by_scan_max: u64,
+    /// How keys with very many units are kept.
+    pub large_keys: LargeKeys,
     /// A payload of this size or more is stored apart from its dot.
     pub payload_apart_bytes_min: usize,
     /// In a map range with more stretches of knowledge than this, a write is published over its own stretch at once,
@@ -37,6 +41,17 @@ pub struct Config {
     pub piece_units_max: usize,
     /// The most bytes of a frame that are merged under one set of key locks, but for a single larger key.
     pub piece_bytes_max: usize,
+}
+
+/// A large key has a stored index, and the cache packs those of its units that it cannot keep decoded.
+#[derive(Clone, Copy, Debug)]
+pub struct LargeKeys {
+    /// The units that make a key large. A smaller one is read whole in some tens of milliseconds.
+    pub units_min: u64,
+    /// The size at which a page of packed rows or index entries is split.
+    pub page_bytes_max: usize,
+    /// What goes in the indexes. A store that has any must always be opened with it.
+    pub derive: Option<Derive>,
 }
 
 impl Config {
@@ -56,6 +71,7 @@ impl Config {
             units_per_row_max: 32,
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
+            large_keys: LargeKeys { units_min: 32_768, page_bytes_max: 2 * KIB, derive: None },
             payload_apart_bytes_min: KIB,
             raised_stretches_max: 64,
             piece_units_max: 256,

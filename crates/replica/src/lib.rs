@@ -44,7 +44,7 @@ use cellmesh_crdt::Position;
 
 pub use accept::Verdict;
 pub use browse::KeyPage;
-pub use config::Config;
+pub use config::{Config, LargeKeys};
 pub use damage::{mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};

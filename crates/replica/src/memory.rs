@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cellmesh_crdt::{Actor, Blob};
 use parking_lot::{Mutex, MutexGuard};
@@ -54,6 +55,7 @@ struct State {
 #[derive(Clone, Default)]
 pub struct MemoryDisk {
     state: Arc<Mutex<State>>,
+    rows_read: Arc<AtomicUsize>,
     /// None, unless the disk is slow.
     held_reads: Arc<Mutex<Option<Vec<Read>>>>,
     after_read: Arc<Mutex<Option<Read>>>,
@@ -74,6 +76,11 @@ impl MemoryDisk {
     pub fn copy(&self) -> Self {
         let state = self.state.lock().clone();
         Self { state: Arc::new(Mutex::new(State { tables: state.flushed.clone(), ..state })), ..Self::default() }
+    }
+
+    /// How many rows have been read from the live store.
+    pub fn rows_read(&self) -> usize {
+        self.rows_read.load(Ordering::Relaxed)
     }
 
     /// Starts or ends a fault.
@@ -157,13 +164,17 @@ impl Rows for Tables {
 
 impl Rows for MemoryDisk {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
+        self.rows_read.fetch_add(1, Ordering::Relaxed);
         let (value, between) = (self.tables().get(table, key), self.after_read.lock().take());
         between.into_iter().for_each(|between| between());
         value
     }
 
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
-        self.tables().scan(table, keys, visit)
+        self.tables().scan(table, keys, &mut |key, value| {
+            self.rows_read.fetch_add(1, Ordering::Relaxed);
+            visit(key, value)
+        })
     }
 }
 

@@ -1,9 +1,11 @@
 //! One locked key as a command sees it, and the record of what the command did to it.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
-use cellmesh_crdt::{Actor, Blob, Border, Closings, Dot, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version};
+use cellmesh_crdt::{
+    Actor, Blob, Border, Closings, Dot, Index, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version,
+};
 use smallvec::{SmallVec, smallvec};
 
 use crate::cache::Epoch;
@@ -35,7 +37,7 @@ impl<'a> OpenKey<'a> {
 
     /// Changes one item's versions.
     fn change(&mut self, unit: &[u8], part: &[u8], change: impl FnOnce(&mut Unit)) {
-        let changed = self.entry.change(&self.replica.cache.backing, self.epoch, unit, |unit| {
+        let changed = self.entry.change_part(&self.replica.cache.backing, self.epoch, (unit, Some(part)), |unit| {
             change(unit);
             self.touched.push((unit.name.clone(), part.into()));
         });
@@ -116,6 +118,14 @@ impl Key for OpenKey<'_> {
         &mut self.entry.memo
     }
 
+    fn index(&mut self) -> Option<&mut dyn Index> {
+        self.entry.index().is_some().then_some(self)
+    }
+
+    fn ensure_index(&mut self) {
+        or_stop(self.replica, self.entry.ensure_index(&self.replica.cache.backing, self.epoch));
+    }
+
     fn actor(&self) -> Actor {
         self.served.actor
     }
@@ -144,5 +154,19 @@ impl Key for OpenKey<'_> {
     fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
         let count = self.replica.fresh_names.fetch_add(1, Ordering::Relaxed);
         (u128::from(self.served.actor.0) << 64 | u128::from(count)).to_be_bytes()
+    }
+}
+
+impl Index for OpenKey<'_> {
+    fn tally(&self, bit: usize) -> usize {
+        self.entry.index().map_or(0, |index| index.tallies[bit])
+    }
+
+    fn rank(&mut self, entry: &[u8]) -> usize {
+        or_stop(self.replica, self.entry.rank(&self.replica.cache.backing, entry)).unwrap_or_default()
+    }
+
+    fn entries(&mut self, ranks: Range<usize>, visit: &mut dyn FnMut(&[u8]) -> ControlFlow<()>) {
+        or_stop(self.replica, self.entry.entries(&self.replica.cache.backing, ranks, visit));
     }
 }

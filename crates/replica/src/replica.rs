@@ -78,6 +78,7 @@ impl Replica {
             units_per_row_max: config.units_per_row_max,
             shared_row_bytes_max: config.shared_row_bytes_max,
             units_cached_by_scan_max: config.units_cached_by_scan_max,
+            large_keys: config.large_keys,
         };
         Self {
             cache: Cache::new(&config, backing, &Arc::new(Layout::new(actor))).into(),

@@ -1,8 +1,10 @@
 //! Measures large clusters and the balancer. Every answer under load is checked.
 
 mod balancing;
+mod churn;
 mod counters;
 mod gauges;
+mod hot_counter;
 mod size;
 
 use std::path::PathBuf;
@@ -54,6 +56,14 @@ enum Case {
     },
     /// The CPU time that a request costs the cluster
     Cost,
+    /// Every field cell increments one counter: latency, link bytes, and how soon all have the total
+    HotCounter(hot_counter::HotCounter),
+    /// What restarts, splits and moves do to frames and idle links. The field cells hold everything
+    Churn {
+        /// How many restarts, and how many splits and moves together
+        #[arg(long, default_value_t = 1000)]
+        count: usize,
+    },
 }
 
 /// Dials the other cells directly, since a relay for each pair would take more sockets than a process gets.
@@ -65,18 +75,23 @@ fn direct(plan: CellPlan) -> CellPlan {
 async fn main() -> Result<()> {
     let options = Options::parse();
     let mut plan = ClusterPlan::new(&options.program, options.core, 0);
-    plan.cells.extend(
-        (0..options.field).map(|index| {
-            CellPlan::field(format!("field-{}", index + 1), Tag::held_by(index).map(|tag| tag.to_string()))
-        }),
-    );
+    plan.cells.extend((0..options.field).map(|index| {
+        let name = format!("field-{}", index + 1);
+        match options.case {
+            Case::Churn { .. } => CellPlan::field(name, ["*"]),
+            _ => CellPlan::field(name, Tag::held_by(index).map(|tag| tag.to_string())),
+        }
+    }));
     plan.cells = plan.cells.into_iter().map(direct).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
     plan.directory = options.dir;
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
         Some(password) => {
-            ensure!(!matches!(options.case, Case::Join { .. }), "join starts a cell, so it cannot use --hosts");
-            Cluster::attach(plan, &Remote { hosts: options.hosts, password })?
+            ensure!(
+                !matches!(options.case, Case::Join { .. } | Case::Churn { .. }),
+                "this case starts cells, so it cannot use --hosts"
+            );
+            Cluster::attach(plan, &Remote { hosts: options.hosts.clone(), password })?
         }
         None => Cluster::start(plan).await?,
     };
@@ -85,6 +100,8 @@ async fn main() -> Result<()> {
         Case::Size => size::measure(&cluster).await,
         Case::HotSpot => balancing::hot_spot(&cluster, options.rate).await,
         Case::Join { values } => balancing::join(&cluster, options.rate, values).await,
+        Case::HotCounter(case) => case.measure(&cluster, &options.hosts).await,
+        Case::Churn { count } => churn::measure(&cluster, count).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }

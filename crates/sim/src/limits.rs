@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_mesh::RoundsConfig;
+use cellmesh_replica::LargeKeys;
 use rand::RngExt;
 
 use crate::generate::Random;
@@ -36,6 +37,9 @@ impl Limits {
         shrink(&mut replica.payload_apart_bytes_min, 1..=8);
         shrink(&mut replica.piece_units_max, 1..=4);
         shrink(&mut replica.raised_stretches_max, 1..=3);
+        // Drawing more numbers would change what every seed does.
+        let units_min = replica.units_per_row_max as u64 + 1;
+        replica.large_keys = LargeKeys { units_min, page_bytes_max: 32, derive: Some(cellmesh_types::derive) };
         let mut sync = cellmesh_sync::Config::default();
         shrink(&mut sync.batch_bytes_max, 200..=4000);
         shrink(&mut sync.compared_items_max, 2..=40);

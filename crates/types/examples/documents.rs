@@ -47,5 +47,23 @@ fn main() {
     for line in lines {
         time(&mut cell, line, &line.split(' ').collect_vec());
     }
-    time(&mut cell, "the same, on 10,000 appended elements and more", &["JSON.ARRAPPEND", "d", "$.log", "1"]);
+    println!("and once 10,000 elements are appended, members added and numbers incremented:");
+    cell.run("JSON.SET d $.stock {}");
+    for index in 0..10_000 {
+        cell.run(&format!("JSON.SET d $.stock.item{index} 0"));
+        cell.run(&format!("JSON.NUMINCRBY d $.stock.item{index} 1"));
+    }
+    let lines = [
+        "JSON.GET d $.status",
+        "JSON.SET d $.status \"late\"",
+        "JSON.NUMINCRBY d $.stock.item5000 1",
+        "JSON.ARRLEN d $.log",
+        "JSON.GET d $.log[-1]",
+        "JSON.GET d $.log[5000]",
+        "JSON.ARRAPPEND d $.log 1",
+        "JSON.ARRPOP d $.log",
+    ];
+    for line in lines {
+        time(&mut cell, line, &line.split(' ').collect_vec());
+    }
 }

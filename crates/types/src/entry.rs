@@ -84,7 +84,7 @@ impl<'a> Entry<'a> {
     /// Interprets every member of a collection, in byte order.
     pub(crate) fn members<T>(&mut self, kind: Kind, read: impl Fn(&Unit, &[Closing]) -> Option<T>) -> Vec<(Blob, T)> {
         const LIKELY_COUNT: usize = 16;
-        let count = index::existing(self.shown()).and_then(|indexes| indexes.count(kind));
+        let count = index::known_count(self.shown(), kind);
         let (closings, mut members) = (self.closings.clone(), Vec::with_capacity(count.unwrap_or(LIKELY_COUNT)));
         for_each_unit(self.shown(), &[kind.tag()], |unit| {
             members.extend(read(unit, &closings).map(|value| (member_of(unit), value)));

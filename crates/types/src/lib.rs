@@ -31,5 +31,6 @@ pub use copy::KeyCopy;
 pub use events::events;
 pub use expiry::{EXPIRY_UNIT, deadline_ms, delete_expired};
 pub use glob::glob_matches;
+pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};
 pub use kind::Kind;

@@ -22,9 +22,9 @@ pub(crate) struct MemoryKey {
     /// Ordered by plain bytes, which is how lookups compare.
     units: BTreeMap<Box<[u8]>, Unit>,
     memo: Option<Box<dyn Memo>>,
-    /// The units that hold pending dots.
+    /// The unit and part of each item that holds a pending dot.
     #[cfg(feature = "testing")]
-    written: Vec<Blob>,
+    written: Vec<(Blob, Blob)>,
 }
 
 impl MemoryKey {
@@ -55,9 +55,9 @@ impl MemoryKey {
     /// Numbers the pending versions.
     #[cfg(feature = "testing")]
     pub(crate) fn commit(&mut self, dot: Dot) {
-        for name in self.written.drain(..) {
-            let parts = self.units.get_mut(&*name).into_iter().flat_map(|unit| &mut unit.parts);
-            let pending = parts.flat_map(|part| &mut part.versions).filter(|version| version.dot.is_pending());
+        for (name, part) in self.written.drain(..) {
+            let part = self.units.get_mut(&*name).and_then(|unit| unit.find(&part).ok().map(|at| &mut unit.parts[at]));
+            let pending = part.into_iter().flat_map(|part| &mut part.versions).filter(|it| it.dot.is_pending());
             pending.for_each(|version| version.dot = dot);
         }
     }
@@ -91,7 +91,7 @@ impl Key for MemoryKey {
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
         #[cfg(feature = "testing")]
-        self.written.push(unit.into());
+        self.written.push((unit.into(), part.into()));
         let version = Version { dot: Dot::pending(self.surroundings.actor), time_ms, payload };
         self.change(unit, |unit| unit.set(Part { name: part.into(), versions: smallvec![version] }));
     }

@@ -1,6 +1,6 @@
-//! The encoding of structured payloads.
+//! The encoding of structured payloads and part names.
 
-use cellmesh_crdt::{Blob, Version};
+use cellmesh_crdt::{Blob, Part, Version};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -23,4 +23,10 @@ pub(crate) fn join(pieces: &[&[u8]]) -> Buffer {
         joined.extend_from_slice(piece);
     }
     joined
+}
+
+/// Those of the sorted parts whose names start with the prefix.
+pub(crate) fn parts_under<'a>(parts: &'a [Part], prefix: &[u8]) -> &'a [Part] {
+    let rest = &parts[parts.partition_point(|part| &*part.name < prefix)..];
+    &rest[..rest.partition_point(|part| (*part.name).starts_with(prefix))]
 }

@@ -5,9 +5,9 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Dot, Key};
 use smallvec::SmallVec;
 
-use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
+use crate::kind::{Kind, Tags, scan_prefix};
 use crate::memory_key::MemoryKey;
-use crate::{expiry, number};
+use crate::{expiry, index, number};
 
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
@@ -37,14 +37,10 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
     let mut remains = MemoryKey::beside(key);
-    for kind in tags.kinds().filter(|kind| kind.has_numbers()) {
-        for_each_unit(key, &[kind.tag()], |unit| {
-            if !number::number_parts(unit).is_empty() {
-                remains.replace_unit(unit.clone());
-                remove_unit(&mut remains, &unit.name);
-            }
-        });
-    }
+    index::for_each_numbered(key, tags, |unit| {
+        remains.replace_unit(unit.clone());
+        remove_unit(&mut remains, &unit.name);
+    });
     expiry::leaving_traces(key, |key| key.clear());
     for unit in remains.units() {
         for part in &unit.parts {

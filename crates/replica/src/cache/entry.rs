@@ -1,11 +1,14 @@
 //! One cached key: its units, its memo, and what of it the store still lacks.
 
-use std::mem::{size_of, take};
-use std::ops::ControlFlow;
+use std::mem::{replace, size_of, take};
+use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, Border, KeyDelta, Memo, Part, Position, Span, Unit, probe};
 
-use super::overlay::{Overlay, Owner};
+use super::index::{Order, StoredIndex};
+use super::overlay::Overlay;
+use super::owner::Owner;
+use super::page::Pressure;
 use super::shard::Usage;
 use super::{Backing, Epoch};
 use crate::store::row::{Content, Fingerprints, Head, Units};
@@ -19,7 +22,21 @@ const FEW_UNITS: usize = 4;
 
 /// About how much memory a unit takes.
 pub(crate) fn weight(unit: &Unit) -> usize {
-    size_of::<Unit>() + ALLOCATION_BYTES + unit.parts.len().saturating_sub(1) * size_of::<Part>() + unit.content_bytes()
+    frame_weight(unit) + unit.content_bytes()
+}
+
+/// The same, but without the names and payloads of other parts than this one, if there is one. A document may have
+/// thousands, and the rest cancels out of a difference.
+fn weight_of_change(unit: &Unit, part: Option<&[u8]>) -> usize {
+    let Some(part) = part.filter(|_| !unit.parts.is_empty()) else {
+        return if unit.parts.is_empty() { 0 } else { weight(unit) };
+    };
+    let payloads = unit.versions(part).iter().map(|version| version.payload.len());
+    frame_weight(unit) + unit.name.len() + payloads.reduce(|sum, bytes| sum + bytes).map_or(0, |sum| sum + part.len())
+}
+
+fn frame_weight(unit: &Unit) -> usize {
+    size_of::<Unit>() + ALLOCATION_BYTES + unit.parts.len().saturating_sub(1) * size_of::<Part>()
 }
 
 enum Body {
@@ -40,8 +57,8 @@ pub(crate) struct Entry {
     pub changed_in: Epoch,
     /// Whether the last change is in no batch yet.
     pub unwritten: bool,
-    /// Whether the store has rows of units that were all removed since.
-    stale_unit_rows: bool,
+    /// The units of a large key that were all removed since its last batch. Their rows and memory are yet to go.
+    cleared: Option<Box<Overlay>>,
     payloads: Fingerprints,
     /// The memory of the units that are here.
     unit_bytes: usize,
@@ -61,7 +78,7 @@ impl Entry {
             lsn: Lsn::default(),
             changed_in: 0,
             unwritten: false,
-            stale_unit_rows: false,
+            cleared: None,
             payloads: Fingerprints::default(),
             unit_bytes: 0,
             dirtied_bytes: 0,
@@ -79,7 +96,10 @@ impl Entry {
                 self.unit_bytes = units.iter().map(weight).sum();
                 (self.body, self.payloads) = (Body::Whole(units), payloads);
             }
-            Head::Split { units } => self.body = Body::Split(Box::new(Overlay::over_store(backing, units))),
+            Head::Split { units } => {
+                let owner = Owner { backing, position: self.position, key: &self.key };
+                self.body = Body::Split(Box::new(Overlay::over_store(&owner, units)?));
+            }
         }
         Ok(())
     }
@@ -178,6 +198,17 @@ impl Entry {
         name: &[u8],
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
+        self.change_part(backing, epoch, (name, None), change)
+    }
+
+    /// The same, and quicker if the only part that changes is named.
+    pub fn change_part<R>(
+        &mut self,
+        backing: &Backing,
+        epoch: Epoch,
+        (name, part): (&[u8], Option<&[u8]>),
+        change: impl FnOnce(&mut Unit) -> R,
+    ) -> Result<R, StorageError> {
         let was_written = self.mark_changed(epoch);
         let memo = &mut self.memo;
         let change = |unit: &mut Unit| {
@@ -194,18 +225,16 @@ impl Entry {
             }
         };
         let found = find(units, name);
-        let before_bytes = found.map_or(0, |index| weight(&units[index]));
+        let before_bytes = found.map_or(0, |index| weight_of_change(&units[index], part));
         let index = found.unwrap_or_else(|index| {
             units.insert(index, Unit::named(name.into()));
             index
         });
         let result = change(&mut units[index]);
-        let after_bytes = if units[index].parts.is_empty() {
+        let after_bytes = weight_of_change(&units[index], part);
+        if units[index].parts.is_empty() {
             units.remove(index);
-            0
-        } else {
-            weight(&units[index])
-        };
+        }
         self.unit_bytes = self.unit_bytes + after_bytes - before_bytes;
         self.dirtied_bytes += if was_written { self.unit_bytes } else { after_bytes.saturating_sub(before_bytes) };
         let is_bulky = units.len() > FEW_UNITS && self.unit_bytes > backing.shared_row_bytes_max;
@@ -220,8 +249,10 @@ impl Entry {
     /// Removes every unit without reading any.
     pub fn clear(&mut self, epoch: Epoch) {
         self.mark_changed(epoch);
-        self.stale_unit_rows |= self.is_split();
-        (self.body, self.memo, self.unit_bytes) = (Body::Whole(Units::new()), None, 0);
+        if let Body::Split(overlay) = replace(&mut self.body, Body::Whole(Units::new())) {
+            self.cleared = Some(overlay);
+        }
+        (self.memo, self.unit_bytes) = (None, 0);
     }
 
     /// Takes on the state that a logged delta lists for the part of this key that lies in the span.
@@ -263,8 +294,9 @@ impl Entry {
     /// Adds to the batch all that has changed since the last call.
     pub fn write(&mut self, backing: &Backing, batch: &mut Batch) {
         self.unwritten = false;
-        if take(&mut self.stale_unit_rows) {
+        if let Some(overlay) = self.cleared.take() {
             batch.clear_items(row_key::units_from(self.position, &self.key, &[]));
+            batch.free_later(overlay);
         }
         let head = match &mut self.body {
             Body::Whole(units) if units.is_empty() => Content::Nothing,
@@ -274,11 +306,50 @@ impl Entry {
         backing.codec.write(&row_key::head(self.position, &self.key), &head, &mut self.payloads, batch);
     }
 
-    /// Forgets the units of a large key that the store has.
-    pub fn shed(&mut self, stored: Epoch) {
+    /// Gives up some of a large key's memory.
+    pub fn shed(&mut self, backing: &Backing, stored: Epoch, pressure: Pressure) {
         if let Body::Split(overlay) = &mut self.body {
-            overlay.shed(stored);
+            overlay.shed(&Owner { backing, position: self.position, key: &self.key }, stored, pressure);
         }
+    }
+
+    pub fn index(&self) -> Option<&StoredIndex> {
+        if let Body::Split(overlay) = &self.body { overlay.index.as_deref() } else { None }
+    }
+
+    /// Gives a large key an index, if it has none. The next batch has it.
+    pub fn ensure_index(&mut self, backing: &Backing, epoch: Epoch) -> Result<(), StorageError> {
+        if let Body::Split(overlay) = &mut self.body
+            && overlay.ensure_index(&Owner { backing, position: self.position, key: &self.key }, epoch)?
+        {
+            self.mark_changed(epoch);
+        }
+        Ok(())
+    }
+
+    /// How many of the index's entries sort before these bytes.
+    pub fn rank(&mut self, backing: &Backing, entry: &[u8]) -> Result<usize, StorageError> {
+        self.with_order(backing, |order, owner| order.rank(owner, entry))
+    }
+
+    /// Visits the index's entries with these ranks.
+    pub fn entries(
+        &mut self,
+        backing: &Backing,
+        ranks: Range<usize>,
+        visit: &mut dyn FnMut(&[u8]) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        self.with_order(backing, |order, owner| order.visit(owner, ranks, visit))
+    }
+
+    fn with_order<R: Default>(
+        &mut self,
+        backing: &Backing,
+        work: impl FnOnce(&mut Order, &Owner) -> Result<R, StorageError>,
+    ) -> Result<R, StorageError> {
+        let Body::Split(overlay) = &mut self.body else { return Ok(R::default()) };
+        let owner = Owner { backing, position: self.position, key: &self.key };
+        overlay.index.as_mut().map_or(Ok(R::default()), |index| work(index.order(&owner)?, &owner))
     }
 }
 

@@ -6,7 +6,12 @@
 
 pub(crate) mod entry;
 mod hot;
+mod index;
 mod overlay;
+mod owner;
+mod packed;
+mod page;
+mod rest;
 pub(crate) mod shard;
 mod slots;
 
@@ -20,11 +25,12 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::entry::Entry;
+use self::page::Pressure;
 use self::shard::Shard;
 use crate::scope::Layout;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Store};
-use crate::{Config, Positions, Readers};
+use crate::{Config, LargeKeys, Positions, Readers};
 
 /// The number of a stretch of the log that goes to the store as one batch.
 pub(crate) type Epoch = u64;
@@ -48,6 +54,7 @@ pub(crate) struct Backing {
     pub units_per_row_max: usize,
     pub shared_row_bytes_max: usize,
     pub units_cached_by_scan_max: u64,
+    pub large_keys: LargeKeys,
 }
 
 pub(crate) struct Cache {
@@ -112,6 +119,13 @@ impl Cache {
 
     fn is_far_over_budget(&self) -> bool {
         self.bytes() / 2 > self.budget_bytes.load(Ordering::Relaxed)
+    }
+
+    /// The pressure on a key that takes this much memory, while the cache is over its budget.
+    fn pressure(&self, key_bytes: usize) -> Pressure {
+        let budget = self.budget_bytes.load(Ordering::Relaxed);
+        let is_high = self.bytes() > budget + budget / 32 || key_bytes > budget / 4 * 3;
+        Pressure { second: self.second(), is_high }
     }
 
     fn index(&self, position: Position) -> usize {

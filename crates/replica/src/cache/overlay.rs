@@ -3,52 +3,24 @@
 use std::mem::{size_of, take};
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Position, Unit, probe};
+use cellmesh_crdt::{Blob, Unit, probe};
 
-use super::slots::{Rest, Slot, Slots};
+use super::index::StoredIndex;
+use super::owner::Owner;
+use super::page::Pressure;
+use super::rest::Rest;
+use super::slots::{Slot, Slots};
 use super::{Backing, Epoch};
 use crate::StorageError;
 use crate::store::row::{Content, Fingerprints, Units};
-use crate::store::{Batch, Table, damaged, row_key};
-
-/// The key that an overlay belongs to, and where its rows are.
-pub(super) struct Owner<'a> {
-    pub backing: &'a Backing,
-    pub position: Position,
-    pub key: &'a [u8],
-}
-
-impl Owner<'_> {
-    fn decode(&self, row: &[u8], name: &[u8], value: &[u8]) -> Result<Slot, StorageError> {
-        let (mut units, payloads) = self.backing.codec.decode_unit(name, value)?.complete(&*self.backing.store, row)?;
-        let unit = units.pop().ok_or_else(|| damaged("a unit's row is empty"))?;
-        Ok(Slot::new(unit, 0, payloads))
-    }
-
-    fn read(&self, name: &[u8]) -> Result<Slot, StorageError> {
-        let row = row_key::unit(self.position, self.key, name);
-        let value = self.backing.store.get(Table::Items, &row)?;
-        value.map_or_else(|| Ok(Slot::absent(name)), |value| self.decode(&row, name, &value))
-    }
-
-    /// Visits the stored units at or after `from`, each with a way to decode it.
-    fn scan(
-        &self,
-        from: &[u8],
-        mut visit: impl FnMut(&[u8], &dyn Fn() -> Result<Slot, StorageError>) -> Result<ControlFlow<()>, StorageError>,
-    ) -> Result<(), StorageError> {
-        let rows = row_key::units_from(self.position, self.key, from);
-        let name_offset = rows.start.len() - from.len();
-        self.backing.store.scan(Table::Items, row_key::borrow(&rows), &mut |row, value| {
-            let name = &row[name_offset..];
-            visit(name, &|| self.decode(row, name, value))
-        })
-    }
-}
+use crate::store::{Batch, row_key};
 
 pub(super) struct Overlay {
     slots: Slots,
     rest: Rest,
+    /// The unit that was last found without the store. It gets a slot only if it changes.
+    last_found: Option<Slot>,
+    pub index: Option<Box<StoredIndex>>,
     /// The number of units in the key.
     units: u64,
     /// The changed units that are in no batch yet.
@@ -64,23 +36,19 @@ pub(super) struct Overlay {
 }
 
 impl Overlay {
-    pub fn over_store(backing: &Backing, units: u64) -> Self {
-        let (unwritten, written, written_in, shed_at) = Default::default();
-        Self {
-            slots: Slots::new(backing.hash_seed),
-            rest: Rest::Unknown,
-            units,
-            unwritten,
-            written,
-            written_in,
-            shed_at,
-            was_scanned: false,
-        }
+    fn new(backing: &Backing, rest: Rest, units: u64) -> Self {
+        let (last_found, index, unwritten, written, written_in, shed_at, was_scanned) = Default::default();
+        let slots = Slots::new(backing.hash_seed);
+        Self { slots, rest, last_found, index, units, unwritten, written, written_in, shed_at, was_scanned }
+    }
+
+    pub fn over_store(owner: &Owner, units: u64) -> Result<Self, StorageError> {
+        Ok(Self { index: StoredIndex::load(owner)?, ..Self::new(owner.backing, Rest::unknown(), units) })
     }
 
     /// The overlay of a key that has just outgrown one row.
     pub fn of_new_units(backing: &Backing, units: Units, epoch: Epoch) -> Result<Self, StorageError> {
-        let mut overlay = Self { rest: Rest::Nothing, ..Self::over_store(backing, units.len() as u64) };
+        let mut overlay = Self::new(backing, Rest::nothing(), units.len() as u64);
         for unit in units {
             let name = unit.name.clone();
             overlay.slots.get_or_make(&name, || Ok(Slot::new(unit, epoch, Fingerprints::default())))?;
@@ -90,8 +58,9 @@ impl Overlay {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let rest_bytes = if let Rest::Hashed(hashes) = &self.rest { hashes.allocation_size() } else { 0 };
-        size_of::<Self>() + self.slots.bytes + rest_bytes + self.written.len() * size_of::<Blob>()
+        let index_bytes = self.index.as_ref().map_or(0, |index| index.memory_bytes());
+        let names_bytes = self.written.len() * size_of::<Blob>();
+        size_of::<Self>() + self.slots.bytes + self.rest.memory_bytes() + index_bytes + names_bytes
     }
 
     pub fn unit_count(&self) -> u64 {
@@ -99,10 +68,16 @@ impl Overlay {
     }
 
     pub fn unit(&mut self, owner: &Owner, name: &[u8]) -> Result<Option<&Unit>, StorageError> {
-        if self.rest.may_have(self.slots.hash(name)) {
-            return Ok(self.slots.get_or_make(name, || owner.read(name))?.0.look_up());
+        if self.rest.is_nothing() || self.slots.get(name).is_some() {
+            return Ok(self.slots.get_mut(name).and_then(Slot::look_up));
         }
-        Ok(self.slots.get_mut(name).and_then(Slot::look_up))
+        let (needs_store, units) = (self.rest.needs_store(owner, name), self.units);
+        let mut read = || self.rest.read(owner, name, units);
+        if needs_store {
+            return Ok(self.slots.get_or_make(name, read)?.0.look_up());
+        }
+        let found = self.last_found.take().filter(|slot| *slot.unit.name == *name).map_or_else(&mut read, Ok)?;
+        Ok(self.last_found.insert(found).live())
     }
 
     pub fn cached_unit(&mut self, name: &[u8]) -> Option<&mut Unit> {
@@ -121,13 +96,17 @@ impl Overlay {
         dirtied_bytes: &mut usize,
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
-        let hash = self.slots.hash(name);
-        let make = || if self.rest.may_have(hash) { owner.read(name) } else { Ok(Slot::absent(name)) };
-        let (slot, bytes) = self.slots.get_or_make(name, make)?;
+        let found = self.last_found.take().filter(|slot| *slot.unit.name == *name);
+        let (slot, bytes) =
+            self.slots.get_or_make(name, || found.map_or_else(|| self.rest.read(owner, name, self.units), Ok))?;
         let (before_bytes, was_live) = (slot.memory_bytes(), slot.live().is_some());
-        let result = change(&mut slot.unit);
+        let result = match &mut self.index {
+            Some(index) => index.follow(owner, &mut slot.unit, dirtied_bytes, change)?,
+            None => change(&mut slot.unit),
+        };
         let after_bytes = slot.memory_bytes();
         *bytes = *bytes + after_bytes - before_bytes;
+        let was_large = owner.is_large(self.units);
         self.units = self.units + u64::from(slot.live().is_some()) - u64::from(was_live);
         if slot.changed_in == epoch {
             *dirtied_bytes += after_bytes.saturating_sub(before_bytes);
@@ -136,7 +115,24 @@ impl Overlay {
             slot.changed_in = epoch;
             self.unwritten.push(slot.unit.name.clone());
         }
+        if !was_large {
+            self.ensure_index(owner, epoch)?;
+        }
         Ok(result)
+    }
+
+    /// Gives the key an index if it is large and has none, and says whether it did.
+    pub fn ensure_index(&mut self, owner: &Owner, epoch: Epoch) -> Result<bool, StorageError> {
+        let is_due = self.index.is_none() && owner.is_large(self.units);
+        let Some(derive) = owner.backing.large_keys.derive.filter(|_| is_due) else { return Ok(false) };
+        probe!("a key is indexed");
+        let mut derived = Vec::new();
+        self.scan_both(owner, &[], &mut |unit| {
+            derived.push(derive(unit));
+            ControlFlow::Continue(())
+        })?;
+        self.index = Some(StoredIndex::of(owner, derive, derived, epoch));
+        Ok(true)
     }
 
     pub fn scan(
@@ -154,16 +150,16 @@ impl Overlay {
         if visited > self.units / 2 && self.units <= owner.backing.units_cached_by_scan_max {
             self.was_scanned = true;
             if !self.rest.is_nothing() {
-                owner.scan(&[], |name, decode| {
-                    self.slots.get_or_make(name, decode).map(|_| ControlFlow::Continue(()))
+                self.rest.scan(owner, &[], 0, &mut |name, value| {
+                    self.slots.get_or_make(name, || owner.decode(name, value)).map(|_| ControlFlow::Continue(()))
                 })?;
-                self.rest = Rest::Nothing;
+                (self.rest, self.last_found) = (Rest::nothing(), None);
             }
         }
         Ok(())
     }
 
-    /// Visits the slots and the store's rows together.
+    /// Visits the slots and the other rows together.
     fn scan_both(
         &mut self,
         owner: &Owner,
@@ -173,22 +169,19 @@ impl Overlay {
         let mut cached = self.slots.in_order(from).peekable();
         let mut visit_slot = |slot: &Slot| slot.live().map_or(ControlFlow::Continue(()), &mut *visit);
         let mut flow = ControlFlow::Continue(());
-        if !self.rest.is_nothing() {
-            probe!("a large key is scanned in the store");
-            owner.scan(from, |name, decode| {
-                let mut overlaid = false;
-                while flow.is_continue()
-                    && let Some(slot) = cached.next_if(|slot| *slot.unit.name <= *name)
-                {
-                    overlaid = *slot.unit.name == *name;
-                    flow = visit_slot(slot);
-                }
-                if flow.is_continue() && !overlaid {
-                    flow = visit_slot(&decode()?);
-                }
-                Ok(flow)
-            })?;
-        }
+        self.rest.scan(owner, from, self.units, &mut |name, value| {
+            let mut overlaid = false;
+            while flow.is_continue()
+                && let Some(slot) = cached.next_if(|slot| *slot.unit.name <= *name)
+            {
+                overlaid = *slot.unit.name == *name;
+                flow = visit_slot(slot);
+            }
+            if flow.is_continue() && !overlaid {
+                flow = visit_slot(&owner.decode(name, value)?);
+            }
+            Ok(flow)
+        })?;
         if flow.is_continue() {
             let _ = cached.try_for_each(visit_slot);
         }
@@ -211,26 +204,30 @@ impl Overlay {
                 self.slots.remove(name);
             }
         }
+        if self.index.take_if(|_| self.units == 0).is_some() {
+            batch.clear_index(row_key::units_from(owner.position, owner.key, &[]));
+        }
+        self.index.iter_mut().for_each(|index| index.write(owner, batch));
         if self.units == 0 { Content::Nothing } else { Content::Split { units: self.units } }
     }
 
-    /// Forgets the units that the store has and that were not used lately.
-    pub fn shed(&mut self, stored: Epoch) {
+    /// Gives up some memory: first the slots of units that the store has and that were not used lately, then pages.
+    pub fn shed(&mut self, owner: &Owner, stored: Epoch, pressure: Pressure) {
         // With every unit here no slot is kept for a removed one, so the store must not be read until its row is gone.
         let awaits_removals = self.rest.is_nothing() && self.written_in > stored;
         let little_to_gain = self.shed_at.0 == stored && self.slots.len() <= self.shed_at.1 + self.shed_at.1 / 4;
-        if awaits_removals || little_to_gain || take(&mut self.was_scanned) {
-            return;
+        let is_due = !awaits_removals && (self.slots.is_shedding() || !little_to_gain) && !take(&mut self.was_scanned);
+        if is_due {
+            probe!("a large key sheds units");
+            let began_in = if self.slots.is_shedding() { self.shed_at.0 } else { stored };
+            self.slots.shed(stored, |slot| self.rest.add(owner, slot, self.units));
+            if self.written_in <= stored {
+                self.written = Vec::new();
+            }
+            self.shed_at = (began_in, self.slots.len());
         }
-        probe!("a large key sheds units");
-        self.slots.shed(stored, &mut self.rest);
-        // Hashes of removed units stay, so a key whose units keep changing would gather them for ever.
-        if matches!(&self.rest, Rest::Hashed(hashes) if hashes.len() as u64 > self.units * 2) {
-            self.rest = Rest::Unknown;
-        }
-        if self.written_in <= stored {
-            self.written = Vec::new();
-        }
-        self.shed_at = (stored, self.slots.len());
+        let pressure = Pressure { is_high: pressure.is_high && !self.slots.is_shedding(), ..pressure };
+        self.rest.shed(owner, pressure);
+        self.index.iter_mut().for_each(|index| index.shed(stored, pressure));
     }
 }

@@ -1,6 +1,7 @@
-//! The cached units of a large key, and what is known of the others.
+//! The cached units of a large key.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::ops::Bound;
 
 use cellmesh_crdt::{Blob, Unit};
@@ -14,6 +15,8 @@ use crate::store::row::Fingerprints;
 
 /// What a slot costs beyond its unit: its other fields, and its share of the table and of the order.
 const SLOT_BYTES: usize = 72;
+/// How many places of the table one step of shedding looks at, at least and at most.
+const SHED_STEP: std::ops::RangeInclusive<usize> = 2_048..=65_536;
 
 /// A cached unit. With no parts, it says that there is no such unit, whatever the store has.
 pub(super) struct Slot {
@@ -55,19 +58,24 @@ pub(super) struct Slots {
     seed: u64,
     /// Each with the hash of its name, so that the table grows without reading them.
     table: HashTable<(u64, Box<Slot>)>,
+    /// It may also have names whose slots were shed.
     order: Option<BTreeSet<Blob>>,
     /// The names that the order lacks so far.
     unordered: Vec<Blob>,
+    /// The next place in the table that shedding looks at.
+    hand: usize,
+    /// How many slots were made since the last step of shedding.
+    made: usize,
     pub bytes: usize,
 }
 
 impl Slots {
     pub fn new(seed: u64) -> Self {
-        Self { seed, table: HashTable::new(), order: None, unordered: Vec::new(), bytes: 0 }
+        Self { seed, table: HashTable::new(), order: None, unordered: Vec::new(), hand: 0, made: 0, bytes: 0 }
     }
 
-    pub fn hash(&self, name: &[u8]) -> u64 {
-        xxh3_64_with_seed(name, self.seed)
+    fn hash(&self, name: &[u8]) -> u64 {
+        hash_name(name, self.seed)
     }
 
     pub fn get(&self, name: &[u8]) -> Option<&Slot> {
@@ -95,6 +103,7 @@ impl Slots {
             hash_table::Entry::Vacant(vacant) => {
                 let slot = Box::new(make()?);
                 self.bytes += slot.memory_bytes();
+                self.made += 1;
                 // Once it is as long as the order, making that anew costs no more than adding to it.
                 if self.order.take_if(|order| self.unordered.len() > order.len()).is_some() {
                     self.unordered = Vec::new();
@@ -121,20 +130,30 @@ impl Slots {
         self.table.len()
     }
 
-    /// Forgets the slots that have not changed since this epoch nor been used lately, and adds their units to the rest.
-    pub fn shed(&mut self, stored: Epoch, rest: &mut Rest) {
-        let count_before = self.table.len();
-        for (hash, slot) in
-            self.table.extract_if(|(_, slot)| slot.changed_in <= stored && !std::mem::take(&mut slot.reused))
-        {
-            self.bytes -= slot.memory_bytes();
-            if slot.live().is_some() {
-                rest.add(hash);
+    /// Whether a pass of [`Slots::shed`] over the table has begun and not ended.
+    pub fn is_shedding(&self) -> bool {
+        self.hand > 0
+    }
+
+    /// Takes out some slots that have not changed since this epoch nor been used lately. It keeps ahead of the making
+    /// of slots, but never does a large table at once, since the key is locked meanwhile.
+    pub fn shed(&mut self, stored: Epoch, mut take_out: impl FnMut(&Slot)) {
+        let step = (take(&mut self.made) * 8).clamp(*SHED_STEP.start(), *SHED_STEP.end());
+        let end = self.table.num_buckets().min(self.hand + step);
+        for index in self.hand..end {
+            let Ok(mut found) = self.table.get_bucket_entry(index) else { continue };
+            let (_, slot) = found.get_mut();
+            if slot.changed_in <= stored && !take(&mut slot.reused) {
+                self.bytes -= slot.memory_bytes();
+                take_out(&found.remove().0.1);
             }
         }
-        if self.table.len() < count_before {
+        self.hand = end % self.table.num_buckets();
+        if !self.is_shedding() {
             self.table.shrink_to(self.table.len() * 2, |(hash, _)| *hash);
-            (self.order, self.unordered) = (None, Vec::new());
+        }
+        if self.order.take_if(|order| order.len() + self.unordered.len() > self.table.len() * 2).is_some() {
+            self.unordered = Vec::new();
         }
     }
 
@@ -147,41 +166,6 @@ impl Slots {
     }
 }
 
-/// What is known of the units that have no slot.
-pub(super) enum Rest {
-    /// There are none.
-    Nothing,
-    /// The hash of each one's name is here, cut to 32 bits, so a new name seldom has to be looked up.
-    Hashed(HashTable<u32>),
-    /// Only the store knows.
-    Unknown,
-}
-
-impl Rest {
-    pub fn may_have(&self, hash: u64) -> bool {
-        match self {
-            Self::Nothing => false,
-            Self::Hashed(hashes) => hashes.find(spread(hash as u32), |other| *other == hash as u32).is_some(),
-            Self::Unknown => true,
-        }
-    }
-
-    fn add(&mut self, hash: u64) {
-        if let Self::Nothing = self {
-            *self = Self::Hashed(HashTable::new());
-        }
-        if let Self::Hashed(hashes) = self {
-            let short = hash as u32;
-            hashes.entry(spread(short), |other| *other == short, |other| spread(*other)).or_insert(short);
-        }
-    }
-
-    pub fn is_nothing(&self) -> bool {
-        matches!(self, Self::Nothing)
-    }
-}
-
-/// The table reads both ends of a hash.
-fn spread(short: u32) -> u64 {
-    u64::from(short) << 32 | u64::from(short)
+pub(super) fn hash_name(name: &[u8], seed: u64) -> u64 {
+    xxh3_64_with_seed(name, seed)
 }

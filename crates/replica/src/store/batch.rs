@@ -1,10 +1,11 @@
 //! Changes to the store that take effect together.
 
+use std::any::Any;
 use std::ops::Range;
 
 use cellmesh_crdt::Blob;
 
-use super::Table;
+use super::{Table, row_key};
 
 /// One row to write or delete.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +48,8 @@ pub struct Batch {
     pub cleared: Vec<(Table, Range<Vec<u8>>)>,
     own: Packed,
     appended: Vec<Packed>,
+    /// Memory that would take long to free with a key locked.
+    garbage: Vec<Box<dyn Any + Send>>,
 }
 
 impl Batch {
@@ -78,12 +81,24 @@ impl Batch {
         self.own.payloads.push((key, payload));
     }
 
-    /// Empties a range of rows, and the payloads that are stored apart from them.
+    /// Empties a range of rows, with the payloads that are stored apart from them and their keys' indexes.
     pub(crate) fn clear_items(&mut self, rows: Range<Vec<u8>>) {
+        self.clear_index(rows.clone());
         self.cleared.extend([(Table::Items, rows.clone()), (Table::Payloads, rows)]);
     }
 
+    /// Removes the indexes of the keys in a range of rows.
+    pub(crate) fn clear_index(&mut self, rows: Range<Vec<u8>>) {
+        self.cleared.push((Table::Items, row_key::of_index(rows.start)..row_key::of_index(rows.end)));
+    }
+
+    /// Frees something with the batch.
+    pub(crate) fn free_later(&mut self, garbage: Box<dyn Any + Send>) {
+        self.garbage.push(garbage);
+    }
+
     pub(crate) fn append(&mut self, other: Self) {
+        self.garbage.extend(other.garbage);
         self.cleared.extend(other.cleared);
         self.appended
             .extend(other.appended.into_iter().chain([other.own]).filter(|packed| packed.changes().next().is_some()));

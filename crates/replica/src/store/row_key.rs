@@ -1,7 +1,8 @@
 //! Row keys, which sort as (position, key, unit) does.
 //!
 //! A key's head row is `1, position, escaped key, 0, 1`. The rows of a split key's units follow it, as
-//! `1, position, escaped key, 0, 2, unit`. A zero in the key is escaped as `0, 255`.
+//! `1, position, escaped key, 0, 2, unit`. A zero in the key is escaped as `0, 255`. The rows of a large key's index
+//! are named as units are, but start with 3, so they lie beyond every span.
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use crate::StorageError;
 
 /// Starts every row key, so that the next byte value can stand for the end of the ring.
 const START: u8 = 1;
+const INDEX_START: u8 = START + 2;
 const HEAD: u8 = 1;
 const UNIT: u8 = 2;
 const AFTER_UNITS: u8 = 3;
@@ -43,6 +45,12 @@ pub(crate) fn unit(position: Position, key: &[u8], unit: &[u8]) -> Vec<u8> {
 /// The rows of a split key's units, from this one on.
 pub(crate) fn units_from(position: Position, key: &[u8], from: &[u8]) -> Range<Vec<u8>> {
     unit(position, key, from)..compose(position, key, AFTER_UNITS, &[])
+}
+
+/// The place among the indexes' rows that corresponds to a row key, or to the end of the ring.
+pub(crate) fn of_index(mut row: Vec<u8>) -> Vec<u8> {
+    row[0] += INDEX_START - START;
+    row
 }
 
 /// The key, in the table of payloads, of a row's payload with this ordinal.

@@ -6,6 +6,7 @@
 
 mod cell;
 mod ending;
+mod large_keys;
 mod oracle;
 mod scripts;
 mod seeds;

@@ -65,12 +65,7 @@ pub(super) fn outgoing(entry: &mut Entry, node: &[u8]) -> Outcome<Vec<(Blob, f64
 
 fn incoming(entry: &mut Entry, node: &[u8]) -> Outcome<Vec<(Blob, f64)>> {
     entry.expect(Kind::Graph)?;
-    let order = index::by_target(entry.shown());
-    let edges = order.range(order.partition_point(|edge| *edge.to < *node)..order.len());
-    Ok(edges
-        .take_while(|edge| *edge.to == *node)
-        .map(|edge| (edge.from.clone(), f64::from_bits(edge.weight_bits)))
-        .collect())
+    Ok(index::incoming(entry.shown(), node))
 }
 
 fn neighbours_reply(neighbours: Vec<(Blob, f64)>) -> Reply {

@@ -1,9 +1,10 @@
 //! Walking a collection a page at a time.
 //!
-//! The cursor is the hash of the next member. So it needs no state, works at any replica, and a member that is there
-//! throughout is returned whatever is added or removed meanwhile.
+//! A member that is there throughout is returned whatever is added or removed meanwhile, and whichever replicas are asked.
 
-use cellmesh_crdt::{Blob, Closing, Key, Unit};
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Closing, Key, Unit};
 use cellmesh_resp::{Reply, format_double};
 
 use crate::arguments::{Args, integer, keyword, value_of};
@@ -25,14 +26,14 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let size = index::count_up_to(entry.shown(), kind, ONE_PAGE_MEMBERS_MAX + 1);
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
-    let mut describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
+    let describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
     if size > ONE_PAGE_MEMBERS_MAX {
-        let members;
-        (members, next_cursor) = page(entry, kind, cursor, options.count);
-        members.iter().for_each(|member| entry.unit(&kind.unit_name(member)).into_iter().for_each(&mut describe));
+        next_cursor = page(entry, kind, cursor, options.count, describe);
     } else if kind == Kind::Ranked {
-        for item in index::by_score(entry.shown()).range(0..size).filter(|item| options.matches(&item.member)) {
-            found.push(item.member.clone().into());
+        for item in
+            index::by_score(entry.shown()).range(0..size).into_iter().filter(|item| options.matches(&item.member))
+        {
+            found.push(item.member.into());
             found.extend(options.has_values.then(|| number(item.score)));
         }
     } else {
@@ -46,18 +47,20 @@ fn number(float: f64) -> Reply {
     Reply::bulk(format_double(float))
 }
 
-fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize) -> (Vec<Blob>, u64) {
-    let order = index::by_hash(entry.shown(), kind);
-    let (mut page, mut last_hash) = (Vec::with_capacity(DEFAULT_COUNT), cursor);
-    for item in order.range(order.partition_point(|item| item.hash < cursor)..order.len()) {
-        // Members with one hash stay on one page, because no cursor lies between them.
-        if page.len() >= count && item.hash != last_hash {
-            return (page, item.hash);
+/// Visits this many units, and returns the next cursor.
+fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize, mut visit: impl FnMut(&Unit)) -> u64 {
+    let (from, mut left, mut next) = (index::resume(entry.shown(), kind, cursor), count, None);
+    entry.scan(&from, &mut |unit| {
+        let is_member = Kind::of(unit) == Some(kind);
+        if !is_member || left == 0 {
+            next = is_member.then(|| unit.name.clone());
+            return ControlFlow::Break(());
         }
-        page.push(item.member.clone());
-        last_hash = item.hash;
-    }
-    (page, 0)
+        left -= 1;
+        visit(unit);
+        ControlFlow::Continue(())
+    });
+    next.map_or(0, |name| index::of(entry.shown()).cursors.get_or_insert_default().open(name))
 }
 
 struct Options<'a> {

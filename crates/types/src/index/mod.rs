@@ -1,10 +1,13 @@
-//! What is derived from a key's units and kept beside them in memory: counts, orders and sums.
+//! What is derived from a key's units: counts, orders and sums. None of it is replicated.
 //!
-//! Each index is built when a command first needs it, and then follows every change, local or merged. None is
-//! stored or replicated.
+//! A large key has its counts, ranks and reverse edges [`stored`]. Any other index is built in memory when a command
+//! first needs it, and then follows every change, local or merged.
 
+mod cursors;
 mod orders;
 mod rank_tree;
+mod ranking;
+mod stored;
 mod writers;
 
 use std::any::Any;
@@ -12,14 +15,18 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Closings, Key, Memo, Unit};
 
-pub(crate) use self::orders::{Hashed, Incoming, Scored};
-use self::orders::{Order, Placing};
+use self::cursors::Cursors;
+pub(crate) use self::cursors::resume;
+pub(crate) use self::orders::Scored;
+use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
+pub(crate) use self::ranking::{Border, Ranking};
+pub use self::stored::derive;
 pub(crate) use self::writers::Writers;
 use crate::expiry::Survivors;
 use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
-use crate::number::Amount;
-use crate::value;
+use crate::number::{self, Amount};
+use crate::{json, value};
 
 /// How many removed numbers may be stepped over in search of a member before it pays to keep a count.
 const SKIPPED_UNITS_MAX: usize = 32;
@@ -35,6 +42,9 @@ pub(crate) struct Indexes {
     by_hash: Option<Box<Order<Hashed>>>,
     by_target: Option<Box<Order<Incoming>>>,
     writers: Option<Box<Writers>>,
+    /// Whether the closings give some unit another worth than the stored index does, if that has been looked into.
+    has_misjudged_unit: Option<bool>,
+    pub(crate) cursors: Option<Box<Cursors>>,
     /// The name of a unit that the deadlines covered when last asked.
     pub(crate) covered_unit: Option<Blob>,
     /// When the key ends though it has no deadline, if that has been worked out.
@@ -43,6 +53,8 @@ pub(crate) struct Indexes {
     pub(crate) survivors: Option<Box<Survivors>>,
     /// The unit name and value of the counter with many runs that was used last.
     pub(crate) counter: Option<Box<(Blob, Amount)>>,
+    /// The lengths of a document's much edited arrays, and the like.
+    pub(crate) document: Option<Box<json::Counts>>,
     /// How many random members have been drawn, so that draws within one millisecond differ.
     pub(crate) draws: u64,
 }
@@ -53,7 +65,7 @@ pub(crate) fn of(key: &mut dyn Key) -> &mut Indexes {
     let memo: &mut dyn Any = &mut **key.memo().get_or_insert_with(|| Box::new(Indexes::default()));
     let indexes: &mut Indexes = memo.downcast_mut().expect("only this module sets a key's memo");
     if indexes.closings != closings {
-        *indexes = Indexes { closings, ..Indexes::default() };
+        *indexes = Indexes { closings, cursors: indexes.cursors.take(), ..Indexes::default() };
     }
     indexes
 }
@@ -68,7 +80,7 @@ pub(crate) fn tags(key: &mut dyn Key) -> Tags {
     if let Some(tags) = existing(key).and_then(|indexes| indexes.tags) {
         return tags;
     }
-    let tags = Tags::read(key);
+    let tags = key.index().map(|index| stored::tags(index)).unwrap_or_else(|| Tags::read(key));
     if tags.has_collection() {
         of(key).tags = Some(tags);
     }
@@ -80,16 +92,22 @@ pub(crate) fn count(key: &mut dyn Key, kind: Kind) -> usize {
     if !tags(key).has(kind) {
         return 0;
     }
-    of(key).count(kind).unwrap_or_else(|| {
+    key.ensure_index();
+    known_count(key, kind).unwrap_or_else(|| {
         let (closings, mut count) = (key.closings(), 0);
         for_each_unit(key, &[kind.tag()], |unit| count += usize::from(value::is_visible(unit, &closings)));
         *of(key).counts[kind.ordinal()].insert(count)
     })
 }
 
+/// How many members of this type show, if that is known without reading them.
+pub(crate) fn known_count(key: &mut dyn Key, kind: Kind) -> Option<usize> {
+    stored::trusted(key).map(|index| stored::count(index, kind)).or_else(|| existing(key)?.count(kind))
+}
+
 /// How many members of this type show, up to a limit. Unlike [`count`], it need not read a large collection.
 pub(crate) fn count_up_to(key: &mut dyn Key, kind: Kind, limit: usize) -> usize {
-    if let Some(count) = existing(key).and_then(|indexes| indexes.count(kind)) {
+    if let Some(count) = known_count(key, kind) {
         return count.min(limit);
     }
     let (closings, mut found, mut skipped) = (key.closings(), 0, 0);
@@ -101,18 +119,48 @@ pub(crate) fn count_up_to(key: &mut dyn Key, kind: Kind, limit: usize) -> usize 
 }
 
 /// A ranked list in order of rank.
-pub(crate) fn by_score(key: &mut dyn Key) -> &RankTree<Scored> {
-    order(key, Kind::Ranked, |indexes| &mut indexes.by_score)
+pub(crate) fn by_score(key: &mut dyn Key) -> Ranking<'_> {
+    key.ensure_index();
+    match stored::trusted(key).is_some() {
+        true => Ranking::Stored(key),
+        false => Ranking::InMemory(order(key, Kind::Ranked, |indexes| &mut indexes.by_score)),
+    }
 }
 
-/// A collection's members in the order that scans follow.
+/// A collection's members in an order that gives each a number.
 pub(crate) fn by_hash(key: &mut dyn Key, kind: Kind) -> &RankTree<Hashed> {
     order(key, kind, |indexes| &mut indexes.by_hash)
 }
 
-/// A graph's edges by the node that they lead to.
-pub(crate) fn by_target(key: &mut dyn Key) -> &RankTree<Incoming> {
-    order(key, Kind::Graph, |indexes| &mut indexes.by_target)
+/// The nodes that lead to this one, with the weights, in byte order.
+pub(crate) fn incoming(key: &mut dyn Key, node: &[u8]) -> Vec<(Blob, f64)> {
+    key.ensure_index();
+    if let Some(index) = key.index() {
+        return stored::incoming(index, node);
+    }
+    let order = order(key, Kind::Graph, |indexes| &mut indexes.by_target);
+    let edges = order.range(order.partition_point(|edge| *edge.to < *node)..order.len());
+    let edges = edges.take_while(|edge| *edge.to == *node);
+    edges.map(|edge| (edge.from.clone(), f64::from_bits(edge.weight_bits))).collect()
+}
+
+/// Visits the units that hold parts of numbers.
+pub(crate) fn for_each_numbered(key: &mut dyn Key, tags: Tags, mut visit: impl FnMut(&Unit)) {
+    /// One lookup costs about as much as stepping over this many members.
+    const STEPS_PER_LOOKUP: usize = 16;
+    let kinds = || tags.kinds().filter(|kind| kind.has_numbers());
+    let units = key.index().map(|index| kinds().map(|kind| index.tally(kind.tag().into())).sum::<usize>());
+    let few = units.filter(|units| *units > 0).and_then(|units| stored::numbered(key, units / STEPS_PER_LOOKUP));
+    if let Some(names) = few {
+        return names.iter().for_each(|name| key.unit(name).into_iter().for_each(&mut visit));
+    }
+    for kind in kinds() {
+        for_each_unit(key, &[kind.tag()], |unit| {
+            if !number::number_parts(unit).is_empty() {
+                visit(unit);
+            }
+        });
+    }
 }
 
 pub(crate) fn writers(key: &mut dyn Key) -> &Writers {
@@ -134,7 +182,7 @@ fn order<T: Placing>(
 
 impl Indexes {
     /// How many members of this type show, if they have been counted.
-    pub(crate) fn count(&self, kind: Kind) -> Option<usize> {
+    fn count(&self, kind: Kind) -> Option<usize> {
         let in_order = || self.by_hash.as_ref().filter(|order| order.kind == kind).map(|order| order.tree.len());
         self.counts[kind.ordinal()].or_else(in_order)
     }
@@ -148,6 +196,7 @@ impl Indexes {
 impl Memo for Indexes {
     fn before_change(&mut self, unit: &Unit) {
         self.survivors = None;
+        self.document.take_if(|_| Kind::of(unit) == Some(Kind::Document));
         self.counter.take_if(|counter| counter.0 == unit.name);
         self.count_with(unit).into_iter().for_each(|count| *count -= 1);
         self.by_score.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
@@ -159,6 +208,7 @@ impl Memo for Indexes {
         // A write made here keeps that time, but a merge or a removal may not.
         let versions = || unit.parts.iter().flat_map(|part| &part.versions);
         self.own_end_ms.take_if(|_| !versions().any(|version| version.dot.is_pending()));
+        self.has_misjudged_unit.iter_mut().for_each(|found| *found |= stored::is_misjudged(unit, &self.closings));
         self.tags.iter_mut().for_each(|tags| tags.add(&unit.name));
         self.count_with(unit).into_iter().for_each(|count| *count += 1);
         self.by_score.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
@@ -173,6 +223,8 @@ impl Memo for Indexes {
             + self.by_hash.as_ref().map_or(0, |order| order.memory_bytes())
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
+            + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
+            + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
             + self.survivors.as_ref().map_or(0, |survivors| survivors.key.units().len() * size_of::<Unit>())
     }
 }

@@ -89,7 +89,7 @@ impl PartialEq for Scored {
 
 impl Eq for Scored {}
 
-/// A member by its hash. The hash serves as a cursor that needs no state and means the same at every cell.
+/// A member by its hash, which is quicker to compare than its name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Hashed {
     pub(crate) hash: u64,

@@ -18,7 +18,7 @@ use crate::failure::{Failure, Outcome};
 pub fn append(entry: &mut Entry, args: Args) -> Outcome {
     let (path, values) = (parse_path(args[0])?, parse_values(&args[1..])?);
     write_each(entry, &path, Shape::Array, |array, edits| {
-        let (length, last) = array.elements().fold((0, None), |(length, _), element| (length + 1, Some(element)));
+        let (length, last) = (array.length(), array.element(-1));
         edits.insert(array, [last.as_ref(), None], &values)?;
         Ok(Reply::count(length + values.len()))
     })
@@ -28,13 +28,15 @@ pub fn append(entry: &mut Entry, args: Args) -> Outcome {
 pub fn insert(entry: &mut Entry, args: Args) -> Outcome {
     let (path, index, values) = (parse_path(args[0])?, integer(args[1])?, parse_values(&args[2..])?);
     write_each(entry, &path, Shape::Array, |array, edits| {
-        let elements = array.children();
-        if index.unsigned_abs() > elements.len() as u64 {
+        let length = array.length();
+        if index.unsigned_abs() > length as u64 {
             return Err(Failure::new("ERR index out of bounds"));
         }
-        let (before, after) = elements.split_at(clamp_index(index, elements.len()));
-        edits.insert(array, [before.last(), after.first()], &values)?;
-        Ok(Reply::count(elements.len() + values.len()))
+        let at = clamp_index(index, length) as i64;
+        let [before, after] =
+            [at - 1, at].map(|index| (0..length as i64).contains(&index).then(|| array.element(index))?);
+        edits.insert(array, [before.as_ref(), after.as_ref()], &values)?;
+        Ok(Reply::count(length + values.len()))
     })
 }
 
@@ -51,8 +53,8 @@ pub fn pop(entry: &mut Entry, args: Args) -> Outcome {
         _ => return Err(Failure::SYNTAX),
     };
     write_each(entry, &parse_path(path)?, Shape::Array, |array, edits| {
-        let elements = array.children();
-        let popped = elements.get(clamp_index(index, elements.len())).or(elements.last());
+        let length = array.length();
+        let popped = array.element(clamp_index(index, length).min(length.saturating_sub(1)) as i64);
         Ok(popped.inspect(|element| edits.remove(element)).map_or(Reply::Null, |element| Reply::bulk(element.json())))
     })
 }
@@ -71,7 +73,7 @@ pub fn trim(entry: &mut Entry, args: Args) -> Outcome {
 
 /// `JSON.ARRLEN key [path]`
 pub fn length(entry: &mut Entry, args: Args) -> Outcome {
-    read_each(entry, optional_path(args)?, Shape::Array, |array| Reply::count(array.elements().count()))
+    read_each(entry, optional_path(args)?, Shape::Array, |array| Reply::count(array.length()))
 }
 
 /// `JSON.ARRINDEX key path json [start [stop]]`. The stop is not searched, and 0 stands for the end.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{Closing, Unit, Version};
 
 use super::node::Node;
-use super::place::{Place, Step};
-use super::stored::{Value, spots};
+use super::place::{Place, Step, place_of};
+use super::stored::{Document, Spot, Value};
 use crate::number::{self, Number};
 use crate::{Conflict, Kind};
 
@@ -18,17 +18,19 @@ struct Shown {
 
 /// The values that lost. If the key shows another type, all have.
 pub fn conflicts(unit: &Unit, is_shown: bool, closings: &[Closing]) -> Vec<Conflict> {
-    let spots = spots(unit, closings);
+    let document = Document::new(unit, closings);
     let mut shown = BTreeMap::new();
-    if let Some(root) = Node::root(&spots).filter(|_| is_shown) {
+    if let Some(root) = Node::root(&document).filter(|_| is_shown) {
         note_shown(&root, "$".to_owned(), &mut shown);
     }
     let mut lost: Vec<(&[u8], &Version, String)> = Vec::new();
-    for spot in &spots {
-        let winner = Value::winner(spot.values()).filter(|_| shown.contains_key(spot.place));
+    for mut parts in document.whole().parts.chunk_by(|left, right| place_of(left) == place_of(right)) {
+        let place = place_of(&parts[0]);
+        let spot = Spot::take(&mut parts, place);
+        let winner = Value::winner(spot.values()).filter(|_| shown.contains_key(place));
         for version in spot.values() {
             let loser = Value::decode(version).filter(|value| winner.is_none_or(|winner| winner.text != value.text));
-            lost.extend(loser.map(|value| (spot.place, version, String::from_utf8_lossy(value.text).into_owned())));
+            lost.extend(loser.map(|value| (place, version, String::from_utf8_lossy(value.text).into_owned())));
         }
     }
     for place in number::places(unit) {

@@ -3,20 +3,26 @@
 use cellmesh_crdt::{Blob, Key};
 
 use super::canonical::{Canonical, DEPTH_MAX};
+use super::counts::Counts;
 use super::node::Node;
-use super::place::{Opening, Place, Step, parts_under};
+use super::place::{Opening, Place, Step};
 use super::stored::{Role, Value};
 use super::text::Shape;
 use super::{BYTES_MAX, UNIT};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::number::{self, Amount};
+use crate::payload::parts_under;
 
 /// Planned writes, each with its place.
 #[derive(Default)]
 pub struct Edits {
     planned: Vec<(Place, Edit)>,
     text_bytes: usize,
+    /// Each object that gains a member, with the member's order.
+    new_members: Vec<(Place, u64)>,
+    /// Each array once for every element that it loses.
+    shortened: Vec<Place>,
 }
 
 enum Edit {
@@ -45,6 +51,7 @@ impl Edits {
     /// Gives an object a member that it does not have.
     pub fn add_member(&mut self, object: &Node<'_>, key: &[u8], order: u64, value: &Canonical) -> Outcome<()> {
         let text = self.admit(object.depth + 1, value)?;
+        self.new_members.push((object.place.clone(), order));
         self.planned.push((Step::Field(key).from(&object.place), Edit::Assign { order, text }));
         Ok(())
     }
@@ -71,6 +78,7 @@ impl Edits {
             Some(Step::Added { .. }) | None => Vec::new(),
         };
         self.planned.push((node.place.clone(), Edit::Remove { hidden_names }));
+        self.shortened.extend(node.step().filter(|step| step.key().is_none()).map(|_| node.parent_place().into()));
         if node.is_parent_implied {
             self.planned.push((Place::from_slice(node.parent_place()), Edit::Mark(Role::Kept)));
         }
@@ -78,12 +86,12 @@ impl Edits {
 
     /// Brings a number to `result` by an increment, which adds up with concurrent ones.
     pub fn increment_to(&mut self, number: &Node<'_>, result: &Canonical) -> Outcome<()> {
-        let are_increments_set_aside = number.sum.is_none() && number.own.is_some_and(|own| own.increments.is_some());
+        let are_increments_set_aside = number.sum.is_none() && number.increments().is_some();
         let ends = number.amount().zip(Amount::parse(&result.text)).filter(|_| !are_increments_set_aside);
         let Some((start, end)) = ends else { return self.assign(number, result) };
         self.planned.push((number.place.clone(), Edit::Increment(&end - &start)));
         let becomes_float = Shape::of(number.text) == Shape::Integer && Shape::of(&result.text) == Shape::Float;
-        if becomes_float && !number.own.is_some_and(|own| own.is_float) {
+        if becomes_float && !number.own.is_float {
             self.planned.push((number.place.clone(), Edit::Mark(Role::Float)));
         }
         Ok(())
@@ -101,9 +109,18 @@ impl Edits {
     }
 
     /// Makes the writes: inner places first, so that an outer write replaces what is under it.
-    pub fn apply(mut self, entry: &mut Entry) {
+    pub fn apply(mut self, entry: &mut Entry, counts: &mut Counts) {
+        self.shortened.iter().for_each(|array| counts.change(array, |length| length - 1));
+        for (object, order) in &self.new_members {
+            counts.change(object, |next| next.max(order.saturating_add(1)));
+        }
         self.planned.sort_by(|left, right| right.0.cmp(&left.0));
         for (place, edit) in self.planned {
+            match &edit {
+                Edit::Assign { .. } | Edit::Remove { .. } => counts.forget(&place),
+                Edit::Insert { texts, .. } => counts.change(&place, |length| length + texts.len() as u64),
+                Edit::Increment(_) | Edit::Mark(_) => {}
+            }
             match edit {
                 Edit::Assign { order, text } => assign(entry, &place, order, &text),
                 Edit::Remove { hidden_names } => {
@@ -141,8 +158,11 @@ fn clear(entry: &mut Entry, place: &[u8], spared: &[&[u8]]) {
     let Some(unit) = entry.unit(UNIT) else { return };
     let parts = parts_under(&unit.parts, place).iter().filter(|part| !number::is_number_part(part));
     let names: Vec<Blob> = parts.map(|part| &part.name).filter(|name| !spared.contains(&&name[..])).cloned().collect();
+    let has_numbers = !number::parts_under(number::number_parts(unit), place).is_empty();
     for name in names.iter().rev() {
         entry.remove(UNIT, name);
     }
-    number::reset(entry, UNIT, |number| number.starts_with(place));
+    if has_numbers {
+        number::reset(entry, UNIT, |number| number.starts_with(place));
+    }
 }

@@ -6,6 +6,7 @@
 mod arrays;
 mod canonical;
 mod conflicts;
+mod counts;
 mod edit;
 mod node;
 mod path;
@@ -23,6 +24,8 @@ mod write;
 use cellmesh_crdt::{Blob, Closing, Part, Unit};
 
 pub(crate) use self::conflicts::conflicts;
+pub(crate) use self::counts::Counts;
+use self::stored::Document;
 use crate::Kind;
 use crate::arguments::{self, Args};
 use crate::command::{Command, KeyLayout};
@@ -62,7 +65,7 @@ pub(crate) const COMMANDS: &[Command] = &[
 
 /// Whether a read would show anything of the document.
 pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
-    unit.find(&stored::Role::Assigned.at(&[])).is_ok() || node::Node::root(&stored::spots(unit, closings)).is_some()
+    unit.find(&stored::Role::Assigned.at(&[])).is_ok() || node::Node::root(&Document::new(unit, closings)).is_some()
 }
 
 /// Whether the part's versions are concurrent values, of which the latest shows.
@@ -78,7 +81,7 @@ pub(crate) fn text_bytes(part: &Part) -> usize {
 
 /// The whole document as JSON, unless it shows nothing.
 pub(crate) fn text_of(unit: &Unit, closings: &[Closing]) -> Option<Blob> {
-    node::Node::root(&stored::spots(unit, closings)).map(|root| Blob::new(&root.json()))
+    node::Node::root(&Document::new(unit, closings)).map(|root| Blob::new(&root.json()))
 }
 
 /// Replaces the whole document by text in the stored spelling.

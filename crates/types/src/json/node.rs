@@ -2,18 +2,22 @@
 
 use std::borrow::Cow;
 
-use cellmesh_crdt::Version;
+use cellmesh_crdt::{Part, Version};
 
 use super::canonical::{DEPTH_MAX, spell};
+use super::counts;
 use super::place::{Name, Place, Step};
-use super::stored::{Spot, Value};
+use super::stored::{Document, Region, Spot, Value, step_towards};
 use super::text::{self, Shape};
 use crate::number::Amount;
 
 const EMPTY_OBJECT: &[u8] = b"{}";
 
+/// An element's step, what its array's text has for it, and its plain parts.
+type Slot<'a> = (Step<'a>, Option<&'a [u8]>, &'a [Part]);
+
 /// One value that a document shows.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Node<'a> {
     pub place: Place,
     /// Where the last step starts in `place`.
@@ -37,15 +41,15 @@ pub struct Node<'a> {
     /// The texts further up that would show something here, were it not for an edit or a later text.
     pub covered: &'a [Version],
     /// The edits at this place.
-    pub own: Option<&'a Spot<'a>>,
-    /// The edits under it.
-    below: &'a [Spot<'a>],
+    pub own: Spot<'a>,
+    /// The edits under it, and the increments at it too.
+    below: Region<'a>,
 }
 
 impl<'a> Node<'a> {
     /// The whole document, unless it shows nothing.
-    pub fn root(spots: &'a [Spot<'a>]) -> Option<Self> {
-        Self::resolve(None, Place::new(), None, spots)
+    pub fn root(document: &'a Document<'a>) -> Option<Self> {
+        Self::resolve(None, Place::new(), None, document.whole())
     }
 
     /// Decides what shows at a place, given what the parent's text has there and the edits at and under it.
@@ -53,12 +57,9 @@ impl<'a> Node<'a> {
         parent: Option<&Self>,
         place: Place,
         inherited: Option<&'a [u8]>,
-        edits: &'a [Spot<'a>],
+        mut below: Region<'a>,
     ) -> Option<Self> {
-        let (own, below) = match edits.split_first() {
-            Some((first, rest)) if first.place.len() == place.len() => (Some(first), rest),
-            _ => (None, edits),
-        };
+        let own = Spot::take(&mut below.parts, &place);
         let sources = parent.map_or(&[][..], |parent| parent.sources);
         let mut node = Self {
             place,
@@ -75,37 +76,40 @@ impl<'a> Node<'a> {
             own,
             below,
         };
-        let mut text = inherited.filter(|_| !own.is_some_and(|own| own.hides(node.origin)));
+        let mut text = inherited.filter(|_| !own.hides(node.origin));
         // Only a write to the array can make an element, so an edit never brings back one that was removed.
         let is_element = matches!(node.step(), Some(Step::Original { .. } | Step::Added { .. }));
-        if is_element && text.is_none() && own.is_none_or(|own| own.added.is_empty()) || node.depth > DEPTH_MAX {
+        if is_element && text.is_none() && own.added.is_empty() || node.depth > DEPTH_MAX {
             return None;
         }
-        if let Some(versions) = own.map(Spot::values)
-            && let Some(value) = Value::winner(versions)
-        {
-            (text, node.order, node.origin, node.sources) = (Some(value.text), value.order, value.name, versions);
+        if let Some(value) = Value::winner(own.values()) {
+            (text, node.order, node.origin, node.sources) = (Some(value.text), value.order, value.name, own.values());
         }
-        node.is_implied = text.is_none() && (own.is_some_and(|own| own.is_kept) || node.has_edited_child());
+        node.is_implied = text.is_none() && (own.is_kept || node.has_edited_child());
         if !node.is_implied {
             // Increments that outlive their number count from zero.
             node.text = text.unwrap_or(b"0");
-            node.sum = own.filter(|own| own.increments.is_some()).and_then(|own| node.spell_sum(own.is_float));
+            node.sum = node.increments().and_then(|increments| node.spell_sum(&increments));
         }
         (text.is_some() || node.is_implied || node.sum.is_some()).then_some(node)
+    }
+
+    /// The sum of the increments at its place, if it is a number and has any.
+    pub fn increments(&self) -> Option<Amount> {
+        (!self.below.is_empty() && Shape::of(self.text).is_number()).then(|| self.below.increments(&self.place))?
     }
 
     /// Its exact value, if it is a number.
     pub fn amount(&self) -> Option<Amount> {
         let start = Shape::of(self.text).is_number().then(|| Amount::parse(self.text))??;
-        Some(self.own.and_then(|own| own.increments.as_ref()).map(|increments| &start + increments).unwrap_or(start))
+        Some(self.increments().map(|increments| &start + &increments).unwrap_or(start))
     }
 
-    /// The text of its exact value, unless it is no number or lies beyond every float.
-    fn spell_sum(&self, is_float: bool) -> Option<Vec<u8>> {
-        let sum = self.amount()?;
+    /// The text of its exact value, unless that lies beyond every float.
+    fn spell_sum(&self, increments: &Amount) -> Option<Vec<u8>> {
+        let sum = &Amount::parse(self.text)? + increments;
         match sum.to_i128() {
-            Some(whole) if !is_float && Shape::of(self.text) == Shape::Integer => Some(spell(&whole)),
+            Some(whole) if !self.own.is_float && Shape::of(self.text) == Shape::Integer => Some(spell(&whole)),
             _ => Some(sum.to_f64()).filter(|float| float.is_finite()).map(|float| spell(&float)),
         }
     }
@@ -139,15 +143,33 @@ impl<'a> Node<'a> {
         self.step()?.key()
     }
 
-    /// Whether any edit lies at or under it.
+    /// Whether a value or an increment may have been written at or under it.
     pub fn is_edited(&self) -> bool {
-        self.own.is_some() || !self.below.is_empty()
+        !self.own.values().is_empty() || !self.below.is_empty()
     }
 
     /// The order that puts a new member after all that it has now.
     pub fn next_order(&self) -> u64 {
-        let firsts = self.edited_steps().filter_map(|(_, edits)| Value::winner(edits.first()?.assigned));
-        firsts.map(|value| value.order).max().unwrap_or(0).saturating_add(1)
+        self.counted(|| {
+            let assigned = |(step, mut parts): (Step, _)| Spot::take(&mut parts, &step.from(&self.place)).assigned;
+            let orders = self.edited_steps().map(assigned).filter_map(Value::winner).map(|value| value.order);
+            orders.max().unwrap_or(0).saturating_add(1)
+        })
+    }
+
+    /// The number of its elements.
+    pub fn length(&self) -> usize {
+        if self.shape() == Shape::Array { self.counted(|| self.slots().count() as u64) as usize } else { 0 }
+    }
+
+    fn counted(&self, count: impl FnOnce() -> u64) -> u64 {
+        if self.below.parts.len() < counts::EDITS_MIN {
+            return count();
+        }
+        let counts = &self.below.document.counts;
+        let found = counts.borrow().get(&self.place).unwrap_or_else(count);
+        counts.borrow_mut().keep(&self.place, found);
+        found
     }
 
     /// The member with this key, if it is an object that has one.
@@ -159,9 +181,12 @@ impl<'a> Node<'a> {
 
     /// The element at this index, which counts from the end if it is negative.
     pub fn element(&self, index: i64) -> Option<Self> {
-        let mut elements = self.elements();
-        let index = if index < 0 { index + i64::try_from(self.elements().count()).ok()? } else { index };
-        elements.nth(usize::try_from(index).ok()?)
+        let index = if index < 0 { index + i64::try_from(self.length()).ok()? } else { index };
+        let index = usize::try_from(index).ok()?;
+        let is_near_the_end = self.below.parts.len() >= counts::EDITS_MIN && index > self.length() / 2;
+        let from_the_end = is_near_the_end.then(|| self.appended().nth(self.length().checked_sub(index + 1)?));
+        let (step, text, parts) = from_the_end.flatten().or_else(|| self.slots().nth(index))?;
+        self.child(step, text, parts)
     }
 
     /// Its members or elements, in order.
@@ -174,6 +199,27 @@ impl<'a> Node<'a> {
 
     /// Its elements, in order, if it is an array.
     pub fn elements(&self) -> impl Iterator<Item = Self> {
+        self.slots().filter_map(|(step, text, parts)| self.child(step, text, parts))
+    }
+
+    /// The elements that were added after all of its text's, last first.
+    fn appended(&self) -> impl Iterator<Item = Slot<'a>> {
+        let mut rest = self.below.parts;
+        let steps = std::iter::from_fn(move || {
+            let (step, place) = step_towards(&rest.last()?.name, self.place.len())?;
+            let count = rest.iter().rev().take_while(|part| (*part.name).starts_with(place)).count();
+            step.is_appended().then_some((step, rest.split_off(rest.len() - count..)?))
+        });
+        steps.filter_map(|(step, parts)| self.added(step, parts))
+    }
+
+    fn added(&self, step: Step<'a>, parts: &'a [Part]) -> Option<Slot<'a>> {
+        let (_, place) = step_towards(&parts.first()?.name, self.place.len())?;
+        (!Spot::take(&mut &*parts, place).added.is_empty()).then_some((step, None, parts))
+    }
+
+    /// Its elements, in order and not yet worked out.
+    fn slots(&self) -> impl Iterator<Item = Slot<'a>> {
         let array = if self.shape() == Shape::Array { self.text } else { &[] };
         let mut originals = (0..).zip(text::elements(array)).peekable();
         let mut edited = self.edited_steps().take_while(move |_| !array.is_empty()).peekable();
@@ -188,13 +234,14 @@ impl<'a> Node<'a> {
                     _ => true,
                 });
                 let child = match added {
-                    Some((step @ Step::Added { .. }, edits)) => self.child(step, None, edits),
+                    Some((step @ Step::Added { .. }, edits)) => self.added(step, edits),
                     Some(_) => None,
                     None => {
                         let (index, text) = originals.next()?;
                         let step = Step::Original { index, origin: self.origin };
                         let edits = edited.next_if(|(edited, _)| *edited == step).map_or(&[][..], |(_, edits)| edits);
-                        self.child(step, Some(text), edits)
+                        let shows = edits.is_empty() || self.child(step, Some(text), edits).is_some();
+                        shows.then_some((step, Some(text), edits))
                     }
                 };
                 if child.is_some() {
@@ -238,7 +285,7 @@ impl<'a> Node<'a> {
 
     /// Its JSON.
     pub fn json(&self) -> Cow<'_, [u8]> {
-        if self.below.is_empty() {
+        if self.below.is_empty() || !self.shape().is_container() {
             return Cow::Borrowed(self.own_text());
         }
         let mut out = Vec::new();
@@ -246,28 +293,19 @@ impl<'a> Node<'a> {
         Cow::Owned(out)
     }
 
-    fn child(&self, step: Step<'_>, inherited: Option<&'a [u8]>, edits: &'a [Spot<'a>]) -> Option<Self> {
-        Self::resolve(Some(self), step.from(&self.place), inherited, edits)
+    fn child(&self, step: Step<'_>, inherited: Option<&'a [u8]>, parts: &'a [Part]) -> Option<Self> {
+        let place = step.from(&self.place);
+        let edits = self.below.with_parts(parts, &place);
+        Self::resolve(Some(self), place, inherited, edits)
     }
 
     fn looked_up(&self, step: Step<'_>, inherited: Option<&'a [u8]>) -> Option<Self> {
         let place = step.from(&self.place);
-        let rest = &self.below[self.below.partition_point(|spot| spot.place < &*place)..];
-        let edits = &rest[..rest.partition_point(|spot| spot.place.starts_with(&place))];
+        let edits = self.below.under(&place);
         Self::resolve(Some(self), place, inherited, edits)
     }
 
-    /// Each step under which there are edits, with those edits, in order.
-    fn edited_steps(&self) -> impl Iterator<Item = (Step<'a>, &'a [Spot<'a>])> + use<'a> {
-        let (mut rest, start) = (self.below, self.place.len());
-        std::iter::from_fn(move || {
-            let first = rest.first()?.place;
-            let mut after = first.get(start..)?;
-            let step = Step::take(&mut after)?;
-            let place = &first[..first.len() - after.len()];
-            let edits;
-            (edits, rest) = rest.split_at(rest.iter().take_while(|spot| spot.place.starts_with(place)).count());
-            Some((step, edits))
-        })
+    fn edited_steps(&self) -> impl Iterator<Item = (Step<'a>, &'a [Part])> + use<'a> {
+        self.below.steps(&self.place)
     }
 }

@@ -68,6 +68,11 @@ impl<'a> Step<'a> {
         if let Self::Field(key) = self { Some(key) } else { None }
     }
 
+    /// Whether it leads to an element that was added after all original ones.
+    pub fn is_appended(self) -> bool {
+        matches!(self, Self::Added { gap: LAST_GAP, .. })
+    }
+
     /// The place that this step leads to.
     pub fn from(self, parent: &[u8]) -> Place {
         let pieces: [&[u8]; 4] = match self {
@@ -93,12 +98,6 @@ pub fn extended(bytes: &[u8], tail: &[u8]) -> Place {
     let mut name = Place::from_slice(bytes);
     name.extend_from_slice(tail);
     name
-}
-
-/// Those of the sorted parts whose names start with the prefix.
-pub fn parts_under<'a>(parts: &'a [Part], prefix: &[u8]) -> &'a [Part] {
-    let rest = &parts[parts.partition_point(|part| &*part.name < prefix)..];
-    &rest[..rest.partition_point(|part| part.name.starts_with(prefix))]
 }
 
 /// A spot between two neighbours in an array, where any number of new elements fit in the order of their names.

@@ -1,11 +1,15 @@
 //! The parts that a document's unit holds, and their payloads.
 
-use cellmesh_crdt::{Blob, Closing, NAME_BYTES, Unit, Version};
-use itertools::{EitherOrBoth, Itertools};
+use std::cell::RefCell;
 
-use super::place::{END, Name, Place, extended, place_of};
+use cellmesh_crdt::{Blob, Closing, NAME_BYTES, Part, Unit, Version};
+use itertools::Itertools;
+
+use super::counts::Counts;
+use super::place::{END, Name, Place, Step, extended};
 use super::text::Shape;
-use crate::number::{self, Amount};
+use crate::number::{self, Amount, Item};
+use crate::payload::parts_under;
 use crate::value;
 
 /// What a part says of its place. Increments are kept by [`crate::number`].
@@ -59,19 +63,36 @@ impl<'a> Value<'a> {
     }
 }
 
-/// All that a unit holds for one place.
-#[derive(Debug, Default)]
+/// The plain parts that a unit holds for one place.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Spot<'a> {
-    pub place: &'a [u8],
     pub assigned: &'a [Version],
     pub added: &'a [Version],
     absent: &'a [Version],
     pub is_kept: bool,
     pub is_float: bool,
-    pub increments: Option<Amount>,
 }
 
 impl<'a> Spot<'a> {
+    /// Takes a place's own parts off the front of those at and under it.
+    pub fn take(parts: &mut &'a [Part], place: &[u8]) -> Self {
+        let mut spot = Self::default();
+        while let [part, rest @ ..] = *parts
+            && let Some(&[END, role]) = part.name.get(place.len()..)
+        {
+            match role {
+                _ if role == Role::Assigned as u8 => spot.assigned = &part.versions,
+                _ if role == Role::Added as u8 => spot.added = &part.versions,
+                _ if role == Role::Absent as u8 => spot.absent = &part.versions,
+                _ if role == Role::Kept as u8 => spot.is_kept = true,
+                _ if role == Role::Float as u8 => spot.is_float = true,
+                _ => {}
+            }
+            *parts = rest;
+        }
+        spot
+    }
+
     /// The concurrent values that were written here.
     pub fn values(&self) -> &'a [Version] {
         if self.assigned.is_empty() { self.added } else { self.assigned }
@@ -83,35 +104,73 @@ impl<'a> Spot<'a> {
     }
 }
 
-/// The places that the unit says anything of, in order: a place comes just before those under it.
-pub fn spots<'a>(unit: &'a Unit, closings: &[Closing]) -> Vec<Spot<'a>> {
-    let mut spots: Vec<Spot<'a>> = Vec::with_capacity(unit.parts.len());
-    for part in &unit.parts {
-        let place = place_of(part);
-        let &[END, role] = &part.name[place.len()..] else { continue };
-        let mut spot = spots.pop_if(|last| last.place == place).unwrap_or_else(|| Spot { place, ..Spot::default() });
-        match role {
-            _ if role == Role::Assigned as u8 => spot.assigned = &part.versions,
-            _ if role == Role::Added as u8 => spot.added = &part.versions,
-            _ if role == Role::Absent as u8 => spot.absent = &part.versions,
-            _ if role == Role::Kept as u8 => spot.is_kept = true,
-            _ if role == Role::Float as u8 => spot.is_float = true,
-            _ => {}
-        }
-        spots.push(spot);
+/// A document's unit, with what reading it takes.
+pub struct Document<'a> {
+    unit: &'a Unit,
+    closings: &'a [Closing],
+    pub counts: RefCell<Counts>,
+}
+
+impl<'a> Document<'a> {
+    pub fn new(unit: &'a Unit, closings: &'a [Closing]) -> Self {
+        Self { unit, closings, counts: RefCell::default() }
     }
-    let mut sums = number::places(unit)
-        .into_iter()
-        .filter_map(|place| Some((place, number::sum(unit, place, closings)?)))
-        .peekable();
-    if sums.peek().is_none() {
-        return spots;
+
+    pub fn whole(&self) -> Region<'_> {
+        let numbers = number::number_parts(self.unit);
+        Region { document: self, parts: &self.unit.parts[..self.unit.parts.len() - numbers.len()], numbers }
     }
-    let pairs = spots.into_iter().merge_join_by(sums, |spot, (place, _)| spot.place.cmp(place));
-    let merged = pairs.map(|pair| match pair {
-        EitherOrBoth::Left(spot) => spot,
-        EitherOrBoth::Right((place, sum)) => Spot { place, increments: Some(sum), ..Spot::default() },
-        EitherOrBoth::Both(spot, (_, sum)) => Spot { increments: Some(sum), ..spot },
-    });
-    merged.collect()
+}
+
+/// The parts at and under one place. Nothing is decoded until it is asked for, so edits elsewhere cost a command nothing.
+#[derive(Clone, Copy)]
+pub struct Region<'a> {
+    pub document: &'a Document<'a>,
+    pub parts: &'a [Part],
+    /// The parts of numbers. A few may belong to a place further up, whose ids happen to look like steps.
+    numbers: &'a [Part],
+}
+
+impl<'a> Region<'a> {
+    pub fn is_empty(&self) -> bool {
+        self.parts.is_empty() && self.numbers.is_empty()
+    }
+
+    /// The region of a place in this one.
+    pub fn under(self, place: &[u8]) -> Self {
+        self.with_parts(parts_under(self.parts, place), place)
+    }
+
+    /// The same, given its plain parts.
+    pub fn with_parts(self, parts: &'a [Part], place: &[u8]) -> Self {
+        Self { parts, numbers: number::parts_under(self.numbers, place), ..self }
+    }
+
+    pub fn increments(&self, place: &[u8]) -> Option<Amount> {
+        self.numbers.first().and_then(|_| number::sum(self.document.unit, place, self.document.closings))
+    }
+
+    /// Each step from its place under which there are edits, with their plain parts, in order.
+    ///
+    /// The place's own parts must have been taken.
+    pub fn steps(&self, place: &[u8]) -> impl Iterator<Item = (Step<'a>, &'a [Part])> + use<'a> {
+        let (mut rest, start) = (self.parts, place.len());
+        let plain = std::iter::from_fn(move || {
+            let (step, place) = step_towards(&rest.first()?.name, start)?;
+            let parts;
+            (parts, rest) = rest.split_at(rest.iter().take_while(|part| (*part.name).starts_with(place)).count());
+            Some((place, step, parts))
+        });
+        let numbers = Item::all(self.numbers).filter(|item| item.place.starts_with(place));
+        let numbers = numbers.filter_map(|item| step_towards(item.place, start)).map(|(step, to)| (to, step, &[][..]));
+        let numbers = numbers.sorted_by_key(|(place, ..)| *place).dedup_by(|left, right| left.0 == right.0);
+        let steps = plain.merge_join_by(numbers, |plain, number| plain.0.cmp(number.0)).map(|pair| pair.into_left());
+        steps.map(|(_, step, parts)| (step, parts))
+    }
+}
+
+/// The step that a name takes from its first bytes, and the place that this leads to.
+pub fn step_towards(name: &[u8], start: usize) -> Option<(Step<'_>, &[u8])> {
+    let mut after = name.get(start..)?;
+    Some((Step::take(&mut after)?, &name[..name.len() - after.len()]))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::Key;
+use cellmesh_crdt::{Key, Unit};
 use cellmesh_resp::Reply;
 
 use super::UNIT;
@@ -11,20 +11,25 @@ use super::edit::Edits;
 use super::node::Node;
 use super::path::{Path, Segment};
 use super::select::{TooBroad, select};
-use super::stored::spots;
+use super::stored::Document;
 use super::text::Shape;
-use crate::Kind;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
+use crate::{Kind, index};
 
 /// Runs `plan` on the document's root, if it has one, and then makes the planned writes unless it failed.
 pub fn with_root<T>(entry: &mut Entry, plan: impl FnOnce(Option<Node<'_>>, &mut Edits) -> Outcome<T>) -> Outcome<T> {
     entry.expect(Kind::Document)?;
-    let closings = entry.closings();
-    let spots = entry.unit(UNIT).map(|unit| spots(unit, &closings)).unwrap_or_default();
-    let mut edits = Edits::default();
-    let answer = plan(Node::root(&spots), &mut edits)?;
-    edits.apply(entry);
+    let (closings, no_unit, mut edits) = (entry.closings(), Unit::default(), Edits::default());
+    let kept = index::existing(entry.shown()).and_then(|indexes| indexes.document.take());
+    let document = Document::new(entry.unit(UNIT).unwrap_or(&no_unit), &closings);
+    document.counts.replace(kept.map(|counts| *counts).unwrap_or_default());
+    let answer = plan(Node::root(&document), &mut edits)?;
+    let mut counts = document.counts.take();
+    edits.apply(entry, &mut counts);
+    if counts.len() > 0 {
+        index::of(entry.shown()).document = Some(Box::new(counts));
+    }
     Ok(answer)
 }
 

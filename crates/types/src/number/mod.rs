@@ -15,7 +15,7 @@ mod write;
 
 pub(crate) use amount::Amount;
 pub(crate) use long_double::LongDouble;
-pub(crate) use parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, places};
+pub(crate) use parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, parts_under, places};
 pub(crate) use read::{Number, sum};
 pub(crate) use write::{expire, has_unmarked_run, increment, mark, reset, strongest_version};
 

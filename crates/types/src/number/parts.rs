@@ -69,9 +69,7 @@ impl<'a> Item<'a> {
 
     /// The items of one number whose ids start with `id_prefix`.
     pub(crate) fn at(unit: &'a Unit, place: &[u8], id_prefix: &[u8]) -> impl Iterator<Item = Self> + use<'a> {
-        let prefix = payload::join(&[&[NUMBER_PREFIX], place, id_prefix]);
-        let rest = &unit.parts[unit.find(&prefix).unwrap_or_else(|index| index)..];
-        let parts = &rest[..rest.partition_point(|part| (*part.name).starts_with(&prefix))];
+        let parts = parts_under(&unit.parts, &payload::join(&[place, id_prefix]));
         let place_bytes = place.len();
         Self::all(parts).filter(move |item| item.place.len() == place_bytes)
     }
@@ -101,6 +99,14 @@ pub(crate) fn is_number_part(part: &Part) -> bool {
 /// The parts of all the unit's numbers.
 pub(crate) fn number_parts(unit: &Unit) -> &[Part] {
     &unit.parts[unit.parts.partition_point(|part| !is_number_part(part))..]
+}
+
+/// Those of the sorted parts that belong to numbers at or under a place, and perhaps a few of one further up.
+pub(crate) fn parts_under<'a>(parts: &'a [Part], place: &[u8]) -> &'a [Part] {
+    if parts.is_empty() {
+        return parts;
+    }
+    payload::parts_under(parts, &payload::join(&[&[NUMBER_PREFIX], place]))
 }
 
 /// The places at which the unit has any part of a number.

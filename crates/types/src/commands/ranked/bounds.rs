@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::arguments::{self, integer};
 use crate::failure::{Failure, Outcome};
-use crate::index::{RankTree, Scored};
+use crate::index::{Border, Ranking};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum By {
@@ -19,14 +19,6 @@ pub(super) enum Stretch<'a> {
     Between(Border<'a>, Border<'a>),
 }
 
-/// A place between two members.
-pub(super) enum Border<'a> {
-    Start,
-    End,
-    Score { score: f64, is_after: bool },
-    Bytes { bytes: &'a [u8], is_after: bool },
-}
-
 impl<'a> Stretch<'a> {
     pub(super) fn parse(by: By, low: &'a [u8], high: &'a [u8]) -> Outcome<Self> {
         Ok(match by {
@@ -37,11 +29,11 @@ impl<'a> Stretch<'a> {
     }
 
     /// The ranks, counted from the lowest score. `is_reversed` says where [`Self::Ranks`] count from.
-    pub(super) fn ranks(&self, order: &RankTree<Scored>, is_reversed: bool) -> Range<usize> {
+    pub(super) fn ranks(&self, order: &mut Ranking, is_reversed: bool) -> Range<usize> {
         let (start, end) = match self {
-            Self::Between(low, high) => (low.rank(order), high.rank(order)),
+            Self::Between(low, high) => (order.rank(low), order.rank(high)),
             Self::Ranks(first, last) => {
-                let size = order.len() as i64;
+                let size = order.size() as i64;
                 let offset = |index: i64| if index < 0 { index + size } else { index };
                 let (start, end) = (offset(*first).clamp(0, size), offset(*last).clamp(-1, size - 1) + 1);
                 let (start, end) = if is_reversed { (size - end, size - start) } else { (start, end) };
@@ -68,15 +60,5 @@ impl<'a> Border<'a> {
             [b'(', bytes @ ..] => Ok(Self::Bytes { bytes, is_after: !is_high }),
             _ => Err(Failure::new("ERR min or max not valid string range item")),
         }
-    }
-
-    /// How many members lie before it.
-    fn rank(&self, order: &RankTree<Scored>) -> usize {
-        order.partition_point(|item| match *self {
-            Self::Start => false,
-            Self::End => true,
-            Self::Score { score, is_after } => item.score < score || (is_after && item.score == score),
-            Self::Bytes { bytes, is_after } => *item.member < *bytes || (is_after && *item.member == *bytes),
-        })
     }
 }

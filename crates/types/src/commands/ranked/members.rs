@@ -7,7 +7,7 @@ use crate::command::Command;
 use crate::commands::{members, sampling, scans};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::index::{self, Scored};
+use crate::index::{self, Border, Scored};
 use crate::kind::Kind;
 use crate::number::{self, Amount, WHOLE_UNIT};
 use crate::value;
@@ -122,8 +122,8 @@ fn rank(entry: &mut Entry, args: Args, command: &str, is_reversed: bool) -> Outc
     let Reply::Double(score) = score(entry, args[0])? else {
         return Ok(if has_score { Reply::NullArray } else { Reply::Null });
     };
-    let (order, wanted) = (index::by_score(entry.shown()), Scored { score, member: args[0].into() });
-    let before = order.partition_point(|item| *item < wanted);
-    let rank = Reply::count(if is_reversed { order.len() - 1 - before } else { before });
+    let (mut order, wanted) = (index::by_score(entry.shown()), Scored { score, member: args[0].into() });
+    let before = order.rank(&Border::Member(&wanted));
+    let rank = Reply::count(if is_reversed { order.size() - 1 - before } else { before });
     Ok(if has_score { Reply::Array(vec![rank, Reply::Double(score)]) } else { rank })
 }

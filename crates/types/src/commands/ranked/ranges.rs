@@ -79,7 +79,7 @@ impl<'a> Query<'a> {
 
     fn ranks(&self, entry: &mut Entry) -> Outcome<Range<usize>> {
         entry.expect(Kind::Ranked)?;
-        let all = self.stretch.ranks(index::by_score(entry.shown()), self.is_reversed);
+        let all = self.stretch.ranks(&mut index::by_score(entry.shown()), self.is_reversed);
         let skipped = self.skipped.min(all.len());
         let taken = self.limit.min(all.len() - skipped);
         let start = if self.is_reversed { all.end - skipped - taken } else { all.start + skipped };
@@ -88,8 +88,7 @@ impl<'a> Query<'a> {
 
     fn read(&self, entry: &mut Entry) -> Outcome<Vec<Scored>> {
         let ranks = self.ranks(entry)?;
-        let mut items = Vec::with_capacity(ranks.len());
-        items.extend(index::by_score(entry.shown()).range(ranks).cloned());
+        let mut items = index::by_score(entry.shown()).range(ranks);
         if self.is_reversed {
             items.reverse();
         }

@@ -1,5 +1,8 @@
 //! Replies on one cell, as RedisJSON documents them.
 
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
 use super::check;
 use crate::testing::{cells, show};
 
@@ -205,4 +208,41 @@ fn members_that_come_and_go_leave_nothing() {
         );
     }
     assert_eq!(cell.units("d")[0].parts.len(), 1);
+}
+
+#[test]
+fn a_much_edited_array_keeps_its_length_and_order_through_edits_and_merges() {
+    let [mut here, mut there] = cells();
+    here.run(r#"JSON.SET d $ {"log":[0,1,2]}"#);
+    let (mut model, mut random) = (vec![0, 1, 2], StdRng::seed_from_u64(1));
+    for number in 3..3_000 {
+        let index = random.random_range(0..=model.len());
+        match random.random_range(0..100) {
+            0..40 => {
+                model.push(number);
+                assert_eq!(here.run(&format!("JSON.ARRAPPEND d .log {number}")), model.len().to_string());
+            }
+            40..55 => {
+                model.insert(index, number);
+                assert_eq!(here.run(&format!("JSON.ARRINSERT d .log {index} {number}")), model.len().to_string());
+            }
+            55..85 if index < model.len() => {
+                assert_eq!(here.run(&format!("JSON.ARRPOP d .log {index}")), model.remove(index).to_string());
+            }
+            85..99 => {
+                there.hear(&here);
+                there.run(&format!("JSON.ARRAPPEND d .log {number}"));
+                here.hear(&there);
+                model.push(number);
+            }
+            99 => {
+                here.run("JSON.SET d $.log [0,1,2]");
+                model = vec![0, 1, 2];
+            }
+            _ => {}
+        }
+        assert_eq!(here.run("JSON.GET d $.log[-1]"), format!("{:?}", &model[model.len().saturating_sub(1)..]));
+        assert_eq!(here.run("JSON.ARRLEN d .log"), model.len().to_string());
+    }
+    assert_eq!(here.run("JSON.GET d .log"), format!("{model:?}").replace(' ', ""));
 }
