@@ -94,7 +94,7 @@ def cluster(count: int, memory: str, has_ship: bool = False) -> Iterator[list[Ce
         subprocess.check_output([PROGRAM, "provision", file, "--out", folder])
         cells = []
         for index, (name, port) in enumerate(zip(names, ports, strict=True)):
-            cells.append(Cell(Path(folder, name), port, CPUS[index * CORES :][:CORES], memory))
+            cells.append(Cell(Path(folder, name), port, CPUS[index * CORES :][:CORES] or CPUS[:CORES], memory))
             stack.callback(cells[-1].kill)
         for cell in cells:
             cell.wait_until_serving()
@@ -103,7 +103,7 @@ def cluster(count: int, memory: str, has_ship: bool = False) -> Iterator[list[Ce
 
 def load(cells: list[Cell], *options: object) -> list[str]:
     addresses = [word for cell in cells for word in ("--address", f"127.0.0.1:{cell.port}")]
-    return pinned(CPUS[len(cells) * CORES :], PROGRAM, "bench", "--json", *addresses, *options)
+    return pinned(CPUS[len(cells) * CORES :] or CPUS, PROGRAM, "bench", "--json", *addresses, *options)
 
 
 def send_all(cell: Cell, commands: Iterator[bytes]) -> None:
@@ -116,13 +116,15 @@ def send_all(cell: Cell, commands: Iterator[bytes]) -> None:
 
 
 def memory(options: argparse.Namespace) -> None:
-    for budget in ["256MiB", "1GiB"]:
+    cases = [("set", "4KiB", 1), ("hset", "256B", 1), ("sadd", "256B", 1), ("mix", "256B", 1), ("mix", "256B", 3)]
+    for budget in options.budgets:
         peaks = []
-        for test, size in [("set", "4KiB"), ("hset", "256B"), ("sadd", "256B"), ("mix", "256B")]:
-            with cluster(1, budget) as cells:
+        for test, size, count in cases:
+            with cluster(count, budget) as cells:
                 sizes = ["--pipeline", 16, "--value-size", size, "--duration", f"{options.seconds or 15}s"]
-                subprocess.check_output(load(cells, "--tests", test, *sizes))
-                peaks.append(f"{test} {cells[0].memory_mib('VmHWM')}")
+                [measured] = json.loads(subprocess.check_output(load(cells, "--tests", test, *sizes)))["tests"]
+                peak = max(cell.memory_mib("VmHWM") for cell in cells)
+                peaks.append(f"{test} on {count}: {peak} at {measured['requests_per_second'] / 1000:.0f}k")
         print(f"peak MiB with --memory {budget}:", ", ".join(peaks))
 
 
@@ -176,6 +178,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="+", choices=cases)
     parser.add_argument("--gib", type=int, default=10, help="how much data `restart` and `large` store")
     parser.add_argument("--seconds", type=int, help="how long `memory` and `large` run each load")
+    parser.add_argument("--budgets", nargs="+", default=["64MiB", "128MiB", "256MiB", "1GiB"], help="for `memory`")
     options = parser.parse_args()
     for case in options.cases:
         cases[case](options)

@@ -25,17 +25,19 @@ const TIDY_PERIOD: Duration = Duration::from_secs(5);
 /// Room in the blocking pool for the map, Raft's file and a fetch, while links take the rest.
 const SPARE_BLOCKING_THREADS: usize = 3;
 
-const MEMORY_MIN: ByteSize = ByteSize::mib(16);
+const MEMORY_MIN: ByteSize = ByteSize::mib(64);
+/// Each busy thread has partly used pages of every size, so a small budget bears few.
+const MEMORY_PER_THREAD: ByteSize = ByteSize::mib(30);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The cell's folder, as `provision` wrote it
     #[arg(long)]
     dir: PathBuf,
-    /// Threads that serve clients and links [default: one for each core]
+    /// Threads that serve clients and links [default: one for each core, or fewer with little memory]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// What caches and buffers may take in all, such as 512MiB
+    /// What the cell may take in all, such as 512MiB
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory)]
     memory: ByteSize,
     /// What to log: error, warn, info or debug, or a list such as info,cellmesh_net=debug
@@ -54,7 +56,7 @@ pub struct Arguments {
 
 pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
     let size: ByteSize = text.parse().map_err(|_| "give a size such as 512MiB or 8GiB")?;
-    if size < MEMORY_MIN { Err(format!("a cell needs at least {MEMORY_MIN}")) } else { Ok(size) }
+    if size < MEMORY_MIN { Err(format!("a busy cell cannot stay within less than {MEMORY_MIN}")) } else { Ok(size) }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -62,7 +64,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     stop_on_panic();
     raise_open_file_limit()?;
 
-    let threads = arguments.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+    let affordable =
+        (arguments.memory.as_u64().saturating_sub(MEMORY_MIN.as_u64()) / MEMORY_PER_THREAD.as_u64()).max(1);
+    let default_threads = thread::available_parallelism()?.get().min(usize::try_from(affordable)?);
+    let threads = arguments.threads.map_or(default_threads, NonZeroUsize::get);
     let options = Options {
         folder: CellFolder::new(arguments.dir),
         threads,

@@ -5,6 +5,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamilyDescriptor, DBCompressionType, DataBlockIndexType,
     LogLevel, Options, WriteBufferManager,
 };
+use rustix::process::{Resource, getrlimit};
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -35,7 +36,8 @@ impl StoreConfig {
     /// The options of the database and of its tables.
     pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
         // Memtables take their room from the block cache, which has it all while little is written.
-        let cache = Cache::new_lru_cache(self.memory_bytes);
+        // A lookup visits it once for each level, so it must take no lock.
+        let cache = Cache::new_hyper_clock_cache(self.memory_bytes, 0);
         let memtables =
             WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
         let mut database = database(self);
@@ -64,7 +66,9 @@ fn database(config: &StoreConfig) -> Options {
     options.set_allow_concurrent_memtable_write(false);
     // A flush that syncs as it goes does not stall the log's syncs with one large one at its end.
     options.set_bytes_per_sync(MIB as u64);
-    options.set_max_open_files(512);
+    // A file beyond this is opened anew for each read. A quarter of them are reached without a lock.
+    let files_max = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize / 2);
+    options.set_max_open_files((config.memory_bytes / (32 * KIB)).clamp(512, 1 << 20).min(files_max) as i32);
     // The default starts sixteen threads for each table, and aborts the process if it cannot.
     options.set_max_file_opening_threads(1);
     options.set_avoid_unnecessary_blocking_io(true);

@@ -32,7 +32,7 @@ pub struct Options {
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     pub horizon: Duration,
     /// Each cell's memory, low so that cells evict keys and history as they would with real amounts of data
-    #[arg(long, default_value = "32MiB", value_name = "SIZE")]
+    #[arg(long, default_value = "64MiB", value_name = "SIZE")]
     pub memory: String,
     /// Requests a second, over all cells, while none is held up
     #[arg(long, default_value_t = 4000, value_parser = value_parser!(u32).range(1..))]

@@ -67,14 +67,19 @@ impl Replica {
 
     /// Whether opening the key needs no disk.
     pub(crate) fn is_in_memory(&self, position: Position, key: &[u8]) -> bool {
-        let backing = &self.cache.backing;
-        let read = || -> Result<(), StorageError> {
-            let (rows, row) = (backing.readers.in_memory(), row_key::head(position, key));
-            match rows.get(Table::Items, &row)?.map(|value| backing.codec.decode_head(&value)).transpose()? {
+        let (cache, mut shard) = (&self.cache, self.cache.lock(position));
+        if shard.has(position, key) {
+            return true;
+        }
+        let (rows, row) = (cache.backing.readers.in_memory(), row_key::head(position, key));
+        let mut read = |stored| -> Result<(), StorageError> {
+            match rows.get(Table::Items, &row)?.map(|value| cache.backing.codec.decode_head(&value)).transpose()? {
                 Some(Head::Whole(decoded)) => decoded.complete(rows, &row).map(drop),
-                _ => Ok(()),
+                Some(Head::Split { .. }) => Ok(()),
+                // Finding that out is most of what a new key costs, so it is kept.
+                None => shard.open(cache, position, key, Some(stored)).map(|(entry, ledger)| ledger.account(entry)),
             }
         };
-        self.cache.lock(position).has(position, key) || read().is_ok()
+        read(cache.stored_epoch()).is_ok()
     }
 }

@@ -117,7 +117,7 @@ async fn a_batch_that_takes_minutes_is_not_cut_off() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_catch_up_that_is_cut_again_and_again_under_writes_never_starts_over() -> Result<()> {
     const CUT_EVERY_BYTES: u64 = 1_500_000;
-    let serve_arguments = vec!["--threads=2".to_owned(), "--memory=16MiB".to_owned()];
+    let serve_arguments = vec!["--threads=2".to_owned(), "--memory=64MiB".to_owned()];
     let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 1) }).await?;
     cluster.relay.isolate("field-1", Cut::Reset);
     let crates = Crates { count: 6000, size_bytes: 2000 };

@@ -2,6 +2,7 @@
 
 mod bell;
 mod chore;
+mod memory;
 mod steps;
 
 use std::path::Path;
@@ -18,9 +19,6 @@ use tokio::sync::watch;
 
 use self::chore::Chore;
 use self::steps::{Bells, Rare};
-
-/// What a busy cell takes whatever its caches hold: its code, and its threads' stacks, heaps and buffers.
-const FIXED_MEMORY_BYTES: u64 = 128 << 20;
 
 type SyncListener = Box<dyn Fn() + Send + Sync>;
 
@@ -45,11 +43,12 @@ impl Storage {
     /// Opens the data folder, replays its log, and starts the threads. It blocks until the replica is ready.
     pub fn start(folder: &Path, cell: &CellId, memory_bytes: u64, threads: usize) -> Result<Self> {
         let started = Instant::now();
-        // The last third of the rest is for connections, links and the allocator's slack.
-        let memory_bytes = usize::try_from(memory_bytes - FIXED_MEMORY_BYTES.min(memory_bytes / 2))?;
-        let config = Config::for_memory(memory_bytes / 2);
+        let memory_bytes = usize::try_from(memory_bytes)?;
+        // The last third of this is for connections, links and the allocator's slack.
+        let scalable_bytes = memory::scalable_bytes(memory_bytes);
+        let config = Config::for_memory(scalable_bytes / 2);
         let store_config = StoreConfig {
-            memory_bytes: memory_bytes / 6,
+            memory_bytes: scalable_bytes / 6,
             background_jobs: (threads / 2).clamp(2, 8),
             reader_threads_max: (threads * 8).min(64),
         };

@@ -11,11 +11,8 @@ use cellmesh_replica::{Event, Refusal};
 
 use super::Shared;
 use super::bell::Bell;
-use crate::allow_huge_pages;
+use super::memory::Governor;
 
-/// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
-const HUGE_PAGES_CACHE_BYTES: usize = 8 << 20;
-const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 << 20;
 /// The time between two publications, within which writes share their records. It grows with what a publication
 /// costs, which is mostly a record for each stretch of knowledge that a write has raised.
 const PUBLISH_GAP_MIN: Duration = Duration::from_millis(2);
@@ -125,16 +122,15 @@ impl Shared {
     }
 
     fn publish(&self) -> Option<()> {
-        let mut awaits_huge_pages = self.memory_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN;
+        let mut governor = Governor::new(self.memory_bytes);
         loop {
             self.bells.publish.wait(None)?;
             let started = Instant::now();
             self.replica.publish();
-            if awaits_huge_pages && self.replica.cache_bytes() >= HUGE_PAGES_CACHE_BYTES {
-                awaits_huge_pages = false;
-                allow_huge_pages(true);
-            }
-            std::thread::sleep((started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX));
+            let gap = (started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX);
+            let next_at = Instant::now() + gap;
+            governor.look(&self.replica);
+            std::thread::sleep(next_at.saturating_duration_since(Instant::now()));
         }
     }
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
-use cellmesh_replica::Lsn;
+use cellmesh_replica::{Loading, Lsn};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_sync::Freshness;
 use itertools::Itertools;
@@ -36,6 +36,8 @@ pub struct Home {
     deferred: VecDeque<Ask<'static>>,
     /// The keys of those that were deferred or found still waiting in this poll.
     deferred_keys: BTreeSet<Blob>,
+    /// The read from the disk that the next asks wait for, and how many of them it is for.
+    loading: (Option<Arc<Loading>>, usize),
     logins: BTreeMap<u16, Option<Arc<User>>>,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
@@ -97,6 +99,7 @@ impl Home {
             asks,
             deferred,
             deferred_keys,
+            loading: (None, 0),
             logins,
             refused_epochs,
             reported,
@@ -124,12 +127,16 @@ impl Home {
         let expected_bytes = self.asks.len().min(config.answers_per_message_max) * self.answer_bytes * 9 / 8;
         let message = wire::start_answers(expected_bytes.min(config.output_bytes_max * 9 / 8));
         let mut batch = Batch { message, ..Batch::default() };
+        let is_disk_bound = !self.asks.is_empty() && self.service.executor.replica.is_disk_bound();
         self.deferred_keys.clear();
+        self.loading.1 += self.deferred.len();
         self.deferred.drain(..).rev().for_each(|ask| self.asks.push_front(ask));
         while self.outgoing_bytes < config.output_bytes_max * 4
             && self.deferred.len() < DEFERRED_MAX
+            && !(is_disk_bound && self.awaits_disk(waker))
             && let Some(ask) = self.asks.pop_front()
         {
+            self.loading.1 = self.loading.1.saturating_sub(1);
             if batch.message.len() >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
                 wake_at = Some(now.uptime);
             } else if self.must_defer(&ask, waker, now) {
@@ -140,6 +147,7 @@ impl Home {
             }
             if wake_at.is_some() {
                 self.asks.push_front(ask);
+                self.loading.1 += 1;
                 break;
             }
         }
@@ -177,6 +185,17 @@ impl Home {
     fn overdue_at(&self) -> Option<Duration> {
         let synced = self.service.executor.replica.synced();
         self.outgoing.iter().find(|outgoing| outgoing.lsn > synced).map(|outgoing| outgoing.overdue_at)
+    }
+
+    /// Has the keys of the next asks read together, so that the thread goes on with its other clients meanwhile.
+    fn awaits_disk(&mut self, waker: &Waker) -> bool {
+        if self.loading.1 == 0 {
+            let next = self.asks.iter().take(self.service.config.answers_per_message_max);
+            let keys = |ask: &Ask| if let Ask::Run { work, .. } = ask { work.keys() } else { Vec::new() };
+            self.loading =
+                (self.service.executor.replica.load(next.clone().flat_map(keys).collect(), waker), next.len());
+        }
+        self.loading.0.as_ref().is_some_and(|loading| !loading.is_done())
     }
 
     /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,

@@ -19,3 +19,23 @@ fn a_connection_that_waits_for_the_disk_holds_up_no_other_and_reads_its_pipeline
     assert_eq!(world.receive(waiting, 4), "1; 3; 5; [3 nil]");
     assert_eq!(disk.hold_reads(), 0);
 }
+
+#[test]
+fn a_home_reads_the_keys_of_forwarded_requests_together() {
+    let mut world = World::new();
+    world.run_at(FIELD, "MSET {far}a 1 {far}b 2");
+    let homes = world.homes("{far}a");
+    world.replicate(homes[0], homes[1]);
+    world.replicate(homes[1], homes[0]);
+    for home in homes {
+        world.cells[home].replica.trim_log().unwrap();
+        world.restart(home);
+        world.cells[home].disk.hold_reads();
+    }
+    let client = world.connect(FIELD);
+    world.send(client, "INCR {far}a\nGET {far}b");
+    world.pass(STEP * 10);
+    assert_eq!(world.take(client), "");
+    assert_eq!(homes.iter().map(|home| world.cells[home].disk.hold_reads()).sum::<usize>(), 2);
+    assert_eq!(world.receive(client, 2), "2; 2");
+}

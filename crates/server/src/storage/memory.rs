@@ -1,0 +1,69 @@
+//! Shares out `--memory`, and keeps the process inside it.
+//!
+//! Budgets count what is in use. The kernel also counts what the allocator has not given back, the unused parts of
+//! huge pages, and buffers that grow with the clients. So the key cache gives way by what the kernel counts.
+
+use std::time::{Duration, Instant};
+
+use cellmesh_replica::Replica;
+
+use crate::allow_huge_pages;
+
+const MIB: usize = 1 << 20;
+/// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
+const HUGE_PAGES_CACHE_BYTES: usize = 8 * MIB;
+const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 * MIB;
+const LOOK_GAP: Duration = Duration::from_millis(10);
+/// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
+const CACHE_SHARE_MIN: f64 = 0.25;
+const CACHE_SHARE_FALL: f64 = 1.0;
+const CACHE_SHARE_RISE: f64 = 0.05;
+
+/// What is left of a budget for caches, links and the allocator's slack, after code, stacks, heaps and buffers.
+pub(super) fn scalable_bytes(budget_bytes: usize) -> usize {
+    budget_bytes.saturating_sub((20 * MIB + budget_bytes / 16 * 9).min(128 * MIB))
+}
+
+pub(super) struct Governor {
+    budget_bytes: usize,
+    looked_at: Instant,
+    cache_share: f64,
+    has_huge_pages: bool,
+}
+
+fn resident_bytes() -> usize {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0) * rustix::param::page_size()
+}
+
+impl Governor {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { budget_bytes, looked_at: Instant::now(), cache_share: 1.0, has_huge_pages: false }
+    }
+
+    /// Call this often while the cell takes writes.
+    pub fn look(&mut self, replica: &Replica) {
+        let gap = self.looked_at.elapsed();
+        if gap < LOOK_GAP {
+            return;
+        }
+        // What one batch of the store may take between two looks is kept free.
+        let limit_bytes = self.budget_bytes - (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB).min(self.budget_bytes);
+        let is_over = resident_bytes() > limit_bytes && {
+            mimalloc::collect(true);
+            resident_bytes() > limit_bytes - limit_bytes / 16
+        };
+        let rate = if is_over { -CACHE_SHARE_FALL } else { CACHE_SHARE_RISE };
+        let share = (self.cache_share + rate * gap.as_secs_f64().min(0.1)).clamp(CACHE_SHARE_MIN, 1.0);
+        if std::mem::replace(&mut self.cache_share, share) != share {
+            replica.set_cache_share(share);
+        }
+        let wants_huge_pages = self.budget_bytes >= HUGE_PAGES_MEMORY_BYTES_MIN
+            && share == 1.0
+            && (self.has_huge_pages || replica.cache_bytes() >= HUGE_PAGES_CACHE_BYTES);
+        if std::mem::replace(&mut self.has_huge_pages, wants_huge_pages) != wants_huge_pages {
+            allow_huge_pages(wants_huge_pages);
+        }
+        self.looked_at = Instant::now();
+    }
+}
