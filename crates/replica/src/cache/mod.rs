@@ -41,6 +41,9 @@ const KEYS_PER_HOLD: usize = 32;
 const HOLDS_PER_USE: usize = 16;
 /// How often to try a busy shard, while holding others, before letting go of them.
 const LOCK_TRIES: usize = 200;
+/// How often a command tries a busy shard before it sleeps: some tens of microseconds, in which a pipeline's writes to
+/// a hot key end. Waking a thread takes as long again, and the key would be idle meanwhile.
+const COMMAND_LOCK_TRIES: usize = 4000;
 /// How often to let go before waiting for a busy shard with the others held.
 const LOCK_RESTARTS: usize = 16;
 
@@ -134,7 +137,11 @@ impl Cache {
 
     /// Locks one position's shard.
     pub fn lock(&self, position: Position) -> LockedShard<'_> {
-        LockedShard { cache: EvictOnDrop(self), shard: self.shards[self.index(position)].lock() }
+        let shard = &self.shards[self.index(position)];
+        LockedShard {
+            cache: EvictOnDrop(self),
+            shard: spin_for(shard, COMMAND_LOCK_TRIES).unwrap_or_else(|| shard.lock()),
+        }
     }
 
     /// Reads a key into the cache with no lock held meanwhile. A failure is left for whoever opens the key to find.
@@ -178,11 +185,7 @@ impl Cache {
         let mut held = Vec::with_capacity(self.shards.len());
         let mut restarts = 0;
         while let Some(shard) = self.shards.get(held.len()) {
-            let tries = std::iter::repeat_with(|| {
-                std::hint::spin_loop();
-                shard.try_lock()
-            });
-            match tries.take(LOCK_TRIES).flatten().next() {
+            match spin_for(shard, LOCK_TRIES) {
                 Some(guard) => held.push(guard),
                 None if restarts == LOCK_RESTARTS => held.push(shard.lock()),
                 None => {
@@ -233,6 +236,16 @@ impl Cache {
             shard.lock().unstored(positions).for_each(&mut visit);
         }
     }
+}
+
+#[inline]
+fn spin_for(shard: &Mutex<Shard>, tries: usize) -> Option<MutexGuard<'_, Shard>> {
+    (0..tries).find_map(|_| {
+        shard.try_lock().or_else(|| {
+            std::hint::spin_loop();
+            None
+        })
+    })
 }
 
 /// A locked shard. Unlocking it evicts a little, if the cache is over its budget.
