@@ -146,7 +146,9 @@ impl Outlet {
 
     /// Takes note of a batch that was packed.
     pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, path: Path, backlog: Option<Means>, now: Duration) {
-        let was_held_back = path.queued_bytes > 0 || self.bytes_per_second_max.is_some();
+        // On a fast link the last batch was queued only a moment ago, which says nothing.
+        let fresh_bytes = wire_bytes.min(path.bytes_per_second as usize / 100);
+        let was_held_back = path.queued_bytes > fresh_bytes || self.bytes_per_second_max.is_some();
         self.level.note_batch(wire_bytes, was_held_back, backlog, now);
         const KEPT: f64 = 0.8;
         self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + wire_bytes as f64);
