@@ -172,9 +172,9 @@ def p99_ms(port: int) -> dict[str, float]:
 
 
 def merge_beside_clients(arguments: argparse.Namespace) -> dict[str, Any]:
-    """Six ships return at 50 Mbit/s each. The clients' keys stay at the depot, and nothing polls it."""
+    """Six ships return at once. The clients' keys stay at the depot, and nothing polls it."""
     ships, make = [f"ship-{index}" for index in range(6)], documents(arguments.count or 50_000, DOCUMENT_BYTES)
-    holds, limit = {ship: [f"{{{ship}}}"] for ship in ships}, 'sync_limit = "6250kB"'
+    holds, limit = {ship: [f"{{{ship}}}"] for ship in ships}, f'sync_limit = "{arguments.link_mbit * 125}kB"'
 
     def cargo(ship: str) -> Iterator[Item]:
         return ((b"{%b}%b" % (ship.encode(), key), value) for key, value in make())
@@ -188,7 +188,7 @@ def merge_beside_clients(arguments: argparse.Namespace) -> dict[str, Any]:
         wait_until("the depot to serve", lambda: cluster.connect("depot").set("ready", 1))
         calm = p99_ms(cluster.ports["depot"])
         for ship in ships:
-            cluster.start(ship)
+            cluster.start(ship, LAUNCHERS["ship"])
         time.sleep(1)
         merging = p99_ms(cluster.ports["depot"])
         outlasted_the_load = not status(cluster.connect("depot"))["caught_up"]
@@ -284,6 +284,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, help="how many keys, writes a second, or field cells in the hot case")
     parser.add_argument("--memory", default="1GiB", help="for each cell")
     parser.add_argument("--varied-bytes", type=int, default=DOCUMENT_BYTES, help="less makes documents compress more")
+    parser.add_argument("--link-mbit", type=int, default=50, help="each ship's rate in the clients case")
     parser.add_argument("--alone", action="store_true", help="leave out Valkey and CouchDB")
     arguments = parser.parse_args()
     print(json.dumps(cases[arguments.case](arguments)))
