@@ -51,6 +51,11 @@ impl NiceThreads {
         Some(pool.clone())
     }
 
+    /// Counts time in which jobs could not even be asked for, since others had all the turns.
+    pub fn note_waiting(&self, time: Duration) {
+        self.recent.lock().1 += time;
+    }
+
     fn time(&self, asked_at: Instant, job: &mut dyn FnMut()) {
         let processor_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let before = processor_time();
@@ -75,7 +80,7 @@ impl Background for NiceThreads {
 
     fn has_spare_time(&self) -> bool {
         let (ran, took) = *self.recent.lock();
-        took <= 2 * ran
+        2 * took <= 3 * ran
     }
 }
 

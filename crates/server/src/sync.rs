@@ -29,6 +29,7 @@ struct Shared {
     tier: Tier,
     core_pace: Pace,
     budget: Arc<Budget>,
+    background: Arc<NiceThreads>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
     /// Sending and receiving have their own, since a receiver often holds its turn while it waits for the disk.
     backlog_turns: [Semaphore; 2],
@@ -65,16 +66,15 @@ impl Syncer {
         let (tier, turns) = (network.identity().tier, (options.threads / 2).max(2));
         // A sending turn may have two jobs. A field cell has few links, however many cores its machine has.
         let background_threads = options.threads.clamp(2, if tier == Tier::Core { 3 * turns } else { 4 });
+        let background = NiceThreads::new(background_threads);
         let shared = Arc::new(Shared {
             storage,
             clock,
             runtime: Handle::current(),
             tier,
             core_pace: Pace::among_core_cells(core_cells),
-            budget: Budget::with_background(
-                (options.memory_bytes / MEMORY_DIVISOR) as usize,
-                NiceThreads::new(background_threads),
-            ),
+            budget: Budget::with_background((options.memory_bytes / MEMORY_DIVISOR) as usize, background.clone()),
+            background,
             backlog_turns: [(); 2].map(|()| Semaphore::new(turns)),
             state: RwLock::default(),
             changed: watch::Sender::default(),
@@ -229,7 +229,11 @@ impl Shared {
     async fn run(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
         let (mut published, mut step) = (self.storage.watch_published(), Step::default());
         while connection.socket.is_open() {
+            let asked_at = Instant::now();
             let turn = if step.backlog { self.backlog_turns[half as usize].acquire().await.ok() } else { None };
+            if turn.is_some() && half == Half::Send {
+                self.background.note_waiting(asked_at.elapsed());
+            }
             published.mark_unchanged();
             // Most polls of a calm link do less than it takes to wake another thread.
             let polled = match self.poll(&connection, half, Effort::Light).transpose() {

@@ -11,7 +11,7 @@ use zstd::stream::raw::{self, Operation};
 use super::column::Column;
 use super::{Effort, Malformed};
 
-/// The stream looks back one megabyte.
+/// The stream looks back at most one megabyte.
 const WINDOW_LOG: u32 = 20;
 
 /// A batch below this size does not open a stream.
@@ -63,8 +63,8 @@ impl Compressor {
             }
             slot => {
                 let mut stream = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
-                effort.parameters().iter().try_for_each(|parameter| stream.set_parameter(*parameter))?;
                 stream.window_log(WINDOW_LOG)?;
+                effort.parameters().iter().try_for_each(|parameter| stream.set_parameter(*parameter))?;
                 (Packing::Opening, &mut slot.insert((effort, stream)).1)
             }
         };

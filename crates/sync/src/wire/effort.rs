@@ -3,7 +3,9 @@
 //! zstd's own levels above 3 take short matches, which cost more than they save among ids and numbers, and tables for a
 //! far longer window than a link has. `journal/compression.md` compares them with these.
 
-use zstd::zstd_safe::CParameter::{self, ChainLog, CompressionLevel, HashLog, MinMatch, SearchLog, Strategy};
+use zstd::zstd_safe::CParameter::{
+    self, ChainLog, CompressionLevel, HashLog, MinMatch, SearchLog, Strategy, WindowLog,
+};
 use zstd::zstd_safe::Strategy::{ZSTD_btopt, ZSTD_greedy, ZSTD_lazy2};
 
 /// From the fastest to the tightest.
@@ -29,8 +31,9 @@ impl From<i32> for Effort {
 impl Effort {
     pub(super) fn parameters(self) -> &'static [CParameter] {
         match self {
-            Self::Lightest => &[CompressionLevel(-30)],
-            Self::Light => &[CompressionLevel(1)],
+            // Their small tables find little further back, and many links' short windows stay in the processor's cache.
+            Self::Lightest => &[CompressionLevel(-30), WindowLog(17)],
+            Self::Light => &[CompressionLevel(1), WindowLog(18)],
             Self::Usual => &[],
             Self::Firm => &[Strategy(ZSTD_greedy), MinMatch(6), SearchLog(6), HashLog(17)],
             Self::Strong => &[Strategy(ZSTD_lazy2), MinMatch(6), SearchLog(6), HashLog(18)],
