@@ -28,9 +28,11 @@ impl Map {
             Change::Once { token, change } => self.once(*token, change)?,
             Change::Split { slot, at } => self.split(*slot, *at)?,
             Change::Move { slot, from, to } => {
-                let start = self.move_home(*slot, from, to)?;
+                let start = self.change_homes(*slot, Some(from), Some(to))?;
                 self.slot_mut(start).moved_by_hand = self.version;
             }
+            Change::Widen(slot, to) => drop(self.change_homes(*slot, None, Some(to))?),
+            Change::Narrow(slot, from) => drop(self.change_homes(*slot, Some(from), None)?),
             Change::Rebalance(step) => self.rebalance(step)?,
             Change::Filled(cell) => {
                 self.known_cell(cell)?;
@@ -87,7 +89,7 @@ impl Map {
     /// Makes one of the balancer's changes, whose moves do not count as an operator's.
     pub(crate) fn take_step(&mut self, change: &Change) -> Result<(), Refusal> {
         match change {
-            Change::Move { slot, from, to } => self.move_home(*slot, from, to).map(drop),
+            Change::Move { slot, from, to } => self.change_homes(*slot, Some(from), Some(to)).map(drop),
             change => self.edit(change),
         }
     }

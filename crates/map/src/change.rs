@@ -91,6 +91,10 @@ pub enum Change {
     /// A keeper takes steps in its ranges' collection rounds. Each claim has the range's
     /// [`list_version`](crate::Range::list_version).
     Collect(CellId, Vec<(Claim, RoundStep)>),
+    /// Gives a slot one home more.
+    Widen(SlotId, CellId),
+    /// Takes a home from a slot that has more than the usual copies.
+    Narrow(SlotId, CellId),
 }
 
 /// Why the map stays as it was.

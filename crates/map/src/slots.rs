@@ -27,20 +27,30 @@ impl Map {
         Ok(())
     }
 
-    /// Returns the slot's first position.
-    pub(crate) fn move_home(&mut self, id: SlotId, from: &CellId, to: &CellId) -> Result<Position, Refusal> {
+    /// Replaces, adds or removes a home. Returns the slot's first position.
+    pub(crate) fn change_homes(
+        &mut self,
+        id: SlotId,
+        from: Option<&CellId>,
+        to: Option<&CellId>,
+    ) -> Result<Position, Refusal> {
         let slot = self.known_slot(id)?;
-        self.known_cell(from)?;
-        if !self.cell_of_tier(to, Tier::Core)?.takes_slots() {
+        from.map(|from| self.known_cell(from)).transpose()?;
+        if let Some(to) = to
+            && !self.cell_of_tier(to, Tier::Core)?.takes_slots()
+        {
             return Err(Refusal::Drained(to.clone()));
         }
-        if !slot.homes.contains(from) {
+        if let Some(from) = from.filter(|from| !slot.homes.contains(from)) {
             return Err(Refusal::NotAHome { cell: from.clone(), slot: id });
         }
-        if slot.homes.contains(to) {
-            return Err(Refusal::AlreadyAHome { cell: to.clone(), slot: id });
+        match to {
+            Some(to) if slot.homes.contains(to) => return Err(Refusal::AlreadyAHome { cell: to.clone(), slot: id }),
+            None if slot.homes.len() <= self.copies() => return Err(Refusal::TooFewCores(self.copies())),
+            _ => {}
         }
-        let homes = slot.homes.iter().map(|home| if home == from { to } else { home }).cloned().collect();
+        let stayers = slot.homes.iter().filter_map(|home| if Some(home) == from { to } else { Some(home) });
+        let homes = stayers.chain(to.filter(|_| from.is_none())).cloned().collect();
         let stretch = slot.stretch;
         self.set_homes(stretch, homes);
         Ok(stretch.start)

@@ -72,7 +72,7 @@ impl Limits {
         if random.random_ratio(1, 4) {
             (mesh.hot_looks_min, mesh.lost_after) = (1, Duration::from_secs(random.random_range(2..20)));
             mesh.rest_after_move = Duration::from_secs(1);
-            mesh.balance.heat_min = 1.0;
+            (mesh.balance.heat_min, mesh.balance.holders_per_home_max) = (1.0, 1);
         }
         // Old disks are exact only inside the horizon. `cellmesh-scenarios` tests what happens beyond it.
         if script.steps.iter().any(|step| matches!(step.action, Action::Restore | Action::Retire)) {

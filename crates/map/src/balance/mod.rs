@@ -3,6 +3,7 @@
 //! It judges each cell by the slots that it is *meant* to keep, and shares a slot's load evenly among its homes. So a
 //! move counts as made once it is planned, and neither a slow move nor a client that favours one cell causes another.
 
+mod crowds;
 mod heat;
 mod planner;
 mod repair;
@@ -36,6 +37,8 @@ pub struct BalanceConfig {
     pub slots_per_cell_max: usize,
     /// How many slots one cell is filled with at once.
     pub incoming_max: usize,
+    /// A tag under `excess_bytes_min` gets one home for each this many field cells that hold it.
+    pub holders_per_home_max: usize,
 }
 
 impl Default for BalanceConfig {
@@ -49,6 +52,7 @@ impl Default for BalanceConfig {
             slot_bytes_max: 16 << 30,
             slots_per_cell_max: 64,
             incoming_max: 2,
+            holders_per_home_max: 24,
         }
     }
 }
@@ -94,6 +98,8 @@ pub enum Reason {
     Large(SlotId),
     /// This slot has more copies in one zone than it must.
     Zone(SlotId),
+    /// This slot has too few homes for its holders, or more than they need.
+    Crowd(SlotId),
 }
 
 impl fmt::Display for Reason {
@@ -105,6 +111,7 @@ impl fmt::Display for Reason {
             Self::Full(cell, percent) => write!(formatter, "emptying {cell}, which had {percent}% of the mean bytes"),
             Self::Large(slot) => write!(formatter, "splitting slot {slot}, which is large"),
             Self::Zone(slot) => write!(formatter, "spreading the copies of slot {slot} over more zones"),
+            Self::Crowd(slot) => write!(formatter, "fitting the homes of slot {slot} to the field cells that hold it"),
         }
     }
 }
@@ -129,8 +136,15 @@ impl Map {
         if !self.is_balancing() || !has_majority {
             return None;
         }
-        let duties =
-            [repair::replace_lost, size::fill_new, heat::cool, repair::spread_zones, size::split_large, size::level];
+        let duties = [
+            repair::replace_lost,
+            size::fill_new,
+            heat::cool,
+            repair::spread_zones,
+            crowds::share_out,
+            size::split_large,
+            size::level,
+        ];
         let reason = duties.into_iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
         Some(Step { reason, version: self.version, changes: planner.changes })
     }

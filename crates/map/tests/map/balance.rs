@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{CellId, Position};
-use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Reason, Report, Slot, Step, Survey};
+use cellmesh_crdt::{CellId, Position, Tier};
+use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Reason, Report, Slot, Step, Stretch, Survey};
 
 use crate::{announce, core, finish_moves, formed, slot_count};
 
@@ -166,4 +166,39 @@ fn it_does_nothing_when_it_is_off() {
     announce(&mut map, &core(4), 1);
     map.apply(&Change::Balance(false)).unwrap();
     assert_eq!(Load { heat: Vec::new(), bytes: GIB }.balance(&mut map), []);
+}
+
+#[test]
+fn a_small_tag_has_homes_for_as_long_as_its_holders_need_them() {
+    let field = |index, hold: &str| CellSpec {
+        holds: vec![hold.parse().unwrap()],
+        ..CellSpec::new(&format!("f{index}"), Tier::Field)
+    };
+    let fields = (0..300).map(|index| field(index, if index < 200 { "{stock}" } else { "*" }));
+    let mut map = formed(3, (0..12).map(core).chain(fields));
+    let (tag, load) = (Stretch::from(Position::of(b"{stock}").tag_range()), Load { heat: Vec::new(), bytes: GIB });
+    let wide_slots = |map: &Map| {
+        let homes = |slot: &Slot| map.range_at(slot.stretch.start).active_homes().count();
+        map.slots().map(|slot| (slot.stretch, homes(slot))).filter(|(_, homes)| *homes != 3).collect::<Vec<_>>()
+    };
+    load.balance(&mut map);
+    assert_eq!(wide_slots(&map), [(tag, 9)]);
+
+    let mut grown = map.clone();
+    balance(&mut grown, |map| {
+        let mut survey = load.survey(map);
+        let sizes = survey.reports.values_mut().flat_map(|report| &mut report.sizes);
+        sizes.for_each(|(_, bytes)| *bytes = 3 << 30);
+        survey
+    });
+    assert_eq!(wide_slots(&grown), []);
+
+    for (released, expected) in [(0..50, vec![(tag, 9)]), (50..150, vec![(tag, 6)]), (150..200, vec![])] {
+        for index in released {
+            map.apply(&Change::Release(field(index, "*").name, tag)).unwrap();
+        }
+        finish_moves(&mut map);
+        load.balance(&mut map);
+        assert_eq!(wide_slots(&map), expected);
+    }
 }
