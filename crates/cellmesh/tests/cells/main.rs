@@ -13,6 +13,7 @@ mod merge_table;
 mod moves;
 mod operations;
 mod page;
+mod read_modes;
 mod redis_crate;
 mod releases;
 mod stolen;

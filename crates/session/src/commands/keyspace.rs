@@ -6,7 +6,7 @@ use cellmesh_mesh::View;
 use cellmesh_resp::Reply;
 
 use super::{SYNTAX, error, integer, keyword};
-use crate::connection::{Next, Port, Session};
+use crate::connection::{Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::work::{Filter, Page, Purpose, Scan, Work};
 
@@ -46,7 +46,16 @@ impl Walk {
     }
 
     /// The pages joined into one, whose `next` is the cursor.
-    pub async fn run(self, port: &Port) -> Result<Page, Failure> {
+    pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
+        let page = self.join_pages(port).await?;
+        // A backlog's keys cannot be fetched without their names.
+        if page.is_stale {
+            mode.answer_stale(&port.service).map_err(str::to_owned)?;
+        }
+        Ok(page)
+    }
+
+    async fn join_pages(self, port: &Port) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let (mut all, mut bytes) = (Page { next: Some(self.from.max(bounds.start)), ..Page::default() }, 0);
         loop {
@@ -74,7 +83,7 @@ impl Walk {
             }
             all.keys.extend(page.keys);
             (all.next, all.wanted_count) = (page.next, all.wanted_count + page.wanted_count);
-            all.seen_count += page.seen_count;
+            (all.seen_count, all.is_stale) = (all.seen_count + page.seen_count, all.is_stale || page.is_stale);
         }
     }
 }
@@ -106,28 +115,32 @@ pub(super) fn scan_page(
     is_held_only: bool,
 ) -> Result<Next, Reply> {
     let walk = Walk { is_held_only, ..Walk::parse(cursor, options, DEFAULT_COUNT)? };
-    Ok(session.task(async |port| {
-        let page = walk.run(&port).await?;
+    let mode = session.ahead.mode;
+    Ok(session.task(async move |port| {
+        let page = walk.run(&port, mode).await?;
         Ok(Reply::Array(vec![Reply::bulk(page.next.unwrap_or_default().0.to_string()), list(page.keys)]).into())
     }))
 }
 
 pub(super) fn keys(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     let walk = Walk::everything(Filter { pattern: Some(args[0].into()), ..Filter::default() }, Purpose::List);
-    Ok(session.task(async |port| Ok(list(walk.run(&port).await?.keys).into())))
+    let mode = session.ahead.mode;
+    Ok(session.task(async move |port| Ok(list(walk.run(&port, mode).await?.keys).into())))
 }
 
 pub(super) fn size(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
     let walk = Walk::everything(Filter::default(), Purpose::Count);
-    Ok(session.task(async |port| Ok(Reply::count(walk.run(&port).await?.wanted_count).into())))
+    let mode = session.ahead.mode;
+    Ok(session.task(async move |port| Ok(Reply::count(walk.run(&port, mode).await?.wanted_count).into())))
 }
 
 pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let random = Position::of(&(now.uptime.as_nanos() ^ u128::from(session.id)).to_le_bytes());
+    let mode = session.ahead.mode;
     Ok(session.task(async move |port| {
         for from in [random, Position(0)] {
             let walk = Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) };
-            if let Some(key) = walk.run(&port).await?.keys.pop() {
+            if let Some(key) = walk.run(&port, mode).await?.keys.pop() {
                 return Ok(Reply::Bulk(key).into());
             }
         }
@@ -143,5 +156,5 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
         return Err(error("NOPERM No permissions to access all keys"));
     }
     let walk = Walk::everything(Filter::default(), Purpose::Delete);
-    Ok(session.task(async |port| walk.run(&port).await.map(|_| Reply::OK.into())))
+    Ok(session.task(async |port| walk.join_pages(&port).await.map(|_| Reply::OK.into())))
 }

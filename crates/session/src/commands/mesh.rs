@@ -61,7 +61,10 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         }
         ("conflicts", [key]) => {
             check_readable(session, key)?;
-            let job = Job::read(Work::Conflicts((*key).into()), Position::of(key));
+            if let Some(next) = session.read_ahead(&[key], false, now) {
+                return Ok(next);
+            }
+            let job = Job::read(Work::Conflicts((*key).into(), session.ahead.mode), Position::of(key));
             return Ok(session.task(async |port| Ok(Reply::bulk(port.fetch::<String>(job).await?).into())));
         }
         ("scan", [cursor, options @ ..]) => return scan_page(session, cursor, options, true),
@@ -138,8 +141,9 @@ fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> 
 fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
     let mut walk = Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)?;
     walk.filter.has_conflicts = true;
-    Ok(session.task(async |port| {
-        let page = walk.run(&port).await?;
+    let mode = session.ahead.mode;
+    Ok(session.task(async move |port| {
+        let page = walk.run(&port, mode).await?;
         let keys = page.keys.iter().map(|key| String::from_utf8_lossy(key)).collect_vec();
         Ok(as_json(json!({"cursor": page.next.unwrap_or_default().0.to_string(), "keys": keys})).into())
     }))

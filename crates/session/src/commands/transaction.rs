@@ -5,7 +5,7 @@ use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::Command;
 
 use super::{error, once};
-use crate::connection::{Next, Session};
+use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job};
 use crate::work::{Script, Step, Work, encode_reply, encode_request};
 
@@ -16,9 +16,7 @@ const QUEUED: Reply = Reply::status("QUEUED");
 pub(crate) struct Transaction {
     steps: Vec<Step>,
     positions: Vec<Position>,
-    is_write: bool,
-    /// The keys, as long as it only reads.
-    read_keys: Vec<Blob>,
+    reads: Reads,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -31,8 +29,8 @@ impl Transaction {
 
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
-        self.is_write |= command.is_write;
-        self.read_keys.extend(keys.iter().filter(|_| !self.is_write).map(|&key| Blob::from(key)));
+        self.reads.is_beside_write |= command.is_write;
+        self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
 
@@ -42,8 +40,9 @@ impl Transaction {
     }
 
     pub(super) fn into_job(self, is_transaction: bool, token: Option<Blob>) -> Job {
-        let work = Work::Script(Box::new(Script { steps: self.steps, is_transaction, token }));
-        Job { work, positions: self.positions.into(), is_write: self.is_write, goal: Goal::Run }
+        let is_write = self.reads.is_beside_write;
+        let work = Work::Script(Box::new(Script { steps: self.steps, is_transaction, token, reads: self.reads }));
+        Job { work, positions: self.positions.into(), is_write, goal: Goal::Run }
     }
 }
 
@@ -65,7 +64,7 @@ pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next,
 }
 
 pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) -> Result<Next, Reply> {
-    let transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
+    let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
@@ -74,9 +73,8 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
         session.transaction = Some(transaction);
         return Ok(Next::Later);
     }
-    if !transaction.is_write
-        && let Some(next) = session.read_ahead(&Vec::from_iter(transaction.read_keys.iter().map(Blob::as_ref)), now)
-    {
+    transaction.reads.mode = session.ahead.mode;
+    if let Some(next) = session.read_ahead(&transaction.reads.names(), transaction.reads.is_beside_write, now) {
         session.transaction = matches!(next, Next::Later).then_some(transaction);
         return Ok(next);
     }

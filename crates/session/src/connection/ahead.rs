@@ -2,18 +2,21 @@
 
 use std::sync::atomic::Ordering;
 use std::task::{Poll, Waker};
+use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Reply, RequestParser};
 use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::{Next, Session};
+use crate::Service;
 use crate::work::Work;
 
 /// What a session's reads do when a backlog may hold a newer value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ReadMode {
     #[default]
     Merged,
@@ -24,17 +27,47 @@ pub(crate) enum ReadMode {
 impl ReadMode {
     /// The work for a command's request, for a replica that may have to fetch first.
     pub(super) fn work(self, command: &Command, request: Blob) -> Work {
-        if command.is_write || self == Self::Local {
-            Work::Command(request)
-        } else {
-            Work::Read(request, self == Self::Strict)
+        if command.is_write || self == Self::Local { Work::Command(request) } else { Work::Read(request, self) }
+    }
+
+    /// Counts a read that is about to be stale, or returns the error that stands in for it.
+    pub fn answer_stale(self, service: &Service) -> Result<(), &'static str> {
+        match self {
+            Self::Merged => _ = service.counts.stale_reads.fetch_add(1, Ordering::Relaxed),
+            Self::Local => (),
+            Self::Strict => {
+                return Err("TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time");
+            }
         }
+        Ok(())
     }
 }
 
-/// The reply to a `STRICT` read that would be stale.
-pub(crate) const TOO_FAR_BEHIND: &str =
-    "TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time";
+/// The keys that some work reads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Reads {
+    pub keys: Vec<Blob>,
+    pub mode: ReadMode,
+    /// Whether they share a transaction with a write, which must never wait on a link.
+    pub is_beside_write: bool,
+}
+
+impl Reads {
+    pub fn names(&self) -> Vec<&[u8]> {
+        self.keys.iter().map(Blob::as_ref).collect()
+    }
+
+    /// Fetches the keys where a backlog may hold something newer.
+    pub fn poll(&self, service: &Service, waker: &Waker, now: Now) -> Poll<Freshness> {
+        if self.mode == ReadMode::Local {
+            return Poll::Ready(Freshness::Current);
+        }
+        match service.executor.ahead.poll_current(&self.names(), waker, now) {
+            Poll::Pending if self.is_beside_write => Poll::Ready(Freshness::Stale),
+            poll => poll,
+        }
+    }
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Ahead {
@@ -45,6 +78,8 @@ pub(crate) struct Ahead {
     pub waker: Option<Waker>,
     /// Whether the last command waits for a fetch.
     pub is_waiting: bool,
+    /// Since when it has waited. Each of its keys has a limit too, but they may go out of date in turn.
+    waits_since: Option<Duration>,
     /// How many bytes of input, from the next command on, have had their fetches started.
     pub fetched_bytes: usize,
 }
@@ -52,22 +87,17 @@ pub(crate) struct Ahead {
 impl Session {
     /// Says what becomes of a read of these keys, unless it can run now.
     #[inline]
-    pub fn read_ahead(&mut self, keys: &[&[u8]], now: Now) -> Option<Next> {
+    pub fn read_ahead(&mut self, keys: &[&[u8]], is_beside_write: bool, now: Now) -> Option<Next> {
         self.ahead.is_seen |= self.ahead.mode != ReadMode::Local;
+        let since = self.ahead.waits_since.take().unwrap_or(now.uptime);
         self.ahead.waker.as_ref()?;
         match self.fetch(keys, now) {
             Poll::Ready(Freshness::Current) => None,
-            Poll::Ready(Freshness::Stale) if self.ahead.mode == ReadMode::Strict => {
-                Some(Reply::error(TOO_FAR_BEHIND).into())
-            }
-            Poll::Ready(Freshness::Stale) => {
-                self.service.counts.stale_reads.fetch_add(1, Ordering::Relaxed);
-                None
-            }
-            Poll::Pending => {
-                self.ahead.is_waiting = true;
+            Poll::Pending if !is_beside_write && now.uptime < since + self.service.executor.ahead.wait_max() => {
+                (self.ahead.is_waiting, self.ahead.waits_since) = (true, Some(since));
                 Some(Next::Later)
             }
+            _ => self.ahead.mode.answer_stale(&self.service).err().map(|error| Reply::error(error).into()),
         }
     }
 

@@ -35,7 +35,7 @@ impl Session {
         };
         let positions: SmallVec<[Position; 2]> = keys.iter().map(|key| Position::of(key)).collect();
         if !command.is_write
-            && let Some(next) = self.read_ahead(&keys, now)
+            && let Some(next) = self.read_ahead(&keys, false, now)
         {
             return next;
         }
@@ -117,7 +117,8 @@ impl Session {
 
     /// Runs a read such as `EDGE.PATH` on copies of keys that may each come from another cell.
     fn run_on_copies(&mut self, command: &'static Command, args: &[&[u8]], keys: &[&[u8]]) -> Next {
-        let jobs = keys.iter().map(|&key| Job::read(Work::Copy(key.into()), Position::of(key))).collect();
+        let jobs =
+            keys.iter().map(|&key| Job::read(Work::Copy(key.into(), self.ahead.mode), Position::of(key))).collect();
         let args: Vec<Blob> = args.iter().map(|&arg| arg.into()).collect();
         self.task(async move |port| {
             let copies: Vec<KeyCopy> = port.run_all(jobs).await.into_iter().map(Outcome::into_value).try_collect()?;

@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use ahead::{ReadMode, TOO_FAR_BEHIND};
+pub(crate) use ahead::{ReadMode, Reads};
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};

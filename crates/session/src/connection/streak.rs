@@ -4,7 +4,7 @@
 
 use cellmesh_crdt::{Key, Now, Position};
 use cellmesh_map::Stretch;
-use cellmesh_replica::{Access, Notes};
+use cellmesh_replica::Access;
 use cellmesh_resp::{Args, Reply, RequestParser};
 use cellmesh_types::Command;
 use smallvec::SmallVec;
@@ -52,11 +52,11 @@ impl Session {
         let key = calls.get(1)?.1[1];
         let (position, executor) = (Position::of(key), &self.service.executor);
         self.is_local(&[position]).then_some(())?;
-        let run_all = |locked: &mut [&mut dyn Key], _: &mut Notes| {
+        let run_all = |locked: &mut [&mut dyn Key]| {
             calls.iter().map(|(command, args)| command.run(args, locked)).collect::<SmallVec<[Reply; 16]>>()
         };
         // After a refusal, the commands meet it again one by one.
-        let executed = executor.ahead.execute(&[key], Access::Write, now, run_all).ok()?;
+        let executed = executor.ahead.execute_plain(&[key], Access::Write, now, run_all).ok()?;
         if let Some(dot) = executed.dot {
             self.writes.note(&executor.cell, dot, Stretch { start: position, end: position }, &self.table);
         }

@@ -15,7 +15,6 @@ use itertools::Itertools;
 use super::wire::{self, Answer, Ask, Item, Sight, WireError};
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
-use crate::connection::TOO_FAR_BEHIND;
 use crate::work::{Caller, Ran, Stop, Work};
 use crate::{Pending, Service};
 
@@ -206,20 +205,11 @@ impl Home {
             return false;
         }
         let keys = work.keys();
-        let waits = self.freshness(work, &keys, waker, now).is_pending()
+        let waits = work.reads().poll(&self.service, waker, now).is_pending()
             || keys.iter().any(|key| self.deferred_keys.contains(key))
             || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
         self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
         waits
-    }
-
-    fn freshness(&self, work: &Work, keys: &[Blob], waker: &Waker, now: Now) -> Poll<Freshness> {
-        match work {
-            Work::Read(..) => {
-                self.service.executor.ahead.poll_current(&keys.iter().map(Blob::as_ref).collect_vec(), waker, now)
-            }
-            _ => Poll::Ready(Freshness::Current),
-        }
     }
 
     /// Returns false if the disk is behind and the ask has to wait.
@@ -295,11 +285,10 @@ impl Home {
             return Ok(None);
         }
         let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
-        if !keys.is_empty() && self.freshness(work, &keys, Waker::noop(), now) == Poll::Ready(Freshness::Stale) {
-            if matches!(work, Work::Read(_, true)) {
-                return Err(TOO_FAR_BEHIND.to_owned().into());
-            }
-            self.service.counts.stale_reads.fetch_add(1, Ordering::Relaxed);
+        if let Some(reads) = (!keys.is_empty()).then(|| work.reads())
+            && reads.poll(&self.service, Waker::noop(), now) != Poll::Ready(Freshness::Current)
+        {
+            reads.mode.answer_stale(&self.service).map_err(str::to_owned)?;
         }
         let answer =
             match work {

@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, hash_tag};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
+use cellmesh_replica::{Access, Executed, Lsn, Refusal, Replica};
 use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
 use cellmesh_sync::ReadAhead;
 use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
@@ -146,10 +146,10 @@ impl Executor {
         sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        let run = |locked: &mut [&mut dyn Key], _: &mut Notes| command.run(args, locked);
+        let run = |locked: &mut [&mut dyn Key]| command.run(args, locked);
         let mut executed = match sees_ahead && self.ahead.is_active() {
-            true => self.ahead.execute(keys, access(command.is_write), now, run),
-            false => self.replica.execute(keys, access(command.is_write), now, run),
+            true => self.ahead.execute_plain(keys, access(command.is_write), now, run),
+            false => self.replica.execute(keys, access(command.is_write), now, |locked, _| run(locked)),
         }?;
         if executed.value.wire_bytes() > self.config.reply_bytes_max {
             executed.value = self.oversized(executed.dot.is_some());
@@ -191,8 +191,8 @@ impl Executor {
                 Ok(Ran::value(&recalled, lsn, positions))
             }
             Work::Scan(scan) => self.scan(scan, caller, now),
-            Work::Copy(key) => self.inspect(key, caller, now, KeyCopy::of),
-            Work::Conflicts(key) => self.inspect(key, caller, now, |key| self.describe_conflicts(key)),
+            Work::Copy(key, _) => self.inspect(key, caller, now, KeyCopy::of),
+            Work::Conflicts(key, _) => self.inspect(key, caller, now, |key| self.describe_conflicts(key)),
             Work::Median(stretch) => {
                 self.permit(caller, None, |user| user.check(Builtin::mesh_action(b"split")))?;
                 Ok(Ran::value(&self.replica.median(stretch.start..=stretch.end)?, Lsn::default(), &[]))

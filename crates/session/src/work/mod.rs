@@ -13,13 +13,15 @@ pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
 pub(crate) use tokens::{Binding, Recalled, Tokens};
 
+use crate::connection::{ReadMode, Reads};
+
 /// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Work {
     /// One data command, as its RESP request.
     Command(Blob),
-    /// The same for a read that may wait for a fetch, and whether it is `STRICT`.
-    Read(Blob, bool),
+    /// The same for a read that may wait for a fetch.
+    Read(Blob, ReadMode),
     Script(Box<Script>),
     /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
     Recall {
@@ -29,9 +31,9 @@ pub(crate) enum Work {
     /// A [`Page`].
     Scan(Box<Scan>),
     /// All of a key, so that a read over keys of several cells can run at one: a `KeyCopy`.
-    Copy(Blob),
+    Copy(Blob, ReadMode),
     /// The JSON text for `MESH CONFLICTS`: a `String`.
-    Conflicts(Blob),
+    Conflicts(Blob, ReadMode),
     /// The position that halves a slot's data: an `Option<Position>`.
     Median(Stretch),
     /// For each piece of knowledge, the cells known to have it on disk: a `Vec<Vec<CellId>>`.
@@ -48,6 +50,7 @@ pub(crate) struct Script {
     pub is_transaction: bool,
     /// With a token, the reply is saved in the same record, and a repeat only returns it.
     pub token: Option<Blob>,
+    pub reads: Reads,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,8 +83,19 @@ impl Work {
         match self {
             Self::Command(request) | Self::Read(request, _) => of_request(request).unwrap_or_default(),
             Self::Script(script) => script.steps.iter().filter_map(of_step).flatten().collect(),
-            Self::Copy(key) | Self::Conflicts(key) => vec![key.clone()],
+            Self::Copy(key, _) | Self::Conflicts(key, _) => vec![key.clone()],
             _ => Vec::new(),
+        }
+    }
+
+    /// What it reads that a backlog may hold something newer for.
+    pub fn reads(&self) -> Reads {
+        match self {
+            Self::Read(_, mode) | Self::Copy(_, mode) | Self::Conflicts(_, mode) => {
+                Reads { keys: self.keys(), mode: *mode, is_beside_write: false }
+            }
+            Self::Script(script) => script.reads.clone(),
+            _ => Reads::default(),
         }
     }
 

@@ -2,8 +2,9 @@
 
 use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_map::Stretch;
-use cellmesh_replica::{Access, Lsn};
+use cellmesh_replica::{Access, KeyPage, Lsn, Refusal};
 use cellmesh_types::{Command, conflicts, glob_matches, kind_of};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Caller, Executor, Ran, Stop};
@@ -45,6 +46,8 @@ pub(crate) struct Page {
     pub seen_count: usize,
     /// Where the next step starts, unless the ring has ended.
     pub next: Option<Position>,
+    /// Whether a backlog may hold other keys of the step.
+    pub is_stale: bool,
 }
 
 impl Purpose {
@@ -71,23 +74,36 @@ impl Filter {
 }
 
 impl Executor {
+    /// The first keys of the replica and of what was read ahead.
+    fn keys_shown(&self, stretch: Stretch, count: usize) -> Result<KeyPage, Refusal> {
+        // These first, since a key leaves them once the replica has it.
+        let fetched = self.ahead.keys(stretch.start..=stretch.end, count);
+        let last = fetched.last().filter(|_| fetched.len() >= count).map_or(stretch.end, |(last, _)| *last);
+        let KeyPage { keys, next } = self.replica.scan_keys(stretch.start..=last, count)?;
+        let next = next.or((last < stretch.end).then(|| Position(last.0 + 1)));
+        let fetched = fetched.into_iter().filter(|(position, _)| next.is_none_or(|next| *position < next));
+        Ok(KeyPage { keys: keys.into_iter().merge(fetched).dedup().collect(), next })
+    }
+
     pub(super) fn scan(&self, scan: &Scan, caller: Caller, now: Now) -> Result<Ran, Stop> {
         let stretch = self.table.load().clip(scan.stretch);
         self.permit(caller, Some(&mut [stretch.start].into_iter()), |user| scan.purpose.check(user))?;
         let count = scan.count.clamp(1, self.config.scan_page_keys_max);
-        let found = self.replica.scan_keys(stretch.start..=stretch.end, count)?;
+        let is_pending = self.ahead.is_pending(&stretch.span());
+        let found = self.keys_shown(stretch, count)?;
         // Checked after the read, so that a range that was dropped meanwhile does not pass for an empty one.
         if !self.view.load().serves(stretch.start) {
             return Err(Stop::NotServed);
         }
         let (mut page, mut lsn) = (Page { next: found.next.or(stretch.next()), ..Page::default() }, Lsn::default());
+        page.is_stale = is_pending;
         for (_, key) in found.keys {
             if scan.filter.pattern.as_ref().is_some_and(|pattern| !glob_matches(pattern, &key)) {
                 page.seen_count += 1;
                 continue;
             }
             let look =
-                self.replica.execute(&[&key], Access::Browse, now, |locked, _| scan.filter.wants_value(locked[0]))?;
+                self.ahead.execute(&[&key], Access::Browse, now, |locked, _| scan.filter.wants_value(locked[0]))?;
             lsn = lsn.max(look.lsn);
             page.seen_count += usize::from(look.value.is_some());
             if look.value != Some(true) {

@@ -11,7 +11,7 @@ use super::filter::PackedMarks;
 use super::overlay::Fetched;
 use super::survey::Signal;
 use crate::Error;
-use crate::wire::{self, Batch, Compressor, Decompressor, FrameCodec, Malformed, Parcel};
+use crate::wire::{self, Batch, Compressor, Decompressor, Effort, FrameCodec, Malformed, Parcel};
 
 /// What is said about one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl Codec {
             (note, Parcel { closings, ..Frame { span: RING.clone(), ..frame }.into() })
         };
         let (notes, parcels): (Vec<_>, Vec<_>) = keys.into_iter().map(widen).unzip();
-        let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), zstd::DEFAULT_COMPRESSION_LEVEL);
+        let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), Effort::Usual);
         wire::encode(&Message { news, notes, batch: Batch { packing, bytes: bytes.into() } })
     }
 

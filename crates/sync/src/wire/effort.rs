@@ -21,13 +21,6 @@ pub(crate) enum Effort {
     Strongest,
 }
 
-/// The nearest to one of zstd's own levels.
-impl From<i32> for Effort {
-    fn from(level: i32) -> Self {
-        if level < zstd::DEFAULT_COMPRESSION_LEVEL { Self::Light } else { Self::Usual }
-    }
-}
-
 impl Effort {
     pub(super) fn parameters(self) -> &'static [CParameter] {
         match self {

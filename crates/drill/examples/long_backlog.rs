@@ -1,0 +1,181 @@
+//! Reads ahead of a backlog that would take an hour, and checks every answer.
+//!
+//! A ship changes and removes some shared keys in the dark, and writes the backlog. Once it is back, a depot and a camp
+//! read keys of each kind, drawn evenly, so that nearly every read is its key's first.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use cellmesh_drill::Latencies;
+use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command};
+use clap::Parser;
+use humantime::parse_duration;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rand::distr::Alphanumeric;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+const SHARED_KEYS: usize = 20_000;
+/// Of this many shared keys, the ship changes one and removes one.
+const TOUCHED_ONE_IN: usize = 20;
+const READERS: [&str; 2] = ["core-1", "camp"];
+const UNCHANGED_READS_PER_SECOND: f64 = 100.0;
+const CALM: Duration = Duration::from_secs(10);
+/// Reads from then on are reported apart from those that are made while the filter is.
+const FILTER_TIME: Duration = Duration::from_secs(30);
+
+#[derive(Parser)]
+struct Options {
+    /// The cellmesh program
+    program: PathBuf,
+    #[arg(long, default_value_t = 2.0)]
+    link_mbit: f64,
+    #[arg(long, default_value = "600ms", value_parser = parse_duration)]
+    round_trip: Duration,
+    /// The time that the backlog needs on the link
+    #[arg(long, default_value = "1h", value_parser = parse_duration)]
+    backlog: Duration,
+    #[arg(long, default_value_t = 5000)]
+    value_bytes: usize,
+    /// The share of the link that the values of the pending keys which are read would take
+    #[arg(long, default_value_t = 0.5)]
+    share: f64,
+    /// How long to read
+    #[arg(long, default_value = "120s", value_parser = parse_duration)]
+    duration: Duration,
+    #[arg(long, default_value = "256MiB")]
+    memory: String,
+}
+
+/// The keys are numbered: first the shared ones, then those of the backlog.
+#[derive(Clone, Copy)]
+struct Keys {
+    count: usize,
+    value_bytes: usize,
+}
+
+impl Keys {
+    fn is_pending(index: usize) -> bool {
+        index >= SHARED_KEYS || index % TOUCHED_ONE_IN < 2
+    }
+
+    fn value(self, index: usize, is_after: bool) -> Option<String> {
+        let is_new = is_after && Self::is_pending(index);
+        let text = SmallRng::seed_from_u64(2 * index as u64 + u64::from(is_new)).sample_iter(Alphanumeric);
+        let is_removed = is_new && index < SHARED_KEYS && index % TOUCHED_ONE_IN == 1;
+        (!is_removed).then(|| text.take(if is_new { self.value_bytes } else { 100 }).map(char::from).collect())
+    }
+
+    fn write(self, index: usize, is_after: bool) -> Command {
+        let key = format!("{{cargo}}:{index}");
+        self.value(index, is_after).map_or_else(|| command!["DEL", key], |value| command!["SET", key, value])
+    }
+
+    /// Half the pending keys that are drawn are shared ones.
+    fn draw(self, random: &mut SmallRng, is_pending: bool) -> usize {
+        let end = if is_pending && random.random() { self.count } else { SHARED_KEYS };
+        let mut drawn = std::iter::repeat_with(|| random.random_range(0..end));
+        drawn.find(|index| Self::is_pending(*index) == is_pending).expect("it never ends")
+    }
+}
+
+/// What became of one kind of reads at one cell.
+#[derive(Default)]
+struct Tally {
+    /// Before and after [`FILTER_TIME`].
+    latencies: [Latencies; 2],
+    wrong: u64,
+    last_wrong: Duration,
+}
+
+async fn write(cluster: &Cluster, cell: &str, commands: impl Iterator<Item = Command>) -> Result<()> {
+    let (mut client, mut commands) = (cluster.connect(cell).await?, commands.peekable());
+    while commands.peek().is_some() {
+        let replies = client.pipeline(&commands.by_ref().take(500).collect_vec()).await?;
+        replies.into_iter().try_for_each(|reply| reply.accepted().map(drop))?;
+    }
+    Ok(())
+}
+
+/// Reads on a schedule. A read takes a connection that is idle, so none waits behind another.
+async fn read(
+    cluster: &Cluster,
+    cell: &str,
+    keys: Keys,
+    (is_pending, rate): (bool, f64),
+    time: Duration,
+    is_after: bool,
+) -> Result<Tally> {
+    let (idle, tally) = (Arc::<Mutex<Vec<Client>>>::default(), Arc::<Mutex<Tally>>::default());
+    let (mut random, mut reads, start) = (SmallRng::seed_from_u64(cell.len() as u64), JoinSet::new(), Instant::now());
+    for number in 0..(time.as_secs_f64() * rate) as u32 {
+        let (due, index) = (Duration::from_secs_f64(f64::from(number) / rate), keys.draw(&mut random, is_pending));
+        let spare = idle.lock().pop();
+        let mut client = if let Some(client) = spare { client } else { cluster.connect(cell).await? };
+        sleep_until(start + due).await;
+        let (idle, tally) = (idle.clone(), tally.clone());
+        reads.spawn(async move {
+            let reply = client.run(command!["GET", format!("{{cargo}}:{index}")]).await?;
+            let mut tally = tally.lock();
+            tally.latencies[usize::from(due >= FILTER_TIME)].record((start + due).elapsed());
+            if reply.as_bytes() != keys.value(index, is_after).as_deref().map(str::as_bytes) {
+                (tally.wrong, tally.last_wrong) = (tally.wrong + 1, tally.last_wrong.max(due));
+            }
+            idle.lock().push(client);
+            anyhow::Ok(())
+        });
+    }
+    reads.join_all().await.into_iter().try_collect::<_, (), _>()?;
+    Ok(std::mem::take(&mut tally.lock()))
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let options = Options::parse();
+    // Letters and digits compress to three quarters.
+    let (link_bytes, value_wire_bytes) = (options.link_mbit * 1e6 / 8.0, 0.75 * options.value_bytes as f64);
+    let count = SHARED_KEYS + (link_bytes * options.backlog.as_secs_f64() / value_wire_bytes) as usize;
+    let keys = Keys { count, value_bytes: options.value_bytes };
+    let mut plan = ClusterPlan::new(options.program, 3, 0);
+    plan.cells.extend(["ship", "camp"].map(|name| CellPlan::field(name, ["{cargo}".to_owned()])));
+    plan.serve_arguments = vec!["--threads=2".into(), format!("--memory={}", options.memory)];
+    let cluster = Cluster::start(plan).await?;
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    write(&cluster, "core-1", (0..SHARED_KEYS).map(|index| keys.write(index, false))).await?;
+    cluster.wait_until_caught_up().await?;
+    let shape = Shape { bytes_per_second: Some(link_bytes), round_trip: options.round_trip };
+    ["ship", "camp"].into_iter().for_each(|cell| cluster.relay.shape(cell, shape));
+
+    let unchanged = (false, UNCHANGED_READS_PER_SECOND);
+    let calm = READERS.map(|cell| read(&cluster, cell, keys, unchanged, CALM, false));
+    for (cell, tally) in READERS.iter().zip(futures_util::future::try_join_all(calm).await?) {
+        println!("{cell}, calm: {:?}", tally.latencies[0].percentiles());
+    }
+    cluster.relay.isolate("ship", Cut::Reset);
+    write(&cluster, "ship", (0..count).filter(|index| Keys::is_pending(*index)).map(|index| keys.write(index, true)))
+        .await?;
+    cluster.relay.heal();
+
+    let pending = (true, options.share * link_bytes / value_wire_bytes / READERS.len() as f64);
+    let kinds = READERS.into_iter().cartesian_product([unchanged, pending]).collect_vec();
+    let reads = kinds.iter().map(|(cell, kind)| read(&cluster, cell, keys, *kind, options.duration, true));
+    for ((cell, (is_pending, _)), tally) in kinds.iter().zip(futures_util::future::try_join_all(reads).await?) {
+        let ([first, later], kind) = (&tally.latencies, if *is_pending { "pending" } else { "unchanged" });
+        println!("{cell}, {kind} keys: {} wrong, the last sent at {:.1?}", tally.wrong, tally.last_wrong);
+        println!("  first {FILTER_TIME:?}: {:?}\n  later: {:?}", first.percentiles(), later.percentiles());
+    }
+    for cell in ["core-1", "camp", "ship"] {
+        let status = cluster.connect(cell).await?.status().await?;
+        let (fetched, stale, traffic) = (status.fetched_reads, status.stale_reads, cluster.relay.traffic(cell));
+        let (sent, received) = (status.fetch_bytes_sent, status.fetch_bytes_received);
+        println!(
+            "{cell}: {fetched} reads fetched, {stale} stale; fetch lanes sent {sent} B and received {received} B; {traffic:?}"
+        );
+    }
+    Ok(())
+}
