@@ -85,7 +85,8 @@ fn runtime(threads: usize) -> io::Result<Runtime> {
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     builder.worker_threads(threads.min(8).max(threads / 4));
     // Unbounded, the pool would grow by two threads for each link that has work.
-    builder.max_blocking_threads(threads + SPARE_BLOCKING_THREADS).enable_all().build()
+    let for_links = if threads == 1 { 1 } else { threads.max(4) };
+    builder.max_blocking_threads(for_links + SPARE_BLOCKING_THREADS).enable_all().build()
 }
 
 /// Returns what resolves when standard input ends. Reading it would keep a thread of the runtime's pool for good.

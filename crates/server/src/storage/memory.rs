@@ -14,6 +14,7 @@ const MIB: usize = 1 << 20;
 const HUGE_PAGES_CACHE_BYTES: usize = 8 * MIB;
 const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 * MIB;
 const LOOK_GAP: Duration = Duration::from_millis(10);
+const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
 const CACHE_SHARE_MIN: f64 = 0.25;
 const CACHE_SHARE_FALL: f64 = 1.0;
@@ -27,6 +28,8 @@ pub(super) fn scalable_bytes(budget_bytes: usize) -> usize {
 pub(super) struct Governor {
     budget_bytes: usize,
     looked_at: Instant,
+    resident_bytes: usize,
+    patience: Duration,
     cache_share: f64,
     has_huge_pages: bool,
 }
@@ -38,7 +41,19 @@ fn resident_bytes() -> usize {
 
 impl Governor {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, looked_at: Instant::now(), cache_share: 1.0, has_huge_pages: false }
+        Self {
+            budget_bytes,
+            looked_at: Instant::now(),
+            resident_bytes: 0,
+            patience: LOOK_GAP,
+            cache_share: 1.0,
+            has_huge_pages: false,
+        }
+    }
+
+    /// How soon to look again if no write comes. Reads fill caches too, but an idle cell must stay asleep.
+    pub fn patience(&self) -> Duration {
+        if self.resident_bytes > self.budget_bytes / 2 { self.patience } else { LOOK_GAP_MAX * 10 }
     }
 
     /// Call this often while the cell takes writes.
@@ -49,7 +64,10 @@ impl Governor {
         }
         // What one batch of the store may take between two looks is kept free.
         let limit_bytes = self.budget_bytes - (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB).min(self.budget_bytes);
-        let is_over = resident_bytes() > limit_bytes && {
+        let earlier_bytes = std::mem::replace(&mut self.resident_bytes, resident_bytes());
+        let has_grown = self.resident_bytes > earlier_bytes + MIB / 4;
+        self.patience = if has_grown { LOOK_GAP } else { (self.patience * 2).min(LOOK_GAP_MAX) };
+        let is_over = self.resident_bytes > limit_bytes && {
             mimalloc::collect(true);
             resident_bytes() > limit_bytes - limit_bytes / 16
         };

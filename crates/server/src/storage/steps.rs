@@ -124,9 +124,11 @@ impl Shared {
     fn publish(&self) -> Option<()> {
         let mut governor = Governor::new(self.memory_bytes);
         loop {
-            self.bells.publish.wait(None)?;
+            let has_work = self.bells.publish.wait(Some(governor.patience()))?;
             let started = Instant::now();
-            self.replica.publish();
+            if has_work {
+                self.replica.publish();
+            }
             let gap = (started.elapsed() * 4).clamp(PUBLISH_GAP_MIN, PUBLISH_GAP_MAX);
             let next_at = Instant::now() + gap;
             governor.look(&self.replica);
