@@ -12,11 +12,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::ledger::Saved;
 use crate::node::Node;
+use crate::pace::Wait;
 use crate::types::{Command, Raft, VoterId};
 
 const PAUSE_UNSETTLED: Duration = Duration::from_millis(100);
 const PAUSE_SETTLED: Duration = Duration::from_secs(1);
-const CHANGE_TIME_MAX: Duration = Duration::from_secs(5);
+const CHANGE_WAIT: Wait = Wait(Duration::from_secs(5), 10);
 
 pub async fn run(node: Arc<Node>) {
     let mut known = node.options.known.clone();
@@ -44,7 +45,7 @@ async fn step(node: &Arc<Node>) -> Result<Duration, Box<dyn Error + Send + Sync>
         return Err(fatal.into());
     }
     node.save_stamps().await?;
-    if node.wanted_voters().contains(&node.options.me) && !node.greeting().is_voter() {
+    if node.wanted_voters().contains(&node.options.me) && !node.may_have_majority(&[node.greeting()]) {
         node.seek_a_vote().await;
         return Ok(PAUSE_UNSETTLED);
     }
@@ -52,17 +53,26 @@ async fn step(node: &Arc<Node>) -> Result<Duration, Box<dyn Error + Send + Sync>
         return Ok(PAUSE_SETTLED);
     }
     if raft.is_leader() {
-        timeout(CHANGE_TIME_MAX, follow_the_map(node, &raft)).await??;
+        timeout(node.pace.of(CHANGE_WAIT), follow_the_map(node, &raft)).await??;
     }
     Ok(PAUSE_SETTLED)
 }
 
 /// A voter takes no part until it has asked the others whether its disk is old, and one of them has answered.
+///
+/// Only one other voter may have seen what a copy has forgotten, so a copy must hear them all. If those that it hears
+/// are a majority without it, it has them take it in as a new disk instead.
 async fn check_disk_and_start(node: &Arc<Node>) -> std::io::Result<bool> {
     let (ledger, greeting) = (node.ledger(), node.greeting());
     let voters = greeting.voters.iter().flatten().map(|id| id.cell.clone());
-    let others: BTreeSet<CellId> = voters.filter(|cell| *cell != node.options.me).collect();
-    if !others.is_empty() && node.greet(&Vec::from_iter(others)).await.is_empty() {
+    let others: BTreeSet<CellId> = voters.filter(|cell| *cell != node.options.me && !node.is_retired(cell)).collect();
+    let others = Vec::from_iter(others);
+    let answered = node.greet(&others).await.len();
+    let is_copy = ledger.saved().place.is_some_and(|place| place != node.options.place);
+    if answered < if is_copy { others.len() } else { others.len().min(1) } {
+        if answered * 2 > others.len() + 1 && !ledger.is_closed() {
+            node.start_over(Saved::estranged);
+        }
         return Ok(false);
     }
     node.begin_life(ledger).await?;

@@ -2,22 +2,30 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cellmesh_crdt::CellId;
-use cellmesh_map::{Map, VOTERS_MAX};
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::{Cell, Map, VOTERS_MAX};
 use futures_util::future::join_all;
 
 use crate::message::{Answer, Greeting, Request};
 use crate::node::Node;
+use crate::pace::Wait;
 use crate::types::{Command, Group, VoterId};
 
-const GREETING_TIME_MAX: Duration = Duration::from_millis(1500);
+const GREETING_WAIT: Wait = Wait(Duration::from_millis(1500), 2);
+/// How long voters on empty disks give the other cells to dial in with a map.
+const CANVASS_TIME: Duration = Duration::from_secs(3);
 
 impl Node {
     /// The cells that should vote.
     pub fn wanted_voters(&self) -> Vec<CellId> {
         self.newest_map().map_or_else(|| self.options.founders.clone(), |map| map.voters().to_vec())
+    }
+
+    pub fn is_retired(&self, cell: &CellId) -> bool {
+        self.newest_map().is_some_and(|map| map.cell(cell).is_some_and(Cell::is_retired))
     }
 
     /// The greetings of those of these cells that are in reach, in the same order.
@@ -26,7 +34,7 @@ impl Node {
             if *cell == self.options.me {
                 return Some(self.greeting());
             }
-            match self.call(cell, Request::Greet, GREETING_TIME_MAX).await? {
+            match self.call(cell, Request::Greet, GREETING_WAIT).await? {
                 Answer::Greeting(greeting) => Some(greeting),
                 _ => None,
             }
@@ -34,31 +42,81 @@ impl Node {
         join_all(greetings).await.into_iter().flatten().collect()
     }
 
-    /// Finds a way in for a cell that should vote and does not.
+    /// Finds a way in for a cell that should vote and cannot.
     pub async fn seek_a_vote(self: &Arc<Self>) {
+        let alone = self.founding.lock().await;
         let wanted = self.wanted_voters();
         let greetings = self.greet(&wanted).await;
-        if may_have_majority(&greetings) {
+        if self.may_have_majority(&greetings) {
+            drop(alone);
             // The leader has now heard of this disk, or will when it is elected, and adds it.
             self.submit(Command::Wake).await.ok();
         } else if greetings.len() == wanted.len()
-            && greetings.iter().find(|cell| !cell.is_voter()).is_some_and(|first| first.id.cell == self.options.me)
+            && greetings.iter().min_by_key(|cell| cell.is_voter()).is_some_and(|first| first.id.cell == self.options.me)
+            && self.may_found_unasked(&greetings).await
             && let Err(reason) = self.found(&greetings).await
         {
             tracing::debug!(reason, "the map's voters were not founded");
         }
     }
 
+    /// Whether some known membership could still elect a leader. Only a cell that answers from another disk is lost, or
+    /// one that is retired: its links end before Raft can take it out, which the last two voters cannot get over.
+    pub fn may_have_majority(&self, greetings: &[Greeting]) -> bool {
+        let is_lost = |id: &&VoterId| {
+            greetings.iter().any(|greeting| greeting.id.cell == id.cell && greeting.id != **id)
+                || self.is_retired(&id.cell)
+        };
+        let has_majority = |set: &BTreeSet<VoterId>| set.iter().filter(is_lost).count() * 2 < set.len();
+        greetings.iter().any(|greeting| greeting.is_voter() && greeting.voters.iter().all(has_majority))
+    }
+
+    /// Voters that are all on empty disks would make an empty map, and answer "no such key" for what other cells have.
+    /// So they go ahead only with the map of another cell, at a first start, or once every cell has proved empty too.
+    async fn may_found_unasked(&self, voters: &[Greeting]) -> bool {
+        if voters.iter().any(|voter| voter.group.is_some()) {
+            return true;
+        }
+        let map = self.newest_map();
+        let mut unheard = match &map {
+            Some(map) => {
+                let cells = map.cells().filter(|cell| !cell.is_retired());
+                cells.map(|cell| (cell.name().clone(), cell.spec.tier)).collect()
+            }
+            None => self.options.cells.clone(),
+        };
+        unheard.retain(|cell, _| voters.iter().all(|voter| voter.id.cell != *cell && !voter.canvassed.contains(cell)));
+        let may_skip = map.is_some() || voters.iter().all(|voter| voter.is_first_start);
+        let has_waited = self.started_at.elapsed() >= CANVASS_TIME;
+        let cores: Vec<_> =
+            unheard.iter().filter(|(_, tier)| **tier == Tier::Core).map(|(cell, _)| cell.clone()).collect();
+        let is_ready = self.check_map_is_newest(&self.greet(&cores).await).is_ok()
+            && (unheard.is_empty() || (may_skip && has_waited));
+        if !is_ready && !may_skip && has_waited && !self.has_warned.swap(true, Ordering::Relaxed) {
+            tracing::warn!(
+                ?unheard,
+                "every voter has lost its disk; waiting for a cell that has the map, or for MESH RESTOREVOTERS to start empty"
+            );
+        }
+        is_ready
+    }
+
     pub async fn restore_voters(self: &Arc<Self>) -> Result<Vec<CellId>, &'static str> {
-        let map = self.newest_map().ok_or("this cell has no map; run this on a core cell that has one")?;
+        let map = self.newest_map().unwrap_or_else(|| Arc::new((self.options.first_map)()));
         if self.submit(Command::Wake).await.is_ok() {
             return Err("the map still has a majority of its voters");
         }
         let mut cells: Vec<CellId> =
             map.cells().filter(|cell| cell.takes_slots()).map(|cell| cell.name().clone()).collect();
         cells.sort_by_key(|cell| (*cell != self.options.me, !map.voters().contains(cell)));
+        let _alone = self.founding.lock().await;
         let mut greetings = self.greet(&cells).await;
         self.check_map_is_newest(&greetings)?;
+        if self.newest_map().is_none()
+            && !self.options.founders.iter().all(|cell| greetings.iter().any(|greeting| greeting.id.cell == *cell))
+        {
+            return Err("this cell has no map; run this on a core cell that has one, or start all the first voters");
+        }
         greetings.truncate(VOTERS_MAX);
         self.found(&greetings).await?;
         Ok(greetings.into_iter().map(|greeting| greeting.id.cell).collect())
@@ -85,11 +143,4 @@ impl Node {
         raft.initialize(ids).await.map_err(|_| "another cell founded the voters at the same time")?;
         self.submit(Command::Wake).await.map(drop).map_err(|_| "the new voters did not answer")
     }
-}
-
-/// Whether some known membership could still elect a leader: only a cell that answers from another disk is lost.
-fn may_have_majority(greetings: &[Greeting]) -> bool {
-    let is_lost = |id: &&VoterId| greetings.iter().any(|greeting| greeting.id.cell == id.cell && greeting.id != **id);
-    let has_majority = |set: &BTreeSet<VoterId>| set.iter().filter(is_lost).count() * 2 < set.len();
-    greetings.iter().any(|greeting| greeting.is_voter() && greeting.voters.iter().all(has_majority))
 }

@@ -31,6 +31,9 @@ pub struct Saved {
     pub purged: Option<LogIdOf<Types>>,
     pub entries: BTreeMap<u64, EntryOf<Types>>,
     pub snapshot: Option<(SnapshotMetaOf<Types>, MapState)>,
+    /// The [`place`](crate::Options::place) where Raft last ran on it. It follows the rest, and may be missing.
+    #[serde(skip)]
+    pub place: Option<u64>,
 }
 
 impl Saved {
@@ -45,7 +48,13 @@ impl Saved {
             purged: None,
             entries: BTreeMap::new(),
             snapshot: None,
+            place: None,
         }
+    }
+
+    /// Another disk in the same group, for one that may have forgotten its promises.
+    pub fn estranged(&self) -> Self {
+        Self { group: self.group, ..Self::stranger(self.id.cell.clone()) }
     }
 
     /// The same disk, with an empty log in a later group.
@@ -65,7 +74,10 @@ impl Saved {
             read => read?,
         };
         match bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum)) {
-            Some(([FORMAT, body @ ..], _)) => postcard::from_bytes(body).map_err(io::Error::other),
+            Some(([FORMAT, body @ ..], _)) => {
+                let (saved, place) = postcard::take_from_bytes(body).map_err(io::Error::other)?;
+                Ok(Self { place: place.try_into().ok().map(u64::from_le_bytes), ..saved })
+            }
             Some(_) => Err(io::Error::other(format!("{} was written by a later release", file.display()))),
             None => {
                 tracing::warn!(file = %file.display(), "the Raft file is damaged; this cell rejoins as a learner");
@@ -76,6 +88,7 @@ impl Saved {
 
     fn write(&self, file: &Path) -> io::Result<()> {
         let mut bytes = postcard::to_extend(self, vec![FORMAT]).map_err(io::Error::other)?;
+        bytes.extend(self.place.iter().flat_map(|place| place.to_le_bytes()));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         let mut replacement = AtomicWriteFile::open(file)?;
         replacement.write_all(&bytes)?;

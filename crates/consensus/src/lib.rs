@@ -10,16 +10,18 @@ mod log;
 mod machine;
 mod message;
 mod node;
+mod pace;
 mod peer;
 mod propose;
 mod types;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{Change, Map, Refusal};
 use futures_util::future::BoxFuture;
 use tokio::sync::watch;
@@ -40,8 +42,16 @@ pub struct Options {
     pub me: CellId,
     /// The file that holds this cell's vote and log.
     pub file: PathBuf,
-    /// The first voters. The cluster forms when they all meet and none of them has a map.
+    /// Names the files that the cell runs on: a copy of them has another.
+    pub place: u64,
+    /// The first voters. The cluster forms when they all meet and no cell turns up with a map.
     pub founders: Vec<CellId>,
+    /// Every cell that this one's settings name.
+    pub cells: BTreeMap<CellId, Tier>,
+    /// Whether this cell is sure that it has never had a map.
+    pub is_first_start: bool,
+    /// The linked cells that have said that they have no later map than this one.
+    pub canvassed: watch::Receiver<BTreeSet<CellId>>,
     /// Makes the first map.
     pub first_map: Box<dyn Fn() -> Map + Send + Sync>,
     /// The newest map that this cell has from its disk or its links.
@@ -82,7 +92,7 @@ impl Consensus {
         self.node.submit(Command::Change(change)).await
     }
 
-    /// After the loss of a majority, makes the core cells in reach the voters, and returns them.
+    /// After the loss of a majority or of every map, makes the core cells in reach the voters, and returns them.
     pub async fn restore_voters(&self) -> Result<Vec<CellId>, &'static str> {
         self.node.restore_voters().await
     }

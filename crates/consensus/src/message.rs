@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cellmesh_crdt::CellId;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,9 @@ pub struct Greeting {
     /// The voters of the last membership in its log: two sets while that is changing.
     pub voters: Vec<BTreeSet<VoterId>>,
     pub map_version: Option<u64>,
+    /// As in its [`Options`](crate::Options).
+    pub is_first_start: bool,
+    pub canvassed: BTreeSet<CellId>,
 }
 
 impl Greeting {

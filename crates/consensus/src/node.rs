@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_crdt::CellId;
@@ -18,18 +19,27 @@ use crate::ledger::{Ledger, Saved, Stamps, join_stamps};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
+use crate::pace::{Pace, Wait};
 use crate::peer::Peers;
 use crate::types::{MapState, Raft, VoterId};
 use crate::{Options, Transport};
 
 /// How long a message waits for a Raft node that is starting.
 const START_TIME_MAX: Duration = Duration::from_secs(2);
+/// How long an answer is still timed after its caller has given up.
+const LATE_ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Node {
     pub options: Options,
     pub committed: watch::Sender<MapState>,
     /// Wakes the duties.
     pub news: Notify,
+    pub pace: Pace,
+    pub started_at: Instant,
+    /// Whether it has said that it waits for an operator.
+    pub has_warned: AtomicBool,
+    /// Keeps the duties from taking an operator's half-founded group for a failed one.
+    pub founding: tokio::sync::Mutex<()>,
     transport: Arc<dyn Transport>,
     life: watch::Sender<Life>,
     starting: tokio::sync::Mutex<()>,
@@ -58,6 +68,10 @@ impl Node {
             options,
             committed: watch::Sender::new(None),
             news: Notify::new(),
+            pace: Pace::default(),
+            started_at: Instant::now(),
+            founding: tokio::sync::Mutex::new(()),
+            has_warned: AtomicBool::new(false),
             transport,
             life,
             starting: tokio::sync::Mutex::new(()),
@@ -97,9 +111,11 @@ impl Node {
             enable_heartbeat: false,
             enable_elect: false,
             heartbeat_interval: 250,
-            election_timeout_min: 500,
-            election_timeout_max: 1000,
-            install_snapshot_timeout: 5000,
+            // With no timers, these are how long a vote may take, and the leader's lease. It must outlast a round trip
+            // and a sync, and it delays an election only when a leader is lost just after a change.
+            election_timeout_min: 2900,
+            election_timeout_max: 3000,
+            install_snapshot_timeout: 20_000,
             snapshot_policy: SnapshotPolicy::LogsSinceLast(128),
             max_in_snapshot_log_to_keep: 32,
             replication_lag_threshold: 8,
@@ -110,7 +126,8 @@ impl Node {
             ..Config::default()
         };
         // Nobody may hear of this disk's id in a Raft message before the disk has it.
-        ledger.update(|_| ()).await?;
+        let place = self.options.place;
+        ledger.update(move |saved| saved.place = Some(place)).await?;
         let peers = Peers { node: Arc::downgrade(self), ledger: ledger.clone() };
         let machine = Machine::new(ledger.clone(), self.committed.clone());
         let raft = Raft::new(ledger.saved().id.clone(), Arc::new(config), peers, Log(ledger.clone()), machine).await;
@@ -183,7 +200,7 @@ impl Node {
         let saved = self.ledger().saved();
         if heard.stamps.get(&saved.id).is_some_and(|&stamp| stamp > saved.stamp()) {
             tracing::warn!("this disk is an old copy; the cell rejoins the map's voters as a learner");
-            self.start_over(|saved| Saved { group: saved.group, ..Saved::stranger(saved.id.cell.clone()) });
+            self.start_over(Saved::estranged);
         }
         if let Some(group) = envelope.group.filter(|&group| Some(group) > saved.group) {
             self.start_over(|saved| saved.regrouped(group));
@@ -191,20 +208,21 @@ impl Node {
     }
 
     /// Sends a request in the present life.
-    pub async fn call(&self, cell: &CellId, request: Request, time_max: Duration) -> Option<Answer> {
-        self.call_as(&self.ledger(), cell, request, time_max).await
+    pub async fn call(&self, cell: &CellId, request: Request, wait: Wait) -> Option<Answer> {
+        self.call_as(&self.ledger(), cell, request, wait).await
     }
 
     /// Sends a request for the life that this ledger belongs to.
-    pub async fn call_as(
-        &self,
-        ledger: &Ledger,
-        cell: &CellId,
-        request: Request,
-        time_max: Duration,
-    ) -> Option<Answer> {
-        let call = self.transport.call(cell, self.seal(ledger, request)?);
-        let answer = tokio::time::timeout(time_max, call).await.ok()??;
+    pub async fn call_as(&self, ledger: &Ledger, cell: &CellId, request: Request, wait: Wait) -> Option<Answer> {
+        let pace = (!matches!(request, Request::Lead { .. })).then(|| self.pace.clone());
+        let (call, time_max) = (self.transport.call(cell, self.seal(ledger, request)?), self.pace.of(wait));
+        let timed_call = tokio::spawn(async move {
+            let asked_at = Instant::now();
+            let answer = tokio::time::timeout(time_max + LATE_ANSWER_TIME_MAX, call).await.ok()??;
+            pace.inspect(|pace| pace.note_answer(asked_at));
+            Some(answer)
+        });
+        let answer = tokio::time::timeout(time_max, timed_call).await.ok()?.ok()??;
         let envelope: Envelope<Answer> = postcard::from_bytes(&answer).ok()?;
         self.learn(&envelope);
         Some(envelope.body)
@@ -250,6 +268,7 @@ impl Node {
         let voters: Vec<BTreeSet<VoterId>> =
             membership.map(|known| known.get_joint_config().clone()).unwrap_or_default();
         let map_version = self.newest_map().map(|map| map.version());
-        Greeting { id: saved.id.clone(), group: saved.group, voters, map_version }
+        let (is_first_start, canvassed) = (self.options.is_first_start, self.options.canvassed.borrow().clone());
+        Greeting { id: saved.id.clone(), group: saved.group, voters, map_version, is_first_start, canvassed }
     }
 }

@@ -12,9 +12,10 @@ use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use crate::ledger::Ledger;
 use crate::message::{Answer, RaftRequest, Request};
 use crate::node::Node;
+use crate::pace::Wait;
 use crate::types::{MapState, Types, VoterId};
 
-const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+const CALL_WAIT: Wait = Wait(Duration::from_secs(3), 3);
 
 /// The other voters, as one life of the Raft node reaches them.
 #[derive(Clone)]
@@ -39,7 +40,7 @@ impl RaftNetworkFactory<Types> for Peers {
 impl Peer {
     async fn call(&self, request: RaftRequest) -> Option<Answer> {
         let request = Request::Raft(self.id.clone(), request);
-        self.peers.node.upgrade()?.call_as(&self.peers.ledger, &self.id.cell, request, CALL_TIME_MAX).await
+        self.peers.node.upgrade()?.call_as(&self.peers.ledger, &self.id.cell, request, CALL_WAIT).await
     }
 
     async fn ask_for_vote(&self, request: RaftRequest) -> Result<VoteResponse<Types>, RPCError<Types>> {

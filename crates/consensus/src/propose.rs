@@ -13,11 +13,15 @@ use tokio::time::{sleep, timeout};
 use crate::ProposeError;
 use crate::message::{Answer, Request};
 use crate::node::Node;
+use crate::pace::Wait;
 use crate::types::{Command, Outcome, Raft};
 
-const SUBMIT_TIME_MAX: Duration = Duration::from_secs(8);
-const LEAD_TIME_MAX: Duration = Duration::from_secs(2);
-const ELECTION_TIME_MAX: Duration = Duration::from_millis(600);
+const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);
+/// A pre-vote and a vote.
+const ELECTION_WAIT: Wait = Wait(Duration::from_millis(600), 3);
+/// A heartbeat, a map to adopt, and the command.
+const WRITE_WAIT: Wait = Wait(Duration::from_secs(2), 4);
+const ASK_WAIT: Wait = Wait(Duration::from_secs(2), 6);
 const LEASE_POLL: Duration = Duration::from_millis(10);
 
 impl Node {
@@ -46,14 +50,17 @@ impl Node {
                 sleep(Duration::from_millis(rand::random_range(20..200))).await;
             }
         };
-        timeout(SUBMIT_TIME_MAX, attempts).await.map_err(|_| ProposeError::NoMajority)?.map_err(ProposeError::Refused)
+        timeout(self.pace.of(SUBMIT_WAIT), attempts)
+            .await
+            .map_err(|_| ProposeError::NoMajority)?
+            .map_err(ProposeError::Refused)
     }
 
     async fn ask(&self, cell: &CellId, command: &Command, elect: bool) -> Option<Outcome> {
         if *cell == self.options.me {
             return self.lead(command.clone(), elect).await;
         }
-        match self.call(cell, Request::Lead { command: command.clone(), elect }, LEAD_TIME_MAX).await? {
+        match self.call(cell, Request::Lead { command: command.clone(), elect }, ASK_WAIT).await? {
             Answer::Written(outcome) => Some(outcome),
             _ => None,
         }
@@ -68,7 +75,7 @@ impl Node {
                 return None;
             }
             raft.trigger().elect(true).await.ok()?;
-            raft.wait(Some(ELECTION_TIME_MAX)).state(ServerState::Leader, "election").await.ok()?;
+            raft.wait(Some(self.pace.of(ELECTION_WAIT))).state(ServerState::Leader, "election").await.ok()?;
         }
         let writes = async {
             if let Some(map) = self.map_to_adopt(ledger.saved().group?.generation) {
@@ -76,7 +83,7 @@ impl Node {
             }
             write(&raft, command).await
         };
-        let outcome = timeout(LEAD_TIME_MAX, writes).await.ok()?;
+        let outcome = timeout(self.pace.of(WRITE_WAIT), writes).await.ok()?;
         self.news.notify_one();
         outcome
     }

@@ -41,6 +41,11 @@ impl CellSpec {
             sync_limit: None,
         }
     }
+
+    /// What the permit for a field cell's first holds covers. Permits are stored, so this text never changes.
+    pub fn holds_text(name: &CellId, holds: &[Stretch]) -> String {
+        holds.iter().fold(format!("{name} holds"), |text, hold| format!("{text} {}-{}", hold.start, hold.end))
+    }
 }
 
 /// What operators have decided about a cell.

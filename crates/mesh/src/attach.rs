@@ -29,7 +29,7 @@ pub(crate) struct Tree {
     /// Over how many links this cell reaches a home for all that it holds.
     hops: Option<u8>,
     /// Since when no link has led towards the voters.
-    cut_off_at: Option<Duration>,
+    pub cut_off_at: Option<Duration>,
 }
 
 /// The links and attachments that one poll arrives at.
@@ -52,6 +52,7 @@ impl Mesh {
             self.plan_neighbors(&map, &mut plan);
         }
         self.plan_way_to_voters(&mut plan.dials);
+        plan.dials.extend(self.retired.hearing.iter().cloned());
         plan.dials.remove(self.name());
         if self.dials.set(&plan.dials, self.now.uptime) {
             self.effects.push(Effect::Dial(plan.dials));
@@ -176,6 +177,10 @@ impl Mesh {
             }
             return;
         }
+        if self.tree.cut_off_at.is_none() {
+            // The hearing of retired cells counts from here.
+            self.wake_by(self.now.uptime);
+        }
         let cut_off_at = *self.tree.cut_off_at.get_or_insert(self.now.uptime);
         let cores = self.cores_to_try();
         if self.is_core() || dials.is_empty() {
@@ -211,7 +216,7 @@ impl Mesh {
     pub(crate) fn uplinks(&self) -> Vec<CellId> {
         let leads_on = |cell: &CellId| !self.is_core() || self.map().is_some_and(|map| map.voters().contains(cell));
         let cores = self.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core && peer.map.is_some());
-        let uplinks = cores.map(|(cell, _)| cell).filter(|cell| leads_on(cell));
+        let uplinks = cores.map(|(cell, _)| cell).filter(|cell| leads_on(cell) && !self.retired.hearing.contains(cell));
         uplinks.cloned().sorted_by_cached_key(|cell| affinity(self.name(), cell)).collect()
     }
 

@@ -1,7 +1,7 @@
 //! Decides when a replica may serve a range: after joining it, and after each start.
 //!
-//! Both ask other replicas what they know, and wait until the disk covers that. A joiner and an old disk wait as long
-//! as it takes. Any other disk waits a short time at most, and not at all for replicas that are out of reach.
+//! Both ask other replicas what they know, and wait until the disk covers that. A joiner, an old disk and a copy wait
+//! as long as it takes. Any other disk waits a short time at most, and not at all for replicas that are out of reach.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -129,7 +129,9 @@ impl Mesh {
                 self.catch_up.inquiries.insert(range.stretch.start, inquiry);
             }
         }
-        self.notebook.state.is_behind &= !self.catch_up.loading_spans().is_empty();
+        if self.catch_up.loading_spans().is_empty() {
+            (self.notebook.state.is_behind, self.notebook.state.place) = (false, self.identity.place);
+        }
         for (cell, questions) in asks {
             self.send_after_map(&cell, &Message::Ask(questions));
         }
@@ -141,8 +143,11 @@ impl Mesh {
         let parent = self.tree.parents.get(&range.stretch.start);
         let homes = range.active_homes().filter(|home| own.home || parent == Some(home));
         let homes = homes.filter(|home| self.is_trusted(map, home)).cloned().collect_vec();
-        if !homes.is_empty() || question.needs_vouch {
+        if !homes.is_empty() {
             return homes;
+        }
+        if question.needs_vouch {
+            return self.last_replicas(map, range, own).unwrap_or_default();
         }
         let start = range.span().start;
         let syncs = |cell: &&CellId| {
@@ -152,14 +157,24 @@ impl Mesh {
         };
         let others = range.members().iter().filter(|member| member.status != Status::Joining);
         let others = others.map(|member| &member.cell).filter(syncs).filter(|cell| self.is_trusted(map, cell));
-        others.chain(self.witnesses(range, own)).cloned().collect()
+        others.cloned().collect()
     }
 
-    /// The holders that knew this cell before it lost its disk, if it founds the range. Only they have its data.
-    fn witnesses<'a>(&self, range: &'a Range, own: &Member) -> Vec<&'a CellId> {
-        let is_witness = |cell: &&CellId| self.peers.get(*cell).is_some_and(|peer| peer.knew_other_disk);
-        let holders = range.members().iter().filter(|member| own.founded.is_some() && !member.home);
-        holders.map(|member| &member.cell).filter(is_witness).collect()
+    /// When every home has lost its disk, the holders vouch in their place: all of them together, since each may have
+    /// what the others lack. While any replica that may have data is out of reach, only an operator can decide.
+    fn last_replicas(&self, map: &Map, range: &Range, own: &Member) -> Option<Vec<CellId>> {
+        let is_accounted_for = |member: &Member| {
+            let is_on_new_disk = map.cell(&member.cell).is_some_and(|cell| cell.announced == member.since);
+            let is_present = member == own || self.is_trusted(map, &member.cell);
+            match member.status {
+                Status::Active => !member.home && is_present,
+                Status::Joining => !member.home || (is_on_new_disk && is_present),
+                Status::Leaving => false,
+            }
+        };
+        let holders = range.members().iter().filter(|member| member.status == Status::Active);
+        (own.home && range.members().iter().all(is_accounted_for))
+            .then(|| holders.map(|member| member.cell.clone()).collect())
     }
 
     fn has_caught_up(&mut self, range: &Range, own: &Member, inquiry: &Inquiry, known: &Knowledge) -> bool {
@@ -169,10 +184,14 @@ impl Mesh {
             .values()
             .partition(|advice| advice.goal.as_ref().is_some_and(|goal| known.covers_all(goal)));
         let has_source = !inquiry.advisers.is_empty() || range.active_homes().any(|home| home != self.name());
+        // A copy may be older than any mark can tell, or meet only a home that has no mark of it.
+        let is_copy = self.notebook.state.place != self.identity.place;
         let must_cover = inquiry.question.needs_vouch
-            || !self.witnesses(range, own).is_empty()
-            || (self.notebook.state.is_behind && has_source);
+            || (self.notebook.state.is_behind && has_source)
+            || (is_copy && !inquiry.advisers.is_empty());
+        let must_cover_all = inquiry.question.needs_vouch && range.active_homes().next().is_none();
         (!must_cover || !covered.is_empty())
+            && (!must_cover_all || open.is_empty())
             && open.iter().all(|advice| self.has_passed(advice.asked_at + patience))
             && !self.may_yet_reach_adviser(range, own, inquiry)
     }
@@ -197,11 +216,7 @@ impl Mesh {
             }
         }
         // Field cells cannot be dialed, so a home that reaches no other gives them time to dial in.
-        let may_have_data = |member: &Member| {
-            let is_unheard = self.peers.get(&member.cell).is_none_or(|peer| peer.disk.is_none());
-            member.status == Status::Active || (own.founded.is_some() && is_unheard)
-        };
-        let has_holders = range.members().iter().any(|member| !member.home && may_have_data(member));
+        let has_holders = range.members().iter().any(|member| !member.home && member.status == Status::Active);
         own.home && has_holders && inquiry.advisers.is_empty() && !self.has_passed(self.started_at + patience)
     }
 
@@ -281,8 +296,10 @@ impl Mesh {
         for cell in askers.map(|(cell, _)| cell.clone()).collect_vec() {
             let can_answer = |question: &Question| {
                 let may_tell = |range: &Range| {
-                    let is_active_home = range.member(self.name()).is_some_and(Member::is_active_home);
-                    let can_vouch = is_active_home
+                    let is_source = |own: &Member| {
+                        own.status == Status::Active && (own.home || range.active_homes().next().is_none())
+                    };
+                    let can_vouch = range.member(self.name()).is_some_and(is_source)
                         && saved_version >= question.claim.version
                         && self.catch_up.serves(range.stretch);
                     range.member(&cell).is_some() && (can_vouch || !question.needs_vouch)

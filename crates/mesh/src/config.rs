@@ -16,6 +16,8 @@ pub struct Config {
     pub reach_patience: Duration,
     /// How long a cell that reaches none of its usual peers tries each batch of other core cells.
     pub scout_period: Duration,
+    /// How often a cell that reaches no voter hears a retired core cell out, and for how long at most.
+    pub hearing_period: Duration,
     /// How long a field cell's preferred home must be linked before the cell goes back to it.
     pub return_delay: Duration,
     /// How long a starting core cell catches up with each home, if its disk is not known to be old.
@@ -60,6 +62,7 @@ impl Default for Config {
             dial_stagger: Duration::from_millis(300),
             reach_patience: Duration::from_secs(3),
             scout_period: Duration::from_secs(5),
+            hearing_period: Duration::from_secs(20),
             return_delay: Duration::from_secs(5),
             core_catch_up: Duration::from_secs(10),
             field_catch_up: Duration::from_secs(2),

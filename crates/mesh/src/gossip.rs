@@ -1,18 +1,20 @@
 //! Passes the map on. Each end of a link knows the other's version, and sends a diff when it is ahead.
 //!
-//! A field cell can be stolen, so a core cell never takes a map from one.
+//! A field cell can be stolen, so a map is taken from one only under the core's seal. A core cell asks one only when
+//! it has lost its disk, since the field cells may then have the last maps that are left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier, probe};
-use cellmesh_map::{Cell, Diff, DiffError, DiskId, Map, Status, Version};
+use cellmesh_map::{Diff, DiffError, DiskId, Map, Status, Version};
 
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::message::Message;
 use crate::peers::Peer;
+use crate::seal::Seal;
 use crate::{Effect, Mesh};
 
 /// Most peers are at one of a few versions.
@@ -26,8 +28,8 @@ pub(crate) struct Gossip {
     next_push_at: Duration,
     /// A version that a core cell has told of and that has not come, and since when.
     missing: Option<(Version, Duration)>,
-    /// Encoded diffs to the present map, by the version that they start from.
-    diffs: BTreeMap<Version, Vec<u8>>,
+    /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
+    diffs: BTreeMap<(Version, bool), Vec<u8>>,
 }
 
 impl Mesh {
@@ -54,6 +56,7 @@ impl Mesh {
         let name = self.name().clone();
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
+        self.replica.set_only_home(map.ranges_of(&name).any(|(range, _)| range.active_homes().eq([&name])));
         let has_disk = self.own_map().is_some();
         let state = &mut self.notebook.state;
         let filled = std::mem::take(&mut state.filled);
@@ -84,24 +87,32 @@ impl Mesh {
         let peer = self.peer_mut(from);
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
-        self.check_mark(from, your_mark);
+        self.check_mark(your_mark);
         if !self.is_stranger(from) {
             self.push_map_to(from, true);
         }
     }
 
-    pub(crate) fn on_diff(&mut self, from: &CellId, stamp: Stamp, diff: &Diff) {
-        if !self.takes_maps_from(from) {
-            return self.close(from, "a field cell sent a map".into());
-        }
+    pub(crate) fn on_diff(&mut self, from: &CellId, stamp: Stamp, diff: &Diff, seal: Option<Seal>) {
         self.peer_mut(from).map = Some(stamp);
-        if stamp.version <= self.notebook.version() {
+        let is_from_core = self.peers[from].tier == Tier::Core;
+        if is_from_core && self.notebook.stamp == Some(stamp) && self.notebook.seal.is_none() {
+            self.notebook.seal.clone_from(&seal);
+        }
+        if stamp.version <= self.notebook.version() || !self.takes_maps_from(from) {
             return;
         }
+        let is_genuine = |map: &Map| {
+            let is_sealed = |seal| self.identity.proof.is_genuine(map, seal, self.notebook.seal.as_ref());
+            is_from_core || seal.as_ref().is_some_and(is_sealed)
+        };
         match diff.apply_to(self.map().map(Arc::as_ref)) {
-            Ok(map) if Stamp::of(&map) == stamp => self.adopt(Arc::new(map), stamp),
+            Ok(map) if Stamp::of(&map) == stamp && is_genuine(&map) => {
+                self.notebook.seal = seal.filter(|_| !self.is_core());
+                self.adopt(Arc::new(map), stamp);
+            }
             Err(error @ DiffError::OtherCluster) => self.close(from, error.to_string()),
-            _ if diff.is_whole() => self.close(from, "it sent a malformed map".into()),
+            _ if diff.is_whole() => self.close(from, "it sent a malformed or forged map".into()),
             _ => {
                 probe!("mesh: had a map from a lost history");
                 self.send(from, &Message::Resend);
@@ -114,25 +125,56 @@ impl Mesh {
     }
 
     pub(crate) fn takes_maps_from(&self, cell: &CellId) -> bool {
-        !self.is_core() || self.peers[cell].tier == Tier::Core
+        self.peers[cell].tier == Tier::Core || self.notebook.seal.is_some() || self.has_lost_map()
+    }
+
+    fn has_lost_map(&self) -> bool {
+        self.is_core() && self.own_map().is_none()
+    }
+
+    /// A core cell that has lost its map asks for the latest in reach. A field cell whose map has no seal asks for that.
+    pub(crate) fn ask_for_lost_map(&mut self) {
+        let lacks_seal = !self.is_core() && self.map().is_some() && self.notebook.seal.is_none();
+        if !lacks_seal && !self.has_lost_map() {
+            return;
+        }
+        let sources = self.peers.iter().filter(|(cell, _)| self.takes_maps_from(cell));
+        let best = sources.max_by_key(|(_, peer)| (peer.version(), peer.tier == Tier::Core, peer.is_asked_for_map));
+        let Some((cell, peer)) = best.filter(|(_, peer)| !peer.is_asked_for_map) else { return };
+        // A core cell sends a later map unasked.
+        let is_needed = match peer.tier {
+            Tier::Core => lacks_seal && peer.map == self.notebook.stamp,
+            Tier::Field => peer.version() > self.notebook.version(),
+        };
+        if is_needed {
+            let cell = cell.clone();
+            self.peer_mut(&cell).is_asked_for_map = true;
+            self.send(&cell, &Message::Resend);
+        }
+    }
+
+    /// On a core cell whose disk the map does not name yet: the linked cells that have said that they have no later map.
+    pub fn canvassed(&self) -> BTreeSet<CellId> {
+        if !self.has_lost_map() {
+            return BTreeSet::new();
+        }
+        let has_no_later = |peer: &Peer| peer.disk.is_some() && peer.version() <= self.notebook.version();
+        self.peers.iter().filter(|(_, peer)| has_no_later(peer)).map(|(cell, _)| cell.clone()).collect()
     }
 
     fn is_stranger(&self, cell: &CellId) -> bool {
         self.map().zip(self.peers[cell].map).is_some_and(|(map, stamp)| map.cluster() != stamp.cluster)
     }
 
-    /// Ends the links to retired cells, to those of another cluster, and to those that ask without end.
+    /// Ends the links to cells of another cluster, and to those that ask without end.
     pub(crate) fn close_strangers(&mut self) {
-        let Some(map) = self.map() else { return };
         let reason = |cell: &CellId| {
-            let is_retired = map.cell(cell).is_some_and(Cell::is_retired);
             let stranger = self.is_stranger(cell).then_some("its data belongs to another cluster");
             let requests = self.peers[cell].questions.len() + self.peers[cell].covers.len();
             let flood = (requests > REQUESTS_MAX).then_some("too many of its requests are waiting");
-            Some((cell.clone(), stranger.or(is_retired.then_some("it is retired")).or(flood)?))
+            Some((cell.clone(), stranger.or(flood)?))
         };
         for (cell, reason) in self.peers.keys().filter_map(reason).collect::<Vec<_>>() {
-            probe!("mesh: closed a link to a retired or foreign cell");
             self.close(&cell, reason.into());
         }
     }
@@ -140,7 +182,8 @@ impl Mesh {
     /// The version that a diff for the peer would start from, if it lacks this cell's map and may take it.
     fn diff_start(&self, peer: &Peer) -> Option<Version> {
         let since = if peer.needs_whole_map { 0 } else { peer.sent_version.max(peer.version()) };
-        let may_send = peer.disk.is_some() && (self.is_core() || peer.tier == Tier::Field);
+        let may_pass_on = self.notebook.seal.is_some() && (peer.tier == Tier::Field || peer.needs_whole_map);
+        let may_send = peer.disk.is_some() && (self.is_core() || may_pass_on);
         (may_send && since < self.notebook.version()).then_some(since)
     }
 
@@ -158,8 +201,11 @@ impl Mesh {
             return;
         };
         (peer.sent_version, peer.needs_whole_map) = (stamp.version, false);
+        let is_for_field = peer.tier == Tier::Field;
+        let seal = || self.notebook.seal.clone().or_else(|| is_for_field.then(|| self.identity.proof.seal(&map))?);
+        let encode = || Message::Diff(stamp, map.diff_since(since), seal()).encode();
         let diffs = &mut self.gossip.diffs;
-        let bytes = diffs.entry(since).or_insert_with(|| Message::Diff(stamp, map.diff_since(since)).encode()).clone();
+        let bytes = diffs.entry((since, is_for_field)).or_insert_with(encode).clone();
         if diffs.len() > DIFFS_KEPT_MAX {
             diffs.pop_first();
         }

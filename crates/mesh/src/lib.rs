@@ -18,7 +18,9 @@ mod notebook;
 mod peers;
 mod petition;
 mod proposals;
+mod retired;
 mod rounds;
+mod seal;
 mod view;
 
 pub use config::Config;
@@ -26,4 +28,5 @@ pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;
 pub use rounds::{RoundStatus, RoundsConfig};
+pub use seal::Proof;
 pub use view::{ProposalError, View};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Mesh;
+use crate::seal::encode;
 
 /// Names one map exactly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,8 +23,7 @@ pub(crate) struct Stamp {
 
 impl Stamp {
     pub fn of(map: &Map) -> Self {
-        let bytes = postcard::to_stdvec(map).expect("a map can always be encoded");
-        Self { cluster: map.cluster(), version: map.version(), digest: xxh3_64(&bytes) as u32 }
+        Self { cluster: map.cluster(), version: map.version(), digest: xxh3_64(&encode(map)) as u32 }
     }
 
     /// Whether the two maps have one version and different contents.

@@ -83,10 +83,9 @@ impl Mesh {
     }
 
     /// Compares what a peer remembers of this disk with what the disk showed at this start.
-    pub(crate) fn check_mark(&mut self, from: &CellId, remembered: Option<Mark>) {
-        let of_this_disk = remembered.filter(|mark| mark.disk == self.notebook.state.disk);
-        self.peer_mut(from).knew_other_disk = remembered != of_this_disk;
-        if let Some(mark) = of_this_disk
+    pub(crate) fn check_mark(&mut self, remembered: Option<Mark>) {
+        if let Some(mark) = remembered
+            && mark.disk == self.notebook.state.disk
             && mark.run != self.marks.run
             && mark.progress > self.marks.first_progress
         {

@@ -21,8 +21,9 @@ use crate::message::Message;
 use crate::notebook::Notebook;
 use crate::peers::{Dials, Peer};
 use crate::proposals::Proposals;
+use crate::retired::Retired;
 use crate::rounds::Collection;
-use crate::{Config, NotebookError, ProposalError, Ticket, View};
+use crate::{Config, NotebookError, Proof, ProposalError, Ticket, View};
 
 /// Who a cell is, from its settings.
 #[derive(Clone, Debug)]
@@ -31,6 +32,10 @@ pub struct Identity {
     pub spec: CellSpec,
     /// The core cells to ask for the map while it has none, the first voters first.
     pub seeds: Vec<CellId>,
+    /// What convinces other cells of what it says.
+    pub proof: Proof,
+    /// Names the files that it runs on: a copy of them has another.
+    pub place: u64,
     /// Random bits, new at each start.
     pub entropy: u64,
 }
@@ -79,6 +84,7 @@ pub struct Mesh {
     pub(crate) clocks: Clocks,
     pub(crate) gossip: Gossip,
     pub(crate) lineage: Lineage,
+    pub(crate) retired: Retired,
     pub(crate) started_at: Duration,
     pub(crate) now: Now,
     pub(crate) effects: Vec<Effect>,
@@ -90,7 +96,7 @@ pub struct Mesh {
 impl Mesh {
     /// Reads the replica's notes. The replica serves and accepts nothing until a [`poll`](Self::poll) says so.
     pub fn open(config: Config, identity: Identity, replica: Arc<Replica>, now: Now) -> Result<Self, NotebookError> {
-        let mut notebook = Notebook::open(&replica, DiskId(identity.entropy))?;
+        let mut notebook = Notebook::open(&replica, DiskId(identity.entropy), identity.place)?;
         let marks = Marks::start(&mut notebook.state, &replica);
         let mut mesh = Self {
             view: Arc::new(View::empty(identity.spec.name.clone())),
@@ -111,6 +117,7 @@ impl Mesh {
             listed: Vec::new(),
             gossip: Gossip::default(),
             lineage: Lineage::default(),
+            retired: Retired::default(),
             started_at: now.uptime,
             now,
             effects: Vec::new(),
@@ -174,7 +181,7 @@ impl Mesh {
         match Message::decode(bytes) {
             Ok(Message::Hello { disk, map, your_mark }) => self.on_hello(from, disk, map, your_mark),
             Ok(Message::Have(stamp)) => self.peer_mut(from).map = Some(stamp),
-            Ok(Message::Diff(stamp, diff)) => self.on_diff(from, stamp, &diff),
+            Ok(Message::Diff(stamp, diff, seal)) => self.on_diff(from, stamp, &diff, seal),
             Ok(Message::Follow(follows)) => self.peer_mut(from).follows = follows,
             Ok(Message::Resend) => self.on_resend(from),
             Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
@@ -199,6 +206,7 @@ impl Mesh {
         self.wake_at = None;
         self.set_time(now);
         self.close_strangers();
+        self.review_retired();
         self.correct_clock();
         self.drop_handed_over();
         self.attach();
@@ -224,6 +232,7 @@ impl Mesh {
         self.collect();
         self.pursue_proposals();
         self.choose_source();
+        self.ask_for_lost_map();
         self.push_map();
         self.publish();
         std::mem::take(&mut self.effects)
@@ -249,7 +258,7 @@ impl Mesh {
             map: self.notebook.map.clone(),
             served: self.catch_up.served_spans(),
             loading: self.catch_up.loading_spans(),
-            linked: self.peers.keys().cloned().collect(),
+            linked: self.peers.keys().filter(|cell| !self.retired.hearing.contains(cell)).cloned().collect(),
             attached: self.is_attached(),
             clock_origin_ms: self.clocks.corrected,
             rounds: self.collection.status.clone(),

@@ -13,6 +13,7 @@ use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::petition::Petition;
 use crate::rounds;
+use crate::seal::Seal;
 
 /// The first byte of a message gives its format's version, and whether the rest is compressed.
 const PLAIN_V1: u8 = 1;
@@ -35,11 +36,11 @@ pub(crate) enum Message {
     },
     /// The sender now has this map.
     Have(Stamp),
-    /// The sender now has this map, which the diff leads to.
-    Diff(Stamp, Diff),
+    /// The sender now has this map, which the diff leads to. Between core cells it needs no seal.
+    Diff(Stamp, Diff, Option<Seal>),
     /// Whether the sender wants diffs, as at first, or only to be told of each version.
     Follow(bool),
-    /// The last diff did not lead there, so the sender needs the whole map.
+    /// The sender needs the whole map, as when the last diff did not lead there.
     Resend,
     /// All that the sender attaches to the receiver for. It replaces the last such message.
     Attach {
@@ -78,7 +79,7 @@ pub(crate) enum Message {
 pub(crate) struct Question {
     /// The range, and the version that listed the asker.
     pub claim: Claim,
-    /// Whether the asker is joining, so that only an active home that has heard of that may answer.
+    /// Whether the asker is joining, so that only an active replica that has heard of that may answer.
     pub needs_vouch: bool,
 }
 

@@ -15,11 +15,14 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Correction;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
+use crate::seal::Seal;
 
 const STATE: &str = "mesh/state";
 const BASE_MAP: &str = "mesh/map";
 /// The map is saved at each version, so most saves write only the diff from the base.
 const MAP_DIFF: &str = "mesh/map-diff";
+const PLACE: &str = "mesh/place";
+const SEAL: &str = "mesh/map-seal";
 const FORMAT: u8 = 1;
 
 /// All that must survive a restart, besides the map.
@@ -46,6 +49,9 @@ pub(crate) struct State {
     pub progress: u64,
     /// How far the disks of other cells were seen to come.
     pub marks: BTreeMap<CellId, Mark>,
+    /// Its [`place`](crate::Identity::place) when it last passed the check at start. It has a note of its own.
+    #[serde(skip)]
+    pub place: u64,
 }
 
 /// Why the mesh's notes cannot be read.
@@ -67,6 +73,9 @@ pub(crate) struct Notebook {
     pub state: State,
     pub map: Option<Arc<Map>>,
     pub stamp: Option<Stamp>,
+    /// The map's seal, on a field cell that has been given one.
+    pub seal: Option<Seal>,
+    logged_seal: Option<Seal>,
     /// The version that last changed one of this cell's replica lists. Later ones are logged only along with the state.
     pub needed_version: Version,
     logged_state: Option<State>,
@@ -81,8 +90,9 @@ pub(crate) struct Notebook {
 
 impl Notebook {
     /// Reads the notes. A disk that has none takes the given name.
-    pub fn open(replica: &Replica, new_disk: DiskId) -> Result<Self, NotebookError> {
-        let logged_state: Option<State> = read(replica, STATE)?;
+    pub fn open(replica: &Replica, new_disk: DiskId, place: u64) -> Result<Self, NotebookError> {
+        let saved_place = read(replica, PLACE)?;
+        let logged_state = read(replica, STATE)?.map(|state| State { place: saved_place.unwrap_or(place), ..state });
         let base = read::<Diff>(replica, BASE_MAP)?.map(|whole| whole.apply_to(None)).transpose()?;
         let map = match read::<Diff>(replica, MAP_DIFF)? {
             Some(diff) => Some(diff.apply_to(base.as_ref())?),
@@ -100,10 +110,14 @@ impl Notebook {
             actors: Vec::new(),
             progress: 0,
             marks: BTreeMap::new(),
+            place,
         });
         let logged_version = map.as_ref().map_or(0, Map::version);
         let (stamp, map) = (map.as_ref().map(Stamp::of), map.map(Arc::new));
+        let seal = read::<Seal>(replica, SEAL)?;
         Ok(Self {
+            logged_seal: seal.clone(),
+            seal,
             state,
             map,
             stamp,
@@ -125,7 +139,9 @@ impl Notebook {
 
     /// Whether the log has the state as it is now and the map as far as it concerns this cell, synced or not.
     pub fn is_logged(&self) -> bool {
-        self.logged_version >= self.needed_version && self.logged_state.as_ref() == Some(&self.state)
+        self.logged_version >= self.needed_version
+            && self.logged_seal.is_some() == self.seal.is_some()
+            && self.logged_state.as_ref() == Some(&self.state)
     }
 
     /// Whether a crash now would lose nothing of that.
@@ -157,7 +173,7 @@ impl Notebook {
     }
 
     fn log_with(&mut self, append: impl FnOnce(Vec<Note>) -> Result<Lsn, Refusal>) -> Result<(), Refusal> {
-        let mut notes = vec![note(STATE, Some(encode(&self.state)))];
+        let mut notes = vec![note(STATE, Some(encode(&self.state))), note(PLACE, Some(encode(&self.state.place)))];
         let mut base = (self.base_version, self.base_bytes);
         if let Some(map) = self.map.as_ref().filter(|map| map.version() != self.logged_version) {
             let diff = encode(&map.diff_since(self.base_version));
@@ -169,7 +185,11 @@ impl Notebook {
                 notes.extend([note(BASE_MAP, Some(whole)), note(MAP_DIFF, None)]);
             }
         }
+        if self.seal != self.logged_seal {
+            notes.push(note(SEAL, self.seal.as_ref().map(encode)));
+        }
         self.lsn = append(notes)?;
+        self.logged_seal.clone_from(&self.seal);
         (self.base_version, self.base_bytes) = base;
         (self.logged_state, self.logged_version) = (Some(self.state.clone()), self.version());
         Ok(())

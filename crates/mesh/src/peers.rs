@@ -16,14 +16,14 @@ pub(crate) struct Peer {
     pub linked_at: Duration,
     /// Known once its hello has come.
     pub disk: Option<DiskId>,
-    /// Whether it remembers another disk of this cell, so that it may have data that was lost here.
-    pub knew_other_disk: bool,
     /// The map that it has said it has.
     pub map: Option<Stamp>,
     /// The version that it had at its hello. Nothing is synced on a map older than that.
     pub first_version: Version,
     /// Whether its next diff must be the whole map.
     pub needs_whole_map: bool,
+    /// Whether this cell, for want of a map, has asked for its.
+    pub is_asked_for_map: bool,
     /// The latest version that it was sent a diff to, and the latest that it was told of in any way.
     pub sent_version: Version,
     pub told_version: Version,
@@ -50,10 +50,10 @@ impl Peer {
             tier,
             linked_at,
             disk: None,
-            knew_other_disk: false,
             map: None,
             first_version: 0,
             needs_whole_map: false,
+            is_asked_for_map: false,
             sent_version: 0,
             told_version,
             follows: true,

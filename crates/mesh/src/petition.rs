@@ -6,10 +6,12 @@ use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, DiskId, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Proof;
+
 /// Each variant stands for the [`Change`] of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Petition {
-    Announce { spec: CellSpec, disk: DiskId, replaces: Version },
+    Announce { spec: CellSpec, disk: DiskId, replaces: Version, permit: Vec<u8> },
     Activate(Vec<Claim>),
     Rejoin(Vec<Claim>),
     Remove(Vec<Claim>),
@@ -18,11 +20,15 @@ pub(crate) enum Petition {
 }
 
 impl Petition {
-    /// The change for the cell with this certificate.
-    pub fn into_change(self, name: CellId, tier: Tier) -> Change {
+    /// The change for the cell with this certificate. It joins with no holds unless it has a permit for them.
+    pub fn into_change(self, name: CellId, tier: Tier, proof: &Proof) -> Change {
         match self {
-            Self::Announce { spec, disk, replaces } => {
-                Change::Announce { spec: CellSpec { name, tier, ..spec }, disk, replaces }
+            Self::Announce { spec, disk, replaces, permit } => {
+                let mut spec = CellSpec { name, tier, ..spec };
+                if !proof.permits(&spec, &permit) {
+                    spec.holds.clear();
+                }
+                Change::Announce { spec, disk, replaces }
             }
             Self::Activate(claims) => Change::Activate(name, claims),
             Self::Rejoin(claims) => Change::Rejoin(name, claims),
@@ -33,9 +39,11 @@ impl Petition {
     }
 
     /// The petition that stands for the change, if there is one.
-    pub fn of(change: Change) -> Option<Self> {
+    pub fn of(change: Change, proof: &Proof) -> Option<Self> {
         Some(match change {
-            Change::Announce { spec, disk, replaces } => Self::Announce { spec, disk, replaces },
+            Change::Announce { spec, disk, replaces } => {
+                Self::Announce { spec, disk, replaces, permit: proof.permit().into() }
+            }
             Change::Activate(_, claims) => Self::Activate(claims),
             Change::Rejoin(_, claims) => Self::Rejoin(claims),
             Change::Remove(_, claims) => Self::Remove(claims),

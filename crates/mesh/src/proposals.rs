@@ -108,12 +108,12 @@ impl Mesh {
         if !self.is_core() {
             return self.close(from, "it sent a proposal to a field cell".into());
         }
-        let change = petition.into_change(from.clone(), self.peers[from].tier);
+        let change = petition.into_change(from.clone(), self.peers[from].tier, &self.identity.proof);
         self.proposals.gathered.insert(from.clone(), (id, change));
     }
 
     pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {
-        let stage = if !self.is_core() && Petition::of(change.clone()).is_none() {
+        let stage = if !self.is_core() && Petition::of(change.clone(), &self.identity.proof).is_none() {
             Stage::Decided(Err(Refusal::NotAllowed.into()))
         } else if self.proposals.open.len() >= self.config.proposals_max {
             Stage::Decided(Err(ProposalError::NoMajority))
@@ -177,7 +177,7 @@ impl Mesh {
             }
             if to == *self.name() {
                 self.effects.push(Effect::Propose(ticket, proposal.change.clone()));
-            } else if let Some(petition) = Petition::of(proposal.change.clone()) {
+            } else if let Some(petition) = Petition::of(proposal.change.clone(), &self.identity.proof) {
                 self.send(&to, &Message::Propose(ticket.0, petition));
             }
             let retry_at = self.now.uptime + self.config.attempt_timeout;

@@ -86,7 +86,7 @@ impl Replica {
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
         let mut open = [OpenKey::new(self, entry, served, ledger.epoch, now)];
-        let mut notes = Notes::new(self);
+        let mut notes = Notes::new(self, std::slice::from_ref(&position));
         let value = command(&mut [&mut open[0]], &mut notes);
         let outcome = self.finish(&mut open, notes, value);
         ledger.account(open[0].entry);
@@ -115,7 +115,7 @@ impl Replica {
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 
         let open = entries.iter_mut().zip(served).map(|(entry, served)| OpenKey::new(self, entry, served, epoch, now));
-        let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
+        let (mut open, mut notes) = (open.collect_vec(), Notes::new(self, &positions));
         let value = command(&mut open.iter_mut().map(|key| key as &mut dyn Key).collect_vec(), &mut notes);
         let outcome = self.finish(&mut open, notes, value);
         drop(open);
@@ -131,8 +131,11 @@ impl Replica {
     }
 
     /// Logs what the command changed, if anything.
-    fn finish<R>(&self, open: &mut [OpenKey], notes: Notes, value: R) -> Outcome<'_, R> {
+    fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: R) -> Outcome<'_, R> {
         self.health.check_readable()?;
+        if let Some(token) = notes.receipt {
+            notes.written.extend(changed(open).next().map(|key| self.receipt_note(token, key.entry.position)));
+        }
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
             return Ok((Executed { value, lsn, dot: None }, None));
@@ -156,7 +159,7 @@ impl Replica {
         (appended, Some(Dot { actor, sequence }))
     }
 
-    fn commit_many(&self, open: &mut [OpenKey], notes: Vec<Note>) -> (Appended<'_>, Option<Dot>) {
+    fn commit_many(&self, open: &mut [OpenKey], mut notes: Vec<Note>) -> (Appended<'_>, Option<Dot>) {
         let actor = open.first().map_or_else(|| self.actor(), |key| key.served.actor);
         let ranges: SmallVec<_> = changed(open).map(|key| key.served.range).collect();
         let (has_keys, mut body) = (!ranges.is_empty(), Vec::with_capacity(1024));
@@ -172,6 +175,7 @@ impl Replica {
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
         let appended = self.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
+            dot.inspect(|dot| self.file_receipt(&mut notes, *dot));
             unstored_notes.record(notes, appended.lsn);
         }
         (appended, dot)

@@ -10,7 +10,7 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! Locks are taken in this order: span, closings, key shards, knowledge, notes, log tail, lanes.
+//! Locks are taken in this order: span, closings, key shards, knowledge, notes, log tail, lanes, receipts.
 
 mod accept;
 mod browse;
@@ -30,6 +30,7 @@ pub mod memory;
 mod notes;
 mod open_key;
 mod publish;
+mod receipts;
 mod recover;
 mod replica;
 mod scope;
@@ -53,6 +54,7 @@ pub use history::{Origin, Published, Record, Source};
 pub use loading::{Loading, Readers};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};
+pub use receipts::{Receipt, Taker, Token};
 pub use replica::Replica;
 pub use snapshot::{Snapshot, StoredUnit};
 pub use store::{Batch, Change, RowVisitor, Rows, Store, Table};

@@ -52,6 +52,7 @@ impl Replica {
         replica.publisher.get_mut().resume(&replica.config, knowledge, 1);
         replica.finish_last_run().and_then(|()| replica.recall_damage()).map_err(cause)?;
         replica.load_closings()?;
+        replica.load_receipts().map_err(cause)?;
         Ok(replica)
     }
 }
@@ -143,10 +144,11 @@ impl Replay<'_> {
         let replica = self.replica;
         let mut keys = entry.keys();
         match entry.head {
-            Head::Write { actor, ranges, notes } => {
+            Head::Write { actor, ranges, mut notes } => {
                 keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((None, delta))))?;
                 self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
+                    replica.file_receipt(&mut notes, Dot { actor, sequence: entry.sequence });
                     replica.notes.lock().record(notes, self.lsn);
                 }
             }

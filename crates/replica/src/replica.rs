@@ -17,6 +17,7 @@ use crate::log::segments::Segments;
 use crate::log::tail::{Commit, Tail};
 use crate::notes::UnstoredNotes;
 use crate::publish::Publisher;
+use crate::receipts::ReceiptIndex;
 use crate::scope::Layout;
 use crate::snapshot::Stored;
 use crate::span_lock::SpanLock;
@@ -35,6 +36,7 @@ pub struct Replica {
     pub(crate) knowledge: Mutex<Knowledge>,
     pub(crate) closings: RwLock<ClosingLedger>,
     pub(crate) notes: Mutex<UnstoredNotes>,
+    pub(crate) receipts: RwLock<ReceiptIndex>,
     pub(crate) lanes: Lanes,
     /// It lacks what is still in the lanes: use [`Replica::lock_tail`] for anything but its counts of bytes.
     pub(crate) tail: CachePadded<Mutex<Tail>>,
@@ -88,6 +90,7 @@ impl Replica {
             knowledge: Mutex::new(knowledge),
             closings: RwLock::default(),
             notes: Mutex::default(),
+            receipts: RwLock::default(),
             lanes: Lanes::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),

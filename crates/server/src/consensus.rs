@@ -1,6 +1,6 @@
 //! Runs a core cell's part in Raft over the Raft lane.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -33,8 +33,10 @@ const ANSWER: u8 = 1;
 pub fn start(
     settings: &CellSettings,
     folder: &CellFolder,
+    place: u64,
     network: &Network,
     known: watch::Receiver<Option<Arc<Map>>>,
+    canvassed: watch::Receiver<BTreeSet<CellId>>,
 ) -> Result<Arc<Consensus>> {
     let first_cells =
         settings.founders.iter().filter_map(|name| settings.cluster.cells.iter().find(|cell| cell.name == *name));
@@ -45,8 +47,12 @@ pub fn start(
     let options = Options {
         me: settings.name.clone(),
         file: folder.data_path().join("raft"),
+        place,
         founders: founders.clone(),
         first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
+        cells: settings.cluster.cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
+        is_first_start: folder.is_first_start(),
+        canvassed,
         known,
     };
     let calls = Arc::new(Calls {

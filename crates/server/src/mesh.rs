@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use cellmesh_map::{Change, Map, Version};
-use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, RoundsConfig, Ticket, View};
+use cellmesh_mesh::{Config, Effect, Identity, Mesh, Proof, ProposalError, RoundsConfig, Ticket, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
@@ -71,13 +71,20 @@ impl MeshHandle {
     ) -> Result<Self> {
         let cores = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core);
         let seeds = cores.map(|cell| cell.name.clone()).collect();
-        let identity = Identity { spec: spec_of(settings.cell())?, seeds, entropy: rand::random() };
+        let proof = match settings.cell().tier {
+            Tier::Core => Proof::CoreSecret(folder.secret()?),
+            Tier::Field => Proof::Permit(settings.permit.clone()),
+        };
+        let place = folder.place();
+        let identity = Identity { spec: spec_of(settings.cell())?, seeds, proof, place, entropy: rand::random() };
         let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
         let mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;
-        let known = watch::Sender::new(mesh.map().cloned());
+        let (known, canvassed) = (watch::Sender::new(mesh.map().cloned()), watch::Sender::default());
         let consensus = match settings.cell().tier {
-            Tier::Core => Some(consensus::start(settings, folder, network, known.subscribe())?),
+            Tier::Core => {
+                Some(consensus::start(settings, folder, place, network, known.subscribe(), canvassed.subscribe())?)
+            }
             Tier::Field => None,
         };
         let (inputs, queue) = mpsc::unbounded_channel();
@@ -90,6 +97,8 @@ impl MeshHandle {
             view: watch::Sender::new(mesh.view().clone()),
             mesh,
             known,
+            canvassed,
+            folder: folder.clone(),
             inputs: inputs.clone(),
             consensus: consensus.clone(),
             network: network.clone(),
@@ -182,6 +191,8 @@ struct Driver {
     view: watch::Sender<Arc<View>>,
     /// The newest map from any source, for Raft.
     known: watch::Sender<Option<Arc<Map>>>,
+    canvassed: watch::Sender<BTreeSet<CellId>>,
+    folder: CellFolder,
     inputs: mpsc::UnboundedSender<Input>,
     consensus: Option<Arc<Consensus>>,
     network: Network,
@@ -248,9 +259,14 @@ impl Driver {
             }
         }
         self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
-        for effect in self.mesh.poll(now) {
-            self.perform(effect);
+        let hearing = self.mesh.hearing().clone();
+        let effects = self.mesh.poll(now);
+        if hearing != *self.mesh.hearing() {
+            self.set_admission();
         }
+        effects.into_iter().for_each(|effect| self.perform(effect));
+        // Raft must have the map before it hears that no cell has a later one.
+        self.canvassed.send_replace(self.mesh.canvassed());
     }
 
     fn is_current(&self, link: &Link) -> bool {
@@ -295,6 +311,12 @@ impl Driver {
 
     fn publish(&mut self, view: Arc<View>) {
         self.clock.correct(view.clock_origin_ms);
+        if view.map.is_some()
+            && self.view.borrow().map.is_none()
+            && let Err(error) = self.folder.end_first_start()
+        {
+            tracing::warn!(%error, "delete this file, or the loss of every voter's disk will look like a first start");
+        }
         let earlier = self.view.send_replace(view.clone());
         if view.clock_origin_ms.is_some() && earlier.clock_origin_ms.is_none() {
             tracing::warn!("this machine's clock is far off; the cell goes by the core cells' time instead");
@@ -319,9 +341,16 @@ impl Driver {
             self.syncer.set_rate_limit(cell.name(), own_limit.into_iter().chain(cell.spec.sync_limit).min());
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
         }
-        let map = map.clone();
+        self.set_admission();
+    }
+
+    fn set_admission(&self) {
+        let Some(map) = self.mesh.map().cloned() else { return };
+        let hearing = self.mesh.hearing().clone();
         self.network.set_admission(move |peer| match map.cell(&peer.name) {
-            Some(cell) if cell.is_retired() => Err(format!("{} is retired", peer.name)),
+            Some(cell) if cell.is_retired() && !hearing.contains(&peer.name) => {
+                Err(format!("{} is retired", peer.name))
+            }
             Some(cell) if cell.spec.tier != peer.tier => Err(format!("{} is a {} cell", peer.name, cell.spec.tier)),
             _ => Ok(()),
         });

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::CellSpec;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
     SanType, date_time_ymd,
@@ -10,7 +11,7 @@ use rcgen::{
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-use crate::{Credentials, Identity, SERVER_NAME, Secret, SettingsError, files};
+use crate::{CellEntry, Credentials, Identity, SERVER_NAME, Secret, SettingsError, files};
 
 /// No cell's name starts with `_`, so this cannot clash with a cell's folder.
 pub(crate) const AUTHORITY_FILE: &str = "_authority.toml";
@@ -45,11 +46,23 @@ impl Authority {
 
     /// What a cell keeps to seal courier files: core cells share one key, from which each field cell's is derived.
     pub(crate) fn courier_key(&self, identity: &Identity) -> Vec<u8> {
-        let core_key = derive_key(self.key.expose().as_bytes(), "courier");
         match identity.tier {
-            Tier::Core => core_key,
-            Tier::Field => derive_key(&core_key, identity.name.as_str()),
+            Tier::Core => self.core_secret(),
+            Tier::Field => derive_key(&self.core_secret(), identity.name.as_str()),
         }
+    }
+
+    /// What shows a core cell that a field cell was given these holds, and did not write them into its settings itself.
+    pub(crate) fn permit(&self, cell: &CellEntry) -> Vec<u8> {
+        if cell.holds.is_empty() {
+            return Vec::new();
+        }
+        let holds: Vec<_> = cell.holds.iter().map(|what| what.parse().expect("the file was validated")).collect();
+        derive_key(&self.core_secret(), &CellSpec::holds_text(&cell.name, &holds))
+    }
+
+    fn core_secret(&self) -> Vec<u8> {
+        derive_key(self.key.expose().as_bytes(), "courier")
     }
 
     /// Makes a new key for a cell, and signs it.

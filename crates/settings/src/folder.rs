@@ -1,12 +1,13 @@
 //! A cell's folder: its settings, its keys, and `data/`.
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use cellmesh_crdt::{CellId, Tier};
 use serde::{Deserialize, Serialize};
 
-use crate::authority::derive_key;
+use crate::authority::{Authority, derive_key};
 use crate::{CellEntry, ClusterFile, Secret, SettingsError, User, files, validate};
 
 const SETTINGS_FILE: &str = "cell.toml";
@@ -14,6 +15,9 @@ const AUTHORITY_CERTIFICATE_FILE: &str = "authority.crt";
 /// The key and its certificate share a file, so that a renewal replaces both or neither.
 const KEY_FILE: &str = "cell.pem";
 const COURIER_KEY_FILE: &str = "courier.key";
+/// An empty `data/` looks the same before a cluster's first start and after the loss of its disks. This tells them apart.
+const FIRST_START_FILE: &str = "first-start";
+const PLACE_FILE: &str = "place";
 const DATA_FOLDER: &str = "data";
 const FORMAT: u32 = 1;
 
@@ -26,6 +30,9 @@ pub struct CellSettings {
     pub name: CellId,
     /// The cells of the first `provision`, in the file's order. They make the first map; any other cell joins.
     pub founders: Vec<CellId>,
+    /// The authority's word for the `holds` of this cell's entry, which a cell that joins later needs.
+    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    pub permit: Vec<u8>,
     /// Who may connect. With no users, anyone may who can reach the cell, which is then only on loopback.
     #[serde(rename = "user", default, skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<User>,
@@ -35,8 +42,9 @@ pub struct CellSettings {
 }
 
 impl CellSettings {
-    pub(crate) fn new(name: CellId, founders: Vec<CellId>, users: Vec<User>, cluster: ClusterFile) -> Self {
-        Self { format: FORMAT, name, founders, users, cluster }
+    pub(crate) fn new(cell: &CellEntry, authority: &Authority, users: Vec<User>, cluster: ClusterFile) -> Self {
+        let (name, founders, permit) = (cell.name.clone(), authority.founders.clone(), authority.permit(cell));
+        Self { format: FORMAT, name, founders, permit, users, cluster }
     }
 
     /// This cell's own entry.
@@ -116,17 +124,49 @@ impl CellFolder {
 
     /// The key that seals the courier files of a field cell. A field cell has only its own; a core cell derives any.
     pub fn courier_key(&self, field_cell: &CellId) -> Result<Vec<u8>, SettingsError> {
-        let (settings, path) = (self.settings()?, self.0.join(COURIER_KEY_FILE));
-        let stored =
-            hex::decode(files::read_text(&path)?.trim()).map_err(|error| SettingsError::invalid(&path, error))?;
+        let (settings, stored) = (self.settings()?, self.secret()?);
         match settings.cell().tier {
             Tier::Core => Ok(derive_key(&stored, field_cell.as_str())),
             Tier::Field if settings.name == *field_cell => Ok(stored),
             Tier::Field => Err(SettingsError::invalid(
-                &path,
+                &self.0.join(COURIER_KEY_FILE),
                 format!("{} has no key for the files of {field_cell}", settings.name),
             )),
         }
+    }
+
+    /// The secret that all core cells share, or on a field cell the key that was derived from it for that cell.
+    pub fn secret(&self) -> Result<Vec<u8>, SettingsError> {
+        let path = self.0.join(COURIER_KEY_FILE);
+        hex::decode(files::read_text(&path)?.trim()).map_err(|error| SettingsError::invalid(&path, error))
+    }
+
+    /// Whether this is one of a new cluster's core cells, and has never had a map.
+    pub fn is_first_start(&self) -> bool {
+        self.0.join(FIRST_START_FILE).exists()
+    }
+
+    /// Notes, on disk, that the cluster has formed.
+    pub fn end_first_start(&self) -> Result<(), SettingsError> {
+        let path = self.0.join(FIRST_START_FILE);
+        let remove = || fs::remove_file(&path).and_then(|()| File::open(&self.0)?.sync_all());
+        if self.is_first_start() { remove().map_err(SettingsError::io("remove", &path)) } else { Ok(()) }
+    }
+
+    pub(crate) fn allow_first_start(&self) -> Result<(), SettingsError> {
+        let text = "While this file is here, the cell may help to form an empty cluster. It then deletes the file.\n";
+        files::write_private(&self.0.join(FIRST_START_FILE), text)
+    }
+
+    /// A number that stays the same from start to start, and differs in any copy of the files in `data/`.
+    ///
+    /// It comes from the inode and the change time of a file that is never written, which no copy can keep.
+    pub fn place(&self) -> u64 {
+        let file = File::options().create(true).append(true).open(self.data_path().join(PLACE_FILE));
+        // A disk that is too full for the file counts as a copy, which costs only time.
+        let Ok(file) = file.and_then(|file| file.sync_all().and_then(|()| file.metadata())) else { return 0 };
+        file.ino().rotate_left(32)
+            ^ (file.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec() as u64)
     }
 
     /// Claims the folder for this process, and makes `data/` if the disk is empty.

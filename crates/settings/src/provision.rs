@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 
 use crate::authority::{AUTHORITY_FILE, Authority};
 use crate::{CellEntry, CellFolder, CellSettings, ClusterFile, Identity, SettingsError, validate};
@@ -42,7 +42,7 @@ pub fn provision(cluster: &ClusterFile, out: &Path) -> Result<Provisioned, Setti
     };
     let (public, users) = cluster.clone().split_off_users();
     for cell in &added {
-        let settings = CellSettings::new(cell.name.clone(), authority.founders.clone(), users.clone(), public.clone());
+        let settings = CellSettings::new(cell, &authority, users.clone(), public.clone());
         write_folder(&settings, &authority, out)?;
     }
     Ok(Provisioned { added: names(&added), kept: names(&kept) })
@@ -51,10 +51,10 @@ pub fn provision(cluster: &ClusterFile, out: &Path) -> Result<Provisioned, Setti
 /// Rewrites the settings in every cell's folder from the cluster file. Keys and data stay.
 pub fn update(cluster: &ClusterFile, out: &Path) -> Result<(), SettingsError> {
     validate::cluster_file(cluster).map_err(|problem| SettingsError::invalid(out, problem))?;
-    let founders = Authority::load(&out.join(AUTHORITY_FILE))?.founders;
+    let authority = Authority::load(&out.join(AUTHORITY_FILE))?;
     let (public, users) = cluster.clone().split_off_users();
     cluster.cells.iter().try_for_each(|cell| {
-        let settings = CellSettings::new(cell.name.clone(), founders.clone(), users.clone(), public.clone());
+        let settings = CellSettings::new(cell, &authority, users.clone(), public.clone());
         CellFolder::new(out.join(cell.name.as_str())).write_settings(&settings)
     })
 }
@@ -76,6 +76,9 @@ fn write_folder(settings: &CellSettings, authority: &Authority, out: &Path) -> R
     folder.write_settings(settings)?;
     folder.write_credentials(&authority.issue(&cell.into())?)?;
     folder.write_courier_key(&authority.courier_key(&cell.into()))?;
+    if cell.tier == Tier::Core && authority.founders.contains(&cell.name) {
+        folder.allow_first_start()?;
+    }
     let path = out.join(cell.name.as_str());
     fs::rename(staging.keep(), &path).map_err(SettingsError::io("create", &path))
 }

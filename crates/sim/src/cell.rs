@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, RING, Tier};
 use cellmesh_map::{CellSpec, Map};
-use cellmesh_mesh::{Identity, Mesh};
+use cellmesh_mesh::{Identity, Mesh, Proof};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_session::Service;
@@ -38,6 +38,8 @@ pub struct Cell {
 #[derive(Default)]
 pub struct Disk {
     pub device: MemoryDisk,
+    /// A copy of its files changes this, and a snapshot of its device does not.
+    pub place: u64,
     /// What it surely has, and the map under which it has that.
     pub durable: Arc<Knowledge>,
     pub map: Option<Arc<Map>>,
@@ -49,6 +51,7 @@ impl Disk {
     pub fn copy(&self) -> Self {
         Self {
             device: self.device.copy(),
+            place: self.place,
             durable: self.durable.clone(),
             map: self.map.clone(),
             reach: self.reach.clone(),
@@ -152,7 +155,9 @@ impl World {
         let replica = Arc::new(replica.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)));
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));
-        let identity = Identity { spec: cell.spec.clone(), seeds, entropy: self.random.random() };
+        let proof = if cell.is_core() { Proof::CoreSecret(b"secret".into()) } else { Proof::Permit(Vec::new()) };
+        let identity =
+            Identity { spec: cell.spec.clone(), seeds, proof, place: cell.disk.place, entropy: self.random.random() };
         let mesh = Mesh::open(self.limits.mesh.clone(), identity, replica.clone(), cell.now(self.now));
         cell.disk.durable = replica.published().knowledge;
         let (wake, woken) = mpsc::channel();

@@ -55,6 +55,8 @@ pub struct Clients {
     answered: BTreeMap<(usize, usize), Increments>,
     /// By cell: `MESH ONCE` requests with no sure answer yet.
     unsure: BTreeMap<usize, Vec<Request>>,
+    /// Every `MESH ONCE` request, with its cell.
+    tokens: Vec<(usize, Request)>,
     /// Whether any cell has been out of reach, and whether any disk has been replaced.
     pub had_faults: bool,
     pub had_disk_loss: bool,
@@ -119,7 +121,7 @@ impl World {
         let answered_before = clients.answered.get(&(cell, counter)).copied().unwrap_or(0);
         let mut request = Request { counter, increment: 0, is_once: false, is_repeat: false, answered_before };
         let state = &mut clients.counters[counter];
-        // A token goes with its disk, while its write may live on elsewhere.
+        // After a disk is lost, a repeat is known only by the cells that its first write has reached.
         let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3 && !clients.had_disk_loss);
         if let Some(earlier) = unsure.and_then(Vec::pop) {
             request = Request { is_repeat: true, ..earlier };
@@ -127,8 +129,18 @@ impl World {
             request = Request { increment: 1 << (2 * state.sent), is_once: kind > 1, ..request };
             state.sent += 1;
             state.possible |= request.increment;
+            clients.tokens.extend(request.is_once.then_some((cell, request)));
         }
         self.send_request(cell, session, request);
+    }
+
+    /// Once the replicas agree, no lost disk can make a repeat count twice.
+    pub fn repeat_every_token(&mut self) {
+        for (cell, request) in std::mem::take(&mut self.clients.tokens) {
+            if self.clients.counters[request.counter].possible & request.increment != 0 {
+                self.send_request(cell, SESSIONS_PER_CELL + 1, Request { is_repeat: true, ..request });
+            }
+        }
     }
 
     fn send_request(&mut self, cell: usize, session: usize, request: Request) {

@@ -38,6 +38,8 @@ impl World {
             }
         }
         self.demand_convergence();
+        self.repeat_every_token();
+        self.run_for(SETTLING);
         self.ask_everywhere();
         self.run_for(SETTLING);
         self.check_last_answers();

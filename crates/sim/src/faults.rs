@@ -41,7 +41,7 @@ impl World {
             Action::Backup => self.back_up(cell),
             Action::Restore => {
                 if let Some(disk) = self.cells[cell].backup.as_ref().map(Disk::copy) {
-                    self.swap_disk(cell, disk);
+                    self.swap_disk(cell, Disk { place: disk.place + second as u64 % 2, ..disk });
                 }
             }
             Action::Wipe => self.swap_disk(cell, Disk::default()),

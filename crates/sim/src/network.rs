@@ -119,6 +119,8 @@ impl World {
         let config = cellmesh_sync::Config {
             pace,
             shares_line: !self.cells[cell].is_core() && self.cells[peer].is_core(),
+            is_to_holder: self.cells[cell].is_core() && !self.cells[peer].is_core(),
+            receipts_per_read: [1, 3, 4096][self.network.connections as usize % 3],
             ..self.limits.sync.clone()
         };
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);

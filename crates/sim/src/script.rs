@@ -79,7 +79,7 @@ pub enum Action {
     Pause,
     /// Cell: its disk is copied.
     Backup,
-    /// Cell: it starts again on that copy.
+    /// Cell, how: it starts again on that copy, which is one of its device (even) or of its files (odd).
     Restore,
     /// Cell: it starts again on an empty disk.
     Wipe,

@@ -13,6 +13,10 @@ pub struct Config {
     pub pace: Pace,
     /// Whether this link leaves by the same line as the cell's other such links, so that priorities hold across them.
     pub shares_line: bool,
+    /// Whether this link leads from a core cell to a field cell, which is spared the receipts of other cells' clients.
+    pub is_to_holder: bool,
+    /// How many receipts are read at a time, which is also the most in a message.
+    pub receipts_per_read: usize,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
     pub batch_time: Duration,
     /// The least weight that a batch is filled to, if there is that much to send.
@@ -52,6 +56,8 @@ impl Default for Config {
         Self {
             pace: Pace::CORE,
             shares_line: false,
+            is_to_holder: false,
+            receipts_per_read: 4096,
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,
             batch_bytes_max: 1 << 20,
@@ -86,7 +92,12 @@ impl Config {
                     ..Self::default()
                 }
             }
-            _ => Self { pace: Pace::FIELD, shares_line: peer == Tier::Core, ..Self::default() },
+            _ => Self {
+                pace: Pace::FIELD,
+                shares_line: peer == Tier::Core,
+                is_to_holder: own == Tier::Core,
+                ..Self::default()
+            },
         }
     }
 }

@@ -12,6 +12,7 @@ mod config;
 mod fingerprint;
 mod link;
 mod peer;
+mod receipts;
 mod receive;
 mod send;
 mod sketch;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, Replica, Source};
+use cellmesh_replica::{Lsn, Receipt, Replica, Source};
 use parking_lot::Mutex;
 
 use crate::budget::Share;
 use crate::peer::Peer;
+use crate::receipts::{self, Escort};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
@@ -83,6 +84,7 @@ pub struct Link {
     peer: Arc<Mutex<Peer>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
+    escort: Mutex<Escort>,
     receiver: Mutex<Receiver>,
     steadiness: Mutex<Steadiness>,
 }
@@ -107,6 +109,9 @@ struct Inbox {
     spans: Spans,
     for_sender: Vec<send::Event>,
     for_receiver: Vec<receive::Event>,
+    receipts: Vec<Receipt>,
+    /// All that the link has ever synced.
+    spans_so_far: Spans,
     /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
     packed_bytes: (usize, usize),
 }
@@ -114,11 +119,12 @@ struct Inbox {
 impl Link {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
-        let source = source_of(peer);
+        let (source, escort) = (source_of(peer), Mutex::new(Escort::new(peer, &config)));
         let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
         Self {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
+            escort,
             inbox: Mutex::default(),
             steadiness: Mutex::default(),
             source,
@@ -135,6 +141,7 @@ impl Link {
         if inbox.spans != spans {
             inbox.for_sender.push(send::Event::Spans(spans.clone()));
             inbox.for_receiver.push(receive::Event::Spans(spans.clone()));
+            inbox.spans_so_far.extend(spans.clone());
             inbox.spans = spans;
         }
     }
@@ -171,6 +178,11 @@ impl Link {
                     self.peer.lock().incoming = backlog;
                 }
                 receive::Event::Message(message)
+            }
+            Message::Receipts(receipts) => {
+                self.count_packed(bytes.len())?;
+                self.inbox.lock().receipts.extend(receipts);
+                return Ok(Half::Receive);
             }
             Message::Batch(batch) => {
                 self.count_packed(batch.bytes.len())?;
@@ -212,11 +224,14 @@ impl Link {
 
     /// Does one step of sending.
     pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
-        let mut sender = self.sender.lock();
+        let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
+        if escort.is_holding() {
+            return escort.resume(replica, path, now.uptime);
+        }
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
         let pending_changed =
             events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(_)));
-        let step = sender.poll(events, replica, path, now.uptime)?;
+        let step = escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
     }
 
@@ -225,12 +240,16 @@ impl Link {
         let inbox = self.inbox.lock();
         let has_events = match half {
             Half::Send => !inbox.for_sender.is_empty(),
-            Half::Receive => !inbox.for_receiver.is_empty(),
+            Half::Receive => !inbox.for_receiver.is_empty() || !inbox.receipts.is_empty(),
         };
         drop(inbox);
         match half {
             _ if has_events => Ok(None),
-            Half::Send => self.sender.lock().poll_lightly(replica, path, now.uptime),
+            Half::Send => {
+                let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
+                let step = if escort.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
+                step.map(|step| escort.escort(step, replica, &self.peer, now.uptime)).transpose()
+            }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         }
     }
@@ -240,6 +259,10 @@ impl Link {
         let mut receiver = self.receiver.lock();
         let events = {
             let mut inbox = self.inbox.lock();
+            let Inbox { receipts, spans_so_far, .. } = &mut *inbox;
+            if !receipts::save(receipts, spans_so_far, replica)? {
+                return Ok(Step { again: Some(now.uptime + self.config.retry), ..Step::default() });
+            }
             inbox.packed_bytes = (0, 0);
             std::mem::take(&mut inbox.for_receiver)
         };

@@ -8,12 +8,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_harness::{Client, Cluster, Cut, Reply, ReplyExt, Shape, command, render, unused_loopback};
+use cellmesh_harness::{Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, render, unused_loopback};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use itertools::Itertools;
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
+use tokio::time::sleep;
 
 use crate::data::{Crates, noise, run_when_ready};
 use crate::{cellmesh, plan, start};
@@ -153,6 +154,91 @@ async fn every_core_disk_but_one_is_lost_at_once() -> Result<()> {
     cluster.wait_for_reply_everywhere("GET stock", "1").await
 }
 
+async fn wipe_all(cluster: &Cluster, cells: &[String]) -> Result<()> {
+    for cell in cells {
+        cluster.kill(cell).await?;
+        cluster.wipe(cell)?;
+    }
+    for cell in cells {
+        cluster.serve(cell).await?;
+    }
+    Ok(())
+}
+
+/// Asks for well past the time that voters give other cells to dial in at a first start.
+async fn never_denies(cluster: &Cluster, key: &str) -> Result<()> {
+    for _ in 0..6 {
+        let mut client = cluster.connect("core-1").await?;
+        let (reply, ()) = tokio::join!(client.call(command!["EXISTS", key]), sleep(Duration::from_secs(1)));
+        ensure!(render(&reply?) != "0", "core-1 says that there is no {key}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_voter_is_wiped_while_the_field_cell_that_has_the_data_is_dark() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let crates = Crates { count: 200, size_bytes: 100 };
+    crates.write(&cluster, "core-1").await?;
+    crates.wait_for_all(&cluster, "field-1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    wipe_all(&cluster, &cluster.names_in(Tier::Core)).await?;
+    never_denies(&cluster, &Crates::key(7)).await?;
+    cluster.relay.heal();
+    assert_eq!(run_when_ready(&cluster, "core-2", &format!("EXISTS {}", Crates::key(7))).await?, "1");
+    cluster.wait_until_caught_up().await?;
+    cluster.kill("field-1").await?;
+    crates.wait_for_all(&cluster, "core-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_voter_is_wiped_while_another_core_cell_that_has_the_data_is_dark() -> Result<()> {
+    let cluster = start(6, 0).await?;
+    let mut client = cluster.connect("core-6").await?;
+    let mut keys = (0..1000).map(|number| format!("stock:{number}"));
+    let key = loop {
+        let key = keys.next().context("core-6 is the home of no key")?;
+        if client.locate(&key).await?.replicas.iter().any(|cell| cell == "core-6") {
+            break key;
+        }
+    };
+    client.run(command!["SET", &key, "kept"]).await?;
+    cluster.relay.isolate("core-6", Cut::Reset);
+    wipe_all(&cluster, &cluster.names()[..5]).await?;
+    never_denies(&cluster, &key).await?;
+    cluster.relay.heal();
+    assert_eq!(run_when_ready(&cluster, "core-1", &format!("GET {key}")).await?, "kept");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_disk_is_wiped_and_the_cluster_starts_empty_once_all_have_met_or_an_operator_says_so() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.run("core-1", "SET last 1").await?;
+    wipe_all(&cluster, &cluster.names()).await?;
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(cluster.run("core-1", "INCR last").await?, "1");
+
+    cluster.kill("field-1").await?;
+    wipe_all(&cluster, &cluster.names_in(Tier::Core)).await?;
+    never_denies(&cluster, "last").await?;
+    cluster.run("core-1", "MESH RESTOREVOTERS").await?;
+    assert_eq!(run_when_ready(&cluster, "core-1", "EXISTS last").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_its_return() -> Result<()> {
+    let cluster = start(2, 0).await?;
+    cluster.change_map("core-1", "MESH RETIRE core-2").await?;
+    let old = cluster.back_up("core-1").await?;
+    cluster.change_map("core-1", "MESH ADMIT core-2").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.run("core-2", "SET last new").await?;
+    cluster.restore("core-1", &old).await?;
+    cluster.wait_for_reply_everywhere("GET last", "new").await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confirmed() -> Result<()> {
     let cluster = start(3, 1).await?;
@@ -173,6 +259,33 @@ async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confir
         assert_ne!(run_when_ready(&cluster, cell, "EXISTS last").await?, "0");
         cluster.wait_until_caught_up().await?;
         cluster.wait_for_reply_everywhere("GET last", cell).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_is_not_applied_again_after_the_disk_that_had_it_is_lost() -> Result<()> {
+    const TOKENS: usize = 5000;
+    for (cores, cell, is_wiped) in [(3, "field-1", true), (3, "core-2", false), (1, "core-1", true)] {
+        let cluster = start(cores, 1).await?;
+        let old = cluster.back_up(cell).await?;
+        run_when_ready(&cluster, cell, "MESH ONCE first INCR stock").await?;
+        // More than one message of receipts waits behind the cut.
+        cluster.relay.isolate(cell, Cut::Reset);
+        let commands: Vec<_> = (0..TOKENS).map(|token| format!("MESH ONCE {token} INCR stock").into()).collect();
+        cluster.connect(cell).await?.pipeline(&commands).await?;
+        cluster.relay.heal();
+        cluster.wait_for_reply_everywhere("GET stock", &(TOKENS + 1).to_string()).await?;
+        if is_wiped {
+            wipe_all(&cluster, &[cell.into()]).await?
+        } else {
+            cluster.restore(cell, &old).await?
+        }
+        cluster.wait_until_caught_up().await?;
+        for reply in cluster.connect(cell).await?.pipeline(&commands).await? {
+            ensure!(reply.error_code() == Some("UNCERTAIN"), "a repeat at {cell} got {reply:?}");
+        }
+        assert_eq!(cluster.run(cell, "MESH ONCE new INCR stock").await?, (TOKENS + 2).to_string());
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Core cells in one process, joined by calls in memory, with the map passed on as the links would pass it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -41,6 +41,10 @@ pub struct Cluster {
     specs: Vec<CellSpec>,
     switchboard: Arc<Switchboard>,
     known: watch::Sender<Option<Arc<Map>>>,
+    pub canvassed: watch::Sender<BTreeSet<CellId>>,
+    /// Whether the cells know that they had a map, though they have none.
+    pub has_run: bool,
+    pub places: Vec<u64>,
     cells: Vec<Option<Arc<Consensus>>>,
 }
 
@@ -51,6 +55,9 @@ impl Cluster {
             specs: (0..cells).map(|cell| CellSpec::new(&format!("core-{cell}"), Tier::Core)).collect(),
             switchboard: Arc::default(),
             known: watch::Sender::new(None),
+            canvassed: watch::Sender::default(),
+            has_run: false,
+            places: vec![0; cells],
             cells: vec![None; cells],
         }
     }
@@ -71,8 +78,17 @@ impl Cluster {
         let founders: Vec<CellId> = specs.iter().take(5).map(|spec| spec.name.clone()).collect();
         let voters = founders.clone();
         let first_map = Box::new(move || Map::first(ClusterId(rand::random()), 3, &specs, &voters));
-        let options =
-            Options { me: me.clone(), file: self.file(cell), founders, first_map, known: self.known.subscribe() };
+        let options = Options {
+            me: me.clone(),
+            file: self.file(cell),
+            place: self.places[cell],
+            founders,
+            cells: self.specs.iter().map(|spec| (spec.name.clone(), spec.tier)).collect(),
+            is_first_start: self.known.borrow().is_none() && !self.has_run,
+            canvassed: self.canvassed.subscribe(),
+            first_map,
+            known: self.known.subscribe(),
+        };
         let consensus = Arc::new(Consensus::start(options, self.switchboard.clone()).unwrap());
         let (mut committed, known) = (consensus.committed(), self.known.clone());
         tokio::spawn(async move {

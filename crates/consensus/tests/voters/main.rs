@@ -98,6 +98,26 @@ async fn an_old_disk_does_not_help_to_a_majority() {
 }
 
 #[tokio::test]
+async fn a_copy_does_not_vote_while_the_only_witness_of_what_it_forgot_is_away() {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.mark(0, 1).await.unwrap();
+    cluster.until_marked(1, 1).await;
+    cluster.stop(2).await;
+    let backup = std::fs::read(cluster.file(1)).unwrap();
+    cluster.mark(0, 2).await.unwrap();
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    std::fs::write(cluster.file(1), backup).unwrap();
+    cluster.places[1] += 1;
+    cluster.start(1);
+    cluster.start(2);
+    assert!(matches!(cluster.mark(2, 3).await, Err(ProposeError::NoMajority)));
+    cluster.start(0);
+    cluster.mark(1, 3).await.unwrap();
+    cluster.until_marked(1, 3).await;
+}
+
+#[tokio::test]
 async fn a_damaged_file_is_refilled() {
     let mut cluster = Cluster::formed(3).await;
     cluster.mark(0, 1).await.unwrap();
@@ -148,4 +168,41 @@ async fn an_idle_leader_takes_a_change_when_its_heartbeat_is_answered_late() {
     sleep(Duration::from_millis(1500)).await;
     cluster.mark(2, 1).await.unwrap();
     cluster.until_marked(1, 1).await;
+}
+
+#[tokio::test]
+async fn voters_a_satellite_hop_apart_form_elect_and_replace_a_disk() {
+    let mut cluster = Cluster::new(3);
+    cluster.set_round_trip(Duration::from_millis(800));
+    (0..3).for_each(|cell| cluster.start(cell));
+    cluster.until(|cluster| (0..3).all(|cell| cluster.map_at(cell).is_some())).await;
+    for away in 0..3 {
+        cluster.stop(away).await;
+        cluster.mark((away + 1) % 3, away as u64 + 1).await.unwrap();
+        cluster.start(away);
+        cluster.until_marked(away, away as i64 + 1).await;
+    }
+    cluster.wipe(0).await;
+    cluster.start(0);
+    cluster.until_marked(0, 3).await;
+}
+
+#[tokio::test]
+async fn voters_that_have_lost_every_map_wait_for_the_last_cell_or_for_an_operator() {
+    let waits = async |by_operator: bool| {
+        // The sixth core cell is no voter, and is out of reach.
+        let mut cluster = Cluster::new(6);
+        cluster.has_run = true;
+        (0..5).for_each(|cell| cluster.start(cell));
+        assert!(matches!(cluster.mark(0, 1).await, Err(ProposeError::NoMajority)));
+        assert_eq!(cluster.map_at(0), None);
+        if by_operator {
+            assert_eq!(cluster.cell(1).restore_voters().await.unwrap().len(), 5);
+        } else {
+            cluster.canvassed.send_replace(["core-5".into()].into());
+        }
+        cluster.mark(0, 1).await.unwrap();
+        cluster.until_marked(4, 1).await;
+    };
+    tokio::join!(waits(true), waits(false));
 }

@@ -65,6 +65,37 @@ fn an_old_disk_is_known_by_its_own_writes_before_any_mark_tells() {
 }
 
 #[test]
+fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
+    for cell in ["c0", "c2", "ship"] {
+        let mut world = cluster();
+        // The first write takes this second's mark, so the second has none.
+        world.write("c1", KEY);
+        world.run_for(TICK * 6);
+        let backup = world.backup(cell);
+        world.write("c1", KEY);
+        world.run_for(TICK * 4);
+        assert_eq!(world.known_writes(cell, KEY), 2);
+        world.place += 1;
+        waits_for_the_writes(&mut world, cell, backup);
+    }
+}
+
+#[test]
+fn a_copy_serves_in_the_dark_and_is_an_ordinary_disk_from_then_on() {
+    let mut world = cluster();
+    world.dark.insert("ship".into());
+    world.place += 1;
+    world.restart("ship");
+    world.run_until(|world| world.serves("ship", KEY));
+    world.write("c0", KEY);
+    world.dark.clear();
+    world.clogged.insert("ship".into());
+    world.restart("ship");
+    world.run_until(|world| world.serves("ship", KEY));
+    assert_eq!(world.known_writes("ship", KEY), 0);
+}
+
+#[test]
 fn an_old_disk_stays_known_as_old_over_a_restart_in_the_dark() {
     let mut world = cluster();
     let backup = world.backup("ship");
@@ -142,10 +173,11 @@ fn an_old_disk_hands_over_again_what_the_map_has_taken_from_it() {
 }
 
 #[test]
-fn a_slot_that_lost_its_only_home_waits_for_the_operator_and_is_refilled_by_its_holders() {
-    let mut world = World::new(3, 1, &[field("ship", &["{east}"])]);
+fn a_slot_that_lost_its_only_home_waits_for_the_operator_while_a_holder_is_dark() {
+    let mut world = World::new(3, 1, &[field("ship", &["{east}"]), field("truck", &["{east}"])]);
     world.write("ship", KEY);
     world.settle();
+    world.dark.insert("truck".into());
     let home = world.homes(KEY).remove(0);
     world.start_on(&home, MemoryDisk::default());
     world.run_for(A_WHILE);
@@ -190,21 +222,30 @@ fn a_field_cell_follows_voters_that_forgot_a_part_of_the_map_history() {
 }
 
 #[test]
-fn voters_that_are_all_empty_answer_only_once_the_field_cells_have_refilled_them() {
+fn voters_that_are_all_empty_take_a_field_cells_map_and_answer_only_what_every_holder_has_refilled() {
     for cores in [&["c0"][..], &["c0", "c1", "c2"]] {
-        let mut world = World::new(cores.len(), 3, &[field("ship", &["{east}"])]);
+        let mut world = World::new(cores.len(), 3, &[field("ship", &["{east}"]), field("truck", &[])]);
+        world.propose("c0", Change::Hold("truck".into(), "{east}".parse().unwrap())).unwrap();
+        world.settle();
+        world.dark.insert("truck".into());
         world.write("ship", KEY);
+        world.write("truck", KEY);
         world.run_for(A_WHILE);
-        world.map = world.first_map.clone();
-        world.dark.insert("ship".into());
+        let lost_map = std::mem::replace(&mut world.map, world.first_map.clone());
+        world.is_formed = false;
         cores.iter().for_each(|core| world.start_on(core, MemoryDisk::default()));
+        world.run_until(|world| world.map == lost_map);
+        world.is_formed = true;
+        let serves_nothing = |world: &World| cores.iter().all(|core| world.view(core).served.is_empty());
+        world.run_for(A_WHILE);
+        assert!(serves_nothing(&world));
         world.clogged.extend(cores.iter().map(|core| (*core).into()));
-        world.run_for(Duration::from_secs(1));
         world.dark.clear();
         world.run_for(A_WHILE);
-        assert!(cores.iter().all(|core| !world.serves(core, KEY)));
+        assert!(serves_nothing(&world));
         world.clogged.clear();
-        world.settle();
+        world.run_until(|world| cores.iter().all(|core| world.serves(core, KEY)));
+        assert!(cores.iter().all(|core| world.known_writes(core, KEY) == 2 && !world.serves(core, "{west}stock")));
     }
 }
 

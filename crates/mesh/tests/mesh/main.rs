@@ -7,4 +7,5 @@ mod disks;
 mod moves;
 mod random;
 mod routes;
+mod trust;
 mod world;

@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Border, CellId, Dot, Frame, Now, Position, Spans, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, ClusterId, Map, Version, first_voters};
-use cellmesh_mesh::{Config, Effect, Identity, Mesh, ProposalError, Ticket, View};
+use cellmesh_mesh::{Config, Effect, Identity, Mesh, Proof, ProposalError, Ticket, View};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Replica, Source};
+use ring::hmac;
 
 /// One way over any link.
 pub const TICK: Duration = Duration::from_millis(50);
+
+const CORE_SECRET: &[u8] = b"secret";
 
 pub const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
 
@@ -28,7 +31,10 @@ pub struct Running {
 pub struct World {
     pub map: Map,
     pub first_map: Map,
+    /// Whether Raft runs.
+    pub is_formed: bool,
     pub specs: BTreeMap<CellId, CellSpec>,
+    pub proofs: BTreeMap<CellId, Proof>,
     pub disks: BTreeMap<CellId, MemoryDisk>,
     pub running: BTreeMap<CellId, Running>,
     /// Cells that reach only the other cells in this set.
@@ -40,6 +46,8 @@ pub struct World {
     pub saved: Vec<(Position, Dot)>,
     pub message_count: usize,
     pub time: Duration,
+    /// That of the next cell to start.
+    pub place: u64,
     in_flight: VecDeque<(CellId, CellId, Vec<u8>)>,
     starts: u64,
 }
@@ -57,7 +65,9 @@ impl World {
         let mut world = Self {
             map: first_map.clone(),
             first_map,
+            is_formed: true,
             specs: BTreeMap::new(),
+            proofs: BTreeMap::new(),
             disks: BTreeMap::new(),
             running: BTreeMap::new(),
             dark: BTreeSet::new(),
@@ -67,6 +77,7 @@ impl World {
             saved: Vec::new(),
             message_count: 0,
             time: Duration::ZERO,
+            place: 0,
             in_flight: VecDeque::new(),
             starts: 0,
         };
@@ -77,6 +88,13 @@ impl World {
 
     pub fn add(&mut self, spec: CellSpec) {
         let name = spec.name.clone();
+        let text = CellSpec::holds_text(&name, &spec.holds);
+        let permit = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, CORE_SECRET), text.as_bytes());
+        let proof = match spec.tier {
+            Tier::Core => Proof::CoreSecret(CORE_SECRET.into()),
+            Tier::Field => Proof::Permit(permit.as_ref().into()),
+        };
+        self.proofs.insert(name.clone(), proof);
         self.specs.insert(name.clone(), spec);
         self.start_on(name.as_str(), MemoryDisk::default());
     }
@@ -104,7 +122,8 @@ impl World {
         let config = cellmesh_replica::Config { shards: 16, ..Default::default() };
         let replica = Arc::new(disk.open(config, Actor(self.starts)).unwrap());
         let seeds = self.specs.values().filter(|spec| spec.tier == Tier::Core).map(|spec| spec.name.clone()).collect();
-        let identity = Identity { spec: self.specs[&name.into()].clone(), seeds, entropy: self.starts };
+        let (spec, proof) = (self.specs[&name.into()].clone(), self.proofs[&name.into()].clone());
+        let identity = Identity { spec, seeds, proof, place: self.place, entropy: self.starts };
         let now = Now { uptime: Duration::ZERO, unix_ms: self.clock_ms(&name.into()) };
         let mesh = Mesh::open(Config::default(), identity, replica.clone(), now).unwrap();
         let (dials, links, outcomes) = Default::default();
@@ -224,7 +243,7 @@ impl World {
 
     fn hears_consensus(&self, name: &CellId) -> bool {
         let voters = self.map.voters();
-        voters.iter().filter(|voter| self.reaches(name, voter)).count() * 2 > voters.len()
+        self.is_formed && voters.iter().filter(|voter| self.reaches(name, voter)).count() * 2 > voters.len()
     }
 
     fn unlink(&mut self, left: &CellId, right: &CellId) {
@@ -245,6 +264,11 @@ impl World {
         let names: Vec<_> = self.running.keys().cloned().collect();
         for name in &names {
             self.tend_links(name);
+        }
+        // Raft takes a later map that a voter has from elsewhere.
+        let voters = self.map.voters().iter().filter_map(|voter| self.running.get(voter)?.mesh.map());
+        if let Some(map) = voters.filter(|map| map.version() > self.map.version()).max_by_key(|map| map.version()) {
+            self.map = Map::clone(map);
         }
         for name in &names {
             if self.map.voters().contains(name) && self.hears_consensus(name) {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Border, Dot, Key, Now, Position, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, Key, Now, Position, Tier, Vector};
 use cellmesh_map::{CellSpec, Change};
-use cellmesh_mesh::{Config, Identity, Mesh, RoundsConfig, Ticket};
+use cellmesh_mesh::{Config, Identity, Mesh, Proof, RoundsConfig, Ticket};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Replica};
 use cellmesh_resp::Reply;
@@ -47,7 +47,9 @@ impl Cell {
             },
             ..Config::default()
         };
-        let identity = Identity { spec: spec.clone(), seeds: Vec::new(), entropy: run };
+        let proof =
+            if spec.tier == Tier::Core { Proof::CoreSecret(b"secret".into()) } else { Proof::Permit(Vec::new()) };
+        let identity = Identity { spec: spec.clone(), seeds: Vec::new(), proof, place: 0, entropy: run };
         let mesh = Mesh::open(config, identity, replica.clone(), now).expect("the notes can be read");
         Self { disk, replica, mesh, proposals: Vec::new() }
     }

@@ -1,6 +1,7 @@
 //! Another cell as the router sees it: its link, what is outstanding there, and what it has answered.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::mem::{replace, take};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use itertools::Itertools;
 use slab::Slab;
 
 use super::ledger::Ledgers;
-use super::router::Request;
+use super::router::{Request, SessionId};
 use super::wire::{self, Ask, STREAMS};
 use crate::access::User;
 
@@ -45,6 +46,8 @@ pub(super) struct Peer {
     pub stalled_since: Option<Duration>,
     pub want: Option<Want>,
     pub ledgers: Ledgers,
+    /// The ranges that it has stopped answering for, each with the last session that it may have answered there.
+    pub last_sessions: BTreeMap<Stretch, SessionId>,
 }
 
 /// The router's wish for a link.
@@ -86,7 +89,15 @@ pub(super) enum Sent {
 
 impl Peer {
     pub fn new(name: CellId) -> Self {
-        Self { name, link: None, silent_link: None, stalled_since: None, want: None, ledgers: Ledgers::default() }
+        Self {
+            name,
+            link: None,
+            silent_link: None,
+            stalled_since: None,
+            want: None,
+            ledgers: Ledgers::default(),
+            last_sessions: BTreeMap::new(),
+        }
     }
 
     /// The link while it is up, in use or not.

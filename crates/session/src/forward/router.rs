@@ -153,7 +153,7 @@ impl Router {
         for index in 0..self.routes.len() {
             if old.is_local(self.routes[index].stretch.start) && !self.routes[index].is_local() {
                 self.leave(index);
-                self.note_answered_here(index);
+                self.note_answered(index, Server::Here);
             }
         }
         self.advance_all(now);
@@ -178,8 +178,8 @@ impl Router {
                     heir.phase = Phase::Open { server: Server::Here, gap: None };
                 }
             }
-            if old.server() == Some(Server::Here) {
-                self.note_answered_here(index);
+            if let Some(server) = old.server() {
+                self.note_answered(index, server);
             }
             homeless.extend(std::mem::take(&mut self.routes[index].parked).into_values());
         }

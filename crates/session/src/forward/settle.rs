@@ -10,10 +10,11 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Border, CellId, Knowledge, Now, Span, probe};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Span, overlap, probe};
 
 use super::Failure;
 use super::ledger::meet;
+use super::peer::PeerIndex;
 use super::route::{Detour, Gap, Holder, Own, Phase, Route, Server, Survey};
 use super::router::{Request, Router};
 use crate::work::Work;
@@ -65,21 +66,28 @@ impl Router {
     pub(super) fn leave(&mut self, index: usize) {
         let epoch = self.next_number();
         let route = &mut self.routes[index];
-        let was_here = route.server() == Some(Server::Here);
+        let server = route.server();
         (route.phase, route.epoch, route.survey) = (Phase::Idle, epoch, Survey::default());
         if !route.parked.is_empty() {
             self.unsettled.insert(index);
         }
-        if was_here {
+        if server == Some(Server::Here) {
             // In this order, a command that the note misses finds the new table when it ends.
             self.publish_table();
-            self.note_answered_here(index);
         }
+        server.inspect(|server| self.note_answered(index, *server));
     }
 
-    pub(super) fn note_answered_here(&mut self, index: usize) {
-        self.answered_here.join(&self.own_knowledge(index));
-        self.last_session_answered_here = self.executor.last_session.load(Ordering::Relaxed);
+    /// Notes that the server has stopped answering for the route, so that no later session is taken to have seen it.
+    pub(super) fn note_answered(&mut self, index: usize, server: Server) {
+        let last_session = self.executor.last_session.load(Ordering::Relaxed);
+        match server {
+            Server::Here => {
+                self.answered_here.join(&self.own_knowledge(index));
+                self.last_session_answered_here = last_session;
+            }
+            Server::Peer(peer) => drop(self.peers[peer].last_sessions.insert(self.routes[index].stretch, last_session)),
+        }
     }
 
     fn settle(&mut self, index: usize, now: Now) {
@@ -293,7 +301,13 @@ impl Router {
         let Some((gap, session)) = route.gap().zip(self.sessions.get(&request.session)) else { return true };
         let is_covered = |position, span: Span| {
             let here = (request.session <= self.last_session_answered_here).then_some(&self.answered_here);
-            let elsewhere = session.trails.iter().filter_map(|((peer, generation), trail)| {
+            // A trail rounds up to every key, also to those that its peer had stopped answering for before it began.
+            let may_have_answered = |peer: &PeerIndex| {
+                let mut left = self.peers[*peer].last_sessions.iter();
+                left.any(|(stretch, last)| request.session <= *last && overlap(&stretch.span(), &span).is_some())
+            };
+            let trails = session.trails.iter().filter(|((peer, _), _)| may_have_answered(peer));
+            let elsewhere = trails.filter_map(|((peer, generation), trail)| {
                 Some(self.peers[*peer].ledgers.as_of(*generation, trail.stamp(position)?))
             });
             // What lies beyond `answered` came from the present server.

@@ -2,6 +2,9 @@
 //!
 //! The cell that runs a write saves its reply in the write's own record. A cell that forwards the write first saves
 //! where it goes. Both are notes, so they stay when the key's range moves away.
+//!
+//! Either disk may be lost while the write lives on. So the write also has a receipt, which goes with it to the homes.
+//! A cell that has the receipt and no reply answers `UNCERTAIN`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, CellId, Now};
 use cellmesh_map::DiskId;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Lsn, Note, Notes, Refusal, Replica, StorageError};
+use cellmesh_replica::{Lsn, Note, Notes, Refusal, Replica, StorageError, Token};
 use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -60,12 +63,17 @@ impl Tokens {
     pub fn open(replica: Arc<Replica>, life: Duration) -> Result<Self, Refusal> {
         let saved = replica.note(RUNNING_TIME_NAME)?.map(|value| decode::<()>(&value)).transpose()?;
         let earlier_running_time = saved.map_or(Duration::ZERO, |(time, ())| time);
+        replica.set_running_time(earlier_running_time);
         Ok(Self { replica, life, earlier_running_time, claimed: Mutex::default(), sweep_from: Mutex::default() })
     }
 
     /// The reply from the first time that `origin` sent this token. The keys' locks keep two tries apart.
     pub fn saved_reply(notes: &Notes, origin: &CellId, token: &[u8], protocol: Protocol) -> Option<Blob> {
-        let reply = match decode::<SavedReply>(&notes.get(&reply_name(origin, token))?) {
+        let Some(saved) = notes.get(&reply_name(origin, token)) else {
+            let forgotten = || Reply::error("UNCERTAIN this token's write has run, but its reply was lost with a disk");
+            return notes.has_receipt(Token::new(origin, token)).then(|| encode_reply(&forgotten(), protocol));
+        };
+        let reply = match decode::<SavedReply>(&saved) {
             Ok((_, SavedReply { resp3: Some(reply), .. })) if protocol == Protocol::Resp3 => reply,
             Ok((_, saved)) => saved.resp2,
             Err(damage) => encode_reply(&Reply::error(format!("UNCERTAIN {damage}")), protocol),
@@ -77,6 +85,7 @@ impl Tokens {
         let (resp2, resp3) = (encode_reply(reply, Protocol::Resp2), encode_reply(reply, Protocol::Resp3));
         let saved = SavedReply { resp3: (resp3 != resp2).then_some(resp3), resp2 };
         notes.put(&reply_name(origin, token), Some(self.encode(&saved, now)));
+        notes.put_receipt(Token::new(origin, token));
     }
 
     pub fn recall(
@@ -138,8 +147,12 @@ impl Tokens {
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
         let mut from = self.sweep_from.lock();
         let cutoff = (self.earlier_running_time + now.uptime).checked_sub(self.life);
+        self.replica.set_running_time(self.earlier_running_time + now.uptime);
+        if let Some(cutoff) = cutoff {
+            self.replica.expire_receipts(cutoff, SWEPT_PER_CALL_MAX)?;
+        }
         let page = self.replica.notes(PREFIX, &from, if cutoff.is_some() { SWEPT_PER_CALL_MAX } else { 1 })?;
-        if page.is_empty() && from.is_empty() {
+        if page.is_empty() && from.is_empty() && !self.replica.has_receipts() {
             return Ok(());
         }
         *from = page.get(SWEPT_PER_CALL_MAX - 1).map(|(name, _)| name.clone()).unwrap_or_default();

@@ -15,6 +15,7 @@ mod vectors;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Span, Spans};
+use cellmesh_replica::Receipt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,8 @@ pub(crate) enum Message {
     Batch(Batch),
     ToSender(ToSender),
     ToReceiver(ToReceiver),
+    /// Those of the writes in the batches that follow on the bulk lane.
+    Receipts(Vec<Receipt>),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

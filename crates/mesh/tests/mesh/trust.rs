@@ -1,0 +1,43 @@
+//! What a field cell in a thief's hands cannot make other cells believe.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Position, Tier};
+use cellmesh_map::{CellSpec, Change, Stretch};
+use cellmesh_mesh::Proof;
+use cellmesh_replica::memory::MemoryDisk;
+
+use crate::world::{World, field};
+
+const A_WHILE: Duration = Duration::from_secs(30);
+
+#[test]
+fn a_neighbour_takes_no_map_that_the_core_did_not_seal() {
+    let truck = CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) };
+    let mut world = World::new(1, 1, &[field("ship", &["{east}", "{west}"]), truck]);
+    world.dark.extend(["ship".into(), "truck".into()]);
+    let mut forged = world.map.clone();
+    forged.apply(&Change::Hold("truck".into(), Stretch::RING)).unwrap();
+    world.cell("truck").mesh.handle_committed(Arc::new(forged));
+    world.write("ship", "{west}stock");
+    world.run_for(A_WHILE);
+    assert_eq!(world.view("ship").map.as_deref(), Some(&world.map));
+    assert_eq!(world.known_writes("truck", "{west}stock"), 0);
+}
+
+#[test]
+fn a_field_cell_that_joins_later_gets_only_holds_that_it_has_a_permit_for() {
+    let mut world = World::new(1, 1, &[]);
+    let held = |world: &World, cell: &str| world.map.range_at(Position::of(b"{west}")).member(&cell.into()).is_some();
+    world.add(field("ship", &["{west}"]));
+    world.add(field("truck", &["{east}"]));
+    world.specs.insert("truck".into(), field("truck", &["*"]));
+    world.start_on("truck", MemoryDisk::default());
+    world.add(field("camp", &["*"]));
+    world.proofs.insert("camp".into(), Proof::Permit(Vec::new()));
+    world.start_on("camp", MemoryDisk::default());
+    world.settle();
+    assert_eq!(world.map.cells().filter(|cell| cell.spec.tier == Tier::Field).count(), 3);
+    assert_eq!(["ship", "truck", "camp"].map(|cell| held(&world, cell)), [true, false, false]);
+}

@@ -1,0 +1,123 @@
+//! Sends receipts ahead of the batches that may carry their writes, so that no peer has a write without its receipt.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Spans};
+use cellmesh_replica::{Receipt, Refusal, Replica, Taker};
+use parking_lot::Mutex;
+
+use crate::peer::Peer;
+use crate::wire::Message;
+use crate::{Config, Error, Lane, Path, Step};
+
+/// Receipts have no credit, so a backlog of them waits for the lane instead.
+const QUEUED_BYTES_MAX: usize = 256 << 10;
+const QUEUE_POLL: Duration = Duration::from_millis(20);
+
+/// Holds a sender's batches back until their receipts have left.
+pub(crate) struct Escort {
+    /// A field cell needs only the receipts of its own clients, unless it may have to refill this cell.
+    holder: Option<Taker>,
+    only_of: Option<Taker>,
+    page_receipts: usize,
+    /// The peer has been sent the receipts of all this.
+    told: Knowledge,
+    /// What it will have been sent those of, and the stretches of dots that are still to be read for that.
+    goal: Knowledge,
+    unread: Vec<(Dot, u64)>,
+    held: Vec<(Lane, Bytes)>,
+}
+
+impl Escort {
+    pub fn new(peer: &CellId, config: &Config) -> Self {
+        let (only_of, told, goal, unread, held) = Default::default();
+        let holder = config.is_to_holder.then(|| Taker::of(peer));
+        Self { holder, only_of, page_receipts: config.receipts_per_read, told, goal, unread, held }
+    }
+
+    /// While it is, the sender must not be polled.
+    pub fn is_holding(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Puts the receipts that the peer lacks before the batches of a sender's step.
+    pub fn escort(
+        &mut self,
+        mut step: Step,
+        replica: &Replica,
+        peer: &Mutex<Peer>,
+        uptime: Duration,
+    ) -> Result<Step, Error> {
+        let is_bulk = |message: &(Lane, Bytes)| message.0 == Lane::Bulk;
+        if !step.messages.iter().any(is_bulk) || !replica.has_receipts() {
+            return Ok(step);
+        }
+        // The batches were made from no more than is published now.
+        let (known, peer) = (replica.published().knowledge, peer.lock());
+        self.goal = Vec::from_iter(peer.wanted.iter().flat_map(|span| known.pieces(span))).into();
+        self.told.join(&peer.confirmed);
+        drop(peer);
+        self.only_of = self.holder.filter(|_| !replica.is_only_home());
+        self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
+        self.held = step.messages.extract_if(.., |message| is_bulk(message)).collect();
+        self.send_page(&mut step, replica)?;
+        if self.is_holding() {
+            step.again_at(uptime);
+        }
+        Ok(step)
+    }
+
+    /// Goes on with a backlog of receipts.
+    pub fn resume(&mut self, replica: &Replica, path: Path, uptime: Duration) -> Result<Step, Error> {
+        let mut step = Step { again: Some(uptime + QUEUE_POLL), backlog: true, ..Step::default() };
+        if path.queued_bytes < QUEUED_BYTES_MAX {
+            self.send_page(&mut step, replica)?;
+            step.again_at(uptime);
+        }
+        Ok(step)
+    }
+
+    fn send_page(&mut self, step: &mut Step, replica: &Replica) -> Result<(), Error> {
+        let (mut receipts, mut room) = (Vec::new(), self.page_receipts);
+        while room > 0
+            && let Some((after, last)) = self.unread.pop()
+        {
+            let count = room.min((last - after.sequence) as usize);
+            let page = replica.receipts_after(after, count)?;
+            room -= page.len();
+            let rest = page.last().filter(|receipt| page.len() == count && receipt.dot.sequence < last);
+            self.unread.extend(rest.map(|receipt| (receipt.dot, last)));
+            receipts.extend(page.into_iter().filter(|receipt| self.is_due(receipt)));
+        }
+        if !receipts.is_empty() {
+            step.send(Lane::Bulk, &Message::Receipts(receipts));
+        }
+        if !self.is_holding() {
+            self.told.join(&std::mem::take(&mut self.goal));
+            step.messages.append(&mut self.held);
+        }
+        Ok(())
+    }
+
+    fn is_due(&self, receipt: &Receipt) -> bool {
+        self.only_of.is_none_or(|taker| receipt.taker() == taker)
+            && receipt.is_in(&self.goal)
+            && !receipt.is_in(&self.told)
+    }
+}
+
+/// Saves a peer's receipts, which may speak only for the spans that the link has synced. Returns false if the disk is full.
+pub(crate) fn save(receipts: &mut Vec<Receipt>, spans: &Spans, replica: &Replica) -> Result<bool, Error> {
+    receipts.retain(|receipt| spans.contains(&Border::before(receipt.position)));
+    if receipts.is_empty() {
+        return Ok(true);
+    }
+    match replica.add_receipts(receipts) {
+        Err(Refusal::DiskFull) => Ok(false),
+        saved => {
+            receipts.clear();
+            Ok(saved.map(|()| true)?)
+        }
+    }
+}
