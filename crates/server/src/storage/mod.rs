@@ -46,7 +46,8 @@ impl Storage {
         let memory_bytes = usize::try_from(memory_bytes)?;
         // The last third of this is for connections, links and the allocator's slack.
         let scalable_bytes = memory::scalable_bytes(memory_bytes);
-        let config = Config::for_memory(scalable_bytes / 2);
+        let mut config = Config::for_memory(scalable_bytes / 2);
+        config.large_keys.derive = Some(cellmesh_types::derive);
         let store_config = StoreConfig {
             memory_bytes: scalable_bytes / 6,
             background_jobs: (threads / 2).clamp(2, 8),
