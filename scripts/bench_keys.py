@@ -19,6 +19,8 @@ from local_cluster import wait_until
 WRITERS = 4
 BATCH = 10_000
 READS = 20_000
+COLD_READERS = 8
+COLD_SECONDS = 5
 
 
 def value(index: int) -> bytes:
@@ -45,33 +47,58 @@ def grow(cell: Cell, indexes: range) -> str:
     return f"{rate:.0f} new keys a second, {each}"
 
 
-def latency(count: int, request: Callable[[], None]) -> str:
-    times = []
-    for _ in range(count):
-        started = time.perf_counter()
-        request()
-        times.append((time.perf_counter() - started) * 1000)
-    return f"median {statistics.median(times):.3f} ms, p99 {sorted(times)[count * 99 // 100]:.3f} ms"
+def milliseconds(request: Callable[[], object]) -> float:
+    started = time.perf_counter()
+    request()
+    return (time.perf_counter() - started) * 1000
+
+
+def percentiles(times: list[float]) -> str:
+    return f"median {statistics.median(times):.3f} ms, p99 {sorted(times)[len(times) * 99 // 100]:.3f} ms"
+
+
+def latency(count: int, request: Callable[[], object]) -> str:
+    return percentiles([milliseconds(request) for _ in range(count)])
+
+
+def read(client: redis.Redis, index: int, count: int) -> None:
+    if client.get(f"key:{index}") != (value(index) if index < count else None):
+        raise SystemExit(f"key:{index} is wrong")
 
 
 def measure_reads(client: redis.Redis, count: int) -> None:
-    def read(first: int) -> None:
-        index = random.randrange(first, first + count)
-        if client.get(f"key:{index}") != (value(index) if index < count else None):
-            raise SystemExit(f"key:{index} is wrong")
-
     cursor = 0
 
     def scan() -> None:
         nonlocal cursor
         cursor, keys = client.scan(cursor, count=100)
-        if not all(int(key.removeprefix(b"key:")) < count for key in keys):
+        if not all(int(key[len("key:") :]) < count for key in keys):
             raise SystemExit(f"SCAN gave {keys}")
 
-    print("  GET:", latency(READS, lambda: read(0)))
-    print("  GET of an absent key:", latency(READS, lambda: read(count)))
+    print("  GET:", latency(READS, lambda: read(client, random.randrange(count), count)))
+    print("  GET of an absent key:", latency(READS, lambda: read(client, random.randrange(count, 2 * count), count)))
     print("  SCAN of 100:", latency(200, scan))
     print("  MESH STATUS, which estimates sizes:", latency(200, lambda: client.execute_command("MESH", "STATUS")))
+
+
+def read_at_random(port: int, count: int, until: float) -> int:
+    client, reads = redis.Redis(port=port), 0
+    while time.time() < until:
+        read(client, random.randrange(count), count)
+        reads += 1
+    return reads
+
+
+def measure_stall(cell: Cell, client: redis.Redis, count: int) -> None:
+    """One connection reads a cached key, while others on all threads read keys that are only on the disk."""
+    cell.empty_page_cache()
+    until, times = time.time() + COLD_SECONDS, []
+    with multiprocessing.Pool(COLD_READERS) as pool:
+        cold = pool.starmap_async(read_at_random, [(cell.port, count, until)] * COLD_READERS, chunksize=1)
+        while time.time() < until:
+            times.append(milliseconds(lambda: read(client, 0, count)))
+            time.sleep(0.001)
+        print(f"  cached GET beside {sum(cold.get()) // COLD_SECONDS} cold ones a second:", percentiles(times))
 
 
 def measure_split(cell: Cell, client: redis.Redis) -> None:
@@ -116,6 +143,7 @@ def main() -> None:
             print(f"{millions} million keys:", grow(cell, range(stored, count)), flush=True)
             stored = count
             measure_reads(client, count)
+            measure_stall(cell, client, count)
             measure_split(cell, client)
             measure_sweep(ship, client, count, step * 4096)
             print(f"  peak memory {cell.memory_mib('VmHWM')} MiB, store {cell.disk_mib('store')} MiB")

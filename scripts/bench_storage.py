@@ -45,15 +45,18 @@ class Cell:
     def crash(self, is_cold: bool) -> float:
         """Kills the cell and starts it again. Returns how many seconds the start took."""
         self.kill()
-        for path in (self.folder / "data").rglob("*") if is_cold else []:
-            if path.is_file():
-                with path.open("rb") as file:
-                    os.fsync(file)
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if is_cold:
+            self.empty_page_cache()
         started = time.monotonic()
         self.start()
         self.wait_until_serving()
         return time.monotonic() - started
+
+    def empty_page_cache(self) -> None:
+        for path in filter(Path.is_file, (self.folder / "data").rglob("*")):
+            with path.open("rb") as file:
+                os.fsync(file)
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def wait_until_quiet(self) -> None:
         """Waits for the flush that follows the last write, and for the compactions after that."""
@@ -89,7 +92,9 @@ def cluster(count: int, memory: str, has_ship: bool = False) -> Iterator[list[Ce
         names = [f"c{index}" for index in range(count)]
         if has_ship:
             names, ports = [*names, "ship"], [*ports, *free_ports(1)]
-            text += f'[[cell]]\nname = "ship"\ntier = "field"\nclient = "127.0.0.1:{ports[-1]}"\nholds = ["16383-16383"]\n'
+            text += (
+                f'[[cell]]\nname = "ship"\ntier = "field"\nclient = "127.0.0.1:{ports[-1]}"\nholds = ["16383-16383"]\n'
+            )
         file.write_text(text)
         subprocess.check_output([PROGRAM, "provision", file, "--out", folder])
         cells = []

@@ -8,7 +8,6 @@ use cellmesh_crdt::Actor;
 use cellmesh_replica::{Config, LogDevice, Refusal, Replica, StorageError};
 
 use crate::StoreConfig;
-use crate::readers::ReaderPool;
 use crate::rocks::RocksStore;
 use crate::segment_files::{SegmentFiles, sync_folder};
 
@@ -69,7 +68,7 @@ impl Disk {
         }
         // The new folders' own names must be durable before anything in them counts as saved.
         folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
-        let readers = Arc::new(ReaderPool::new(store.in_memory(), store_config.reader_threads_max));
+        let readers = Arc::new(store.readers(store_config.reader_threads_max));
         let replica = Replica::open(config.clone(), store.clone(), readers, log, actor)?;
         Ok(Self { replica: Arc::new(replica), store, folder: folder.to_owned() })
     }

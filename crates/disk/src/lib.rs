@@ -8,6 +8,7 @@ mod progress;
 mod readers;
 mod rocks;
 mod segment_files;
+mod waits;
 
 pub use folder::Disk;
 pub use options::StoreConfig;

@@ -2,21 +2,17 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::Builder;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use cellmesh_replica::{Readers, Rows};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::waits::Waits;
+
 /// How long a thread waits for another read before it ends.
 const THREAD_IDLE_TIME: Duration = Duration::from_secs(1);
-/// How often to ask the kernel whether the process has read from a disk.
-const LOOK_GAP_MS: u64 = 10;
-/// For how long the store counts as bound by the disk for each 512 bytes read, and at most. A file system reads a page
-/// of its own now and then, which must count for little.
-const BOUND_MS_PER_BLOCK: u64 = 6;
-const BOUND_MS_MAX: u64 = 2000;
 
 type Read = Box<dyn FnOnce() + Send>;
 
@@ -24,10 +20,7 @@ pub(crate) struct ReaderPool {
     in_memory: Box<dyn Rows>,
     threads_max: usize,
     queue: Arc<Queue>,
-    started: Instant,
-    next_look_ms: AtomicU64,
-    blocks_read: AtomicU64,
-    disk_bound_until_ms: AtomicU64,
+    waits: Arc<Waits>,
 }
 
 #[derive(Default)]
@@ -54,36 +47,19 @@ impl Queue {
     }
 }
 
-/// How many blocks of 512 bytes the process has read from disks, as opposed to the page cache.
-fn blocks_read() -> u64 {
-    let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
-    counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0) / 512
-}
-
 fn reader_thread() -> Builder {
     Builder::new().name("reader".into())
 }
 
 impl ReaderPool {
-    pub fn new(in_memory: Box<dyn Rows>, threads_max: usize) -> Self {
-        let (queue, next_look_ms, disk_bound_until_ms) = Default::default();
-        let (started, blocks_read) = (Instant::now(), blocks_read().into());
-        Self { in_memory, threads_max, queue, started, next_look_ms, blocks_read, disk_bound_until_ms }
+    pub fn new(in_memory: Box<dyn Rows>, waits: Arc<Waits>, threads_max: usize) -> Self {
+        Self { in_memory, threads_max, queue: Arc::default(), waits }
     }
 }
 
 impl Readers for ReaderPool {
     fn is_disk_bound(&self) -> bool {
-        let now_ms = self.started.elapsed().as_millis() as u64;
-        if now_ms >= self.next_look_ms.load(Ordering::Relaxed) {
-            self.next_look_ms.store(now_ms + LOOK_GAP_MS, Ordering::Relaxed);
-            let blocks = blocks_read();
-            let new_blocks = blocks.saturating_sub(self.blocks_read.fetch_max(blocks, Ordering::Relaxed));
-            let left_ms = self.disk_bound_until_ms.load(Ordering::Relaxed).saturating_sub(now_ms);
-            let left_ms = (left_ms + new_blocks * BOUND_MS_PER_BLOCK).min(BOUND_MS_MAX);
-            self.disk_bound_until_ms.store(if left_ms > 0 { now_ms + left_ms } else { 0 }, Ordering::Relaxed);
-        }
-        now_ms < self.disk_bound_until_ms.load(Ordering::Relaxed)
+        self.waits.is_disk_bound()
     }
 
     fn in_memory(&self) -> &dyn Rows {

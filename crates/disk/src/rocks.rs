@@ -14,6 +14,8 @@ use rocksdb::{
 };
 
 use crate::options::{self, StoreConfig};
+use crate::readers::ReaderPool;
+use crate::waits::Waits;
 
 /// A range with at most this many rows is emptied row by row, since every range deletion slows all reads.
 const ROW_DELETIONS_MAX: usize = 4096;
@@ -22,6 +24,7 @@ const ROW_DELETIONS_MAX: usize = 4096;
 pub(crate) struct RocksStore {
     database: Arc<DB>,
     read_options: ReadOptions,
+    waits: Arc<Waits>,
     collects_blobs: AtomicBool,
     /// The ranges that were emptied in bulk and not yet compacted.
     cleared: Mutex<Vec<(Table, Range<Vec<u8>>)>>,
@@ -87,14 +90,15 @@ impl RocksStore {
         Self {
             database: Arc::new(database),
             read_options: ReadOptions::default(),
+            waits: Arc::new(Waits::new()),
             collects_blobs: AtomicBool::new(false),
             cleared: Mutex::default(),
         }
     }
 
-    /// The rows, where a read fails unless memtables and the block cache can answer it.
-    pub fn in_memory(&self) -> Box<dyn Rows> {
-        Box::new(InMemory { database: self.database.clone(), read_options: in_memory_options() })
+    pub fn readers(&self, threads_max: usize) -> ReaderPool {
+        let in_memory = InMemory { database: self.database.clone(), read_options: in_memory_options() };
+        ReaderPool::new(Box::new(in_memory), self.waits.clone(), threads_max)
     }
 
     /// Compacts the ranges that were emptied in bulk, so that their space comes back. It blocks.
@@ -148,7 +152,7 @@ impl RocksStore {
 
 impl Rows for RocksStore {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Blob>, StorageError> {
-        get(&self.database, &self.read_options, table, key)
+        self.waits.time(|| get(&self.database, &self.read_options, table, key))
     }
 
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
@@ -207,6 +211,7 @@ impl Store for RocksStore {
     }
 }
 
+/// The rows, where a read fails unless memtables and the block cache can answer it.
 struct InMemory {
     database: Arc<DB>,
     read_options: ReadOptions,
