@@ -1,13 +1,13 @@
 //! Data commands: run here when their keys allow it, and turned into jobs when they do not.
 
-use cellmesh_crdt::{Blob, Now, Position};
+use cellmesh_crdt::{Now, Position};
 use cellmesh_replica::Refusal;
 use cellmesh_resp::Reply;
-use cellmesh_types::{Command, KeyCopy, KeyNames};
+use cellmesh_types::{Command, KeyNames};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::split::{Join, Split};
+use super::split::{Copied, Join, Split};
 use super::{Ending, Next, Session};
 use crate::commands::NOT_AUTHENTICATED;
 use crate::forward::{Failure, Goal, Job, Outcome, Written};
@@ -66,7 +66,7 @@ impl Session {
                 return self.run_split(split, command.is_write, now);
             }
             if !command.is_write {
-                return self.run_on_copies(command, args, &keys);
+                return self.run_on_copies(command, args, &keys, now);
             }
         }
         let work = self.ahead.mode.work(command, encode_request(args));
@@ -116,16 +116,14 @@ impl Session {
     }
 
     /// Runs a read such as `EDGE.PATH` on copies of keys that may each come from another cell.
-    fn run_on_copies(&mut self, command: &'static Command, args: &[&[u8]], keys: &[&[u8]]) -> Next {
-        let jobs =
-            keys.iter().map(|&key| Job::read(Work::Copy(key.into(), self.ahead.mode), Position::of(key))).collect();
-        let args: Vec<Blob> = args.iter().map(|&arg| arg.into()).collect();
-        self.task(async move |port| {
-            let copies: Vec<KeyCopy> = port.run_all(jobs).await.into_iter().map(Outcome::into_value).try_collect()?;
-            let (reply, executor) =
-                (command.run_on_copies(&args.iter().map(Blob::as_ref).collect_vec(), copies), &port.service.executor);
-            Ok(if reply.wire_bytes() > executor.config.reply_bytes_max { executor.oversized(false) } else { reply }
-                .into())
-        })
+    fn run_on_copies(&mut self, command: &'static Command, args: &[&[u8]], keys: &[&[u8]], now: Now) -> Next {
+        let copy = |&key: &&[u8]| Job::read(Work::Copy(key.into(), self.ahead.mode), Position::of(key));
+        let (jobs, args) = (keys.iter().map(copy).collect_vec(), args.iter().map(|&arg| arg.into()).collect());
+        self.queue(
+            jobs,
+            Join::OnCopies(Box::new(Copied { command, args, executor: self.service.executor.clone() })),
+            now,
+        );
+        Next::Queued
     }
 }

@@ -1,19 +1,19 @@
-//! Commands that treat each key by itself, such as `MGET`: cut into one command per map range, and joined again.
+//! Commands over several map ranges: cut into a job for each range or key, whose replies are joined again.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Blob, Position};
 use cellmesh_resp::{Protocol, Reply, parse_reply};
 use cellmesh_types::Command;
 use itertools::Itertools;
 
 use super::ReadMode;
 use super::replies::Part;
-use crate::forward::{Failure, Goal, Job, Table};
-use crate::work::encode_request;
+use crate::forward::{Failure, Goal, Job, Table, decode_value};
+use crate::work::{Executor, encode_request};
 
 /// How the replies of a command's jobs make its own.
-#[derive(Debug)]
 pub(crate) enum Join {
     Single,
     /// An array. For each of its elements, the job whose array has it.
@@ -24,6 +24,26 @@ pub(crate) enum Join {
     },
     /// `OK` if all are.
     AllWritten,
+    OnCopies(Box<Copied>),
+}
+
+/// A read that needs its keys together. Each job brings a copy of one.
+pub(crate) struct Copied {
+    pub command: &'static Command,
+    pub args: Vec<Blob>,
+    pub executor: Arc<Executor>,
+}
+
+impl Copied {
+    fn run(&self, parts: impl Iterator<Item = Part>) -> Result<Reply, Failure> {
+        let copies = parts.map(|part| decode_value(&part?)).try_collect()?;
+        let reply = self.command.run_on_copies(&self.args.iter().map(Blob::as_ref).collect_vec(), copies);
+        Ok(if reply.wire_bytes() > self.executor.config.reply_bytes_max {
+            self.executor.oversized(false)
+        } else {
+            reply
+        })
+    }
 }
 
 pub(super) struct Split {
@@ -75,6 +95,7 @@ impl Join {
                 Ok(reply) => out.extend_from_slice(&reply),
                 Err(failure) => Reply::from(failure).write(protocol, out),
             },
+            Self::OnCopies(read) => read.run(parts).unwrap_or_else(Reply::from).write(protocol, out),
             _ => self.combine(parts.map(decode).collect()).write(protocol, out),
         }
     }
@@ -91,7 +112,7 @@ impl Join {
             };
         }
         match self {
-            Self::Single | Self::AllWritten => Reply::OK,
+            Self::Single | Self::OnCopies(_) | Self::AllWritten => Reply::OK,
             Self::Sum { .. } => replies.iter().filter_map(Reply::as_integer).fold(0, i64::saturating_add).into(),
             Self::Interleave(sources) => {
                 let mut arrays = replies.iter().map(|reply| reply.as_list().unwrap_or_default().iter()).collect_vec();

@@ -67,6 +67,8 @@ struct Batch {
     /// What they may show of keys that were read ahead.
     fetched: Knowledge,
     lsn: Lsn,
+    /// Whether some answer may show more than the log holds up to `lsn`.
+    shows_more: bool,
     /// Its start, with the replies so far.
     message: Vec<u8>,
 }
@@ -290,13 +292,13 @@ impl Home {
         {
             reads.mode.answer_stale(&self.service).map_err(str::to_owned)?;
         }
-        let answer =
-            match work {
-                Work::Command(request) | Work::Read(request, _) => batch
-                    .add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message)),
-                _ => batch
-                    .add(executor.run(work, caller, protocol, now)?, |reply, message| message.extend_from_slice(reply)),
-            };
+        let answer = if let Work::Command(request) | Work::Read(request, _) = work {
+            batch.add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message))
+        } else {
+            batch.shows_more = true;
+            batch.add(executor.run(work, caller, protocol, now)?, |reply, message| message.extend_from_slice(reply))
+        };
+        batch.shows_more |= !keys.is_empty();
         keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
         self.busy_since.take_if(|_| executor.replica.check_writable().is_ok());
         Ok(Some(answer))
@@ -329,15 +331,22 @@ impl Home {
     }
 
     /// What this cell has learnt in the ranges of these answers since it last told the peer, if anything.
+    ///
+    /// Reads of keys that did not change just now need only the published knowledge. That is synced already, so they
+    /// wait for no other client's write, and is older, so another replica has it sooner.
     fn report(&mut self, batch: &Batch) -> Option<(Knowledge, Lsn)> {
         let executor = &self.service.executor;
         let table = executor.table.load();
+        let published = Some(executor.replica.published()).filter(|at| batch.lsn <= at.lsn && !batch.shows_more);
         let (mut report, mut report_lsn) = (Knowledge::default(), None);
         for index in batch.positions.iter().map(|position| table.index_of(*position)).sorted_unstable().dedup() {
             let span = table.stretch(index).span();
-            let (mut latest, lsn) = executor.replica.latest(&span);
-            latest.join(&batch.fetched.within(&span));
-            for (span, vector) in latest.iter() {
+            let (mut known, lsn) = match &published {
+                Some(published) => (published.knowledge.within(&span), published.lsn),
+                None => executor.replica.latest(&span),
+            };
+            known.join(&batch.fetched.within(&span));
+            for (span, vector) in known.iter() {
                 for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
                     let risen = vector.pairs(&told).filter(|(_, now, then)| now > then);
                     report.set(piece.clone(), risen.map(|(actor, sequence, _)| Dot { actor, sequence }).collect());

@@ -151,7 +151,11 @@ impl Outcome {
 
     /// The value that the reply encodes.
     pub fn into_value<T: DeserializeOwned>(self) -> Result<T, Failure> {
-        let reply = self.into_reply()?;
-        postcard::from_bytes(&reply).map_err(|error| format!("ERR another cell's answer is malformed: {error}").into())
+        decode_value(&self.into_reply()?)
     }
+}
+
+/// The value that a reply encodes, for work whose reply is not RESP.
+pub(crate) fn decode_value<T: DeserializeOwned>(reply: &[u8]) -> Result<T, Failure> {
+    postcard::from_bytes(reply).map_err(|error| format!("ERR another cell's answer is malformed: {error}").into())
 }

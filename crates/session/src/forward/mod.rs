@@ -17,7 +17,7 @@ mod table;
 mod wire;
 
 pub use home::Home;
-pub(crate) use job::{Failure, Goal, Job, Outcome, Ticket, Written};
+pub(crate) use job::{Failure, Goal, Job, Outcome, Ticket, Written, decode_value};
 pub(crate) use links::Answers;
 pub use links::Transmits;
 pub(crate) use mailbox::{Letter, LockedRouter, Mailbox, Queue, Submission};

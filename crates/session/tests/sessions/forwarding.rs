@@ -27,6 +27,30 @@ fn no_reply_leaves_before_its_sync() {
 }
 
 #[test]
+fn a_forwarded_read_of_a_quiet_key_waits_for_no_other_write() {
+    let mut world = World::new();
+    let [home, _] = world.homes("k");
+    let neighbour = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
+    assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
+    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    let (writer, reader) = (world.connect(home), world.connect(FIELD));
+    world.send(writer, &format!("SET {neighbour} 2"));
+    assert_eq!(world.run(reader, "GET k"), "1");
+    world.send(reader, &format!("GET {neighbour}"));
+    world.pass(Duration::from_secs(1));
+    assert_eq!(world.take(reader), "");
+}
+
+#[test]
+fn a_read_on_copies_keeps_its_place_in_a_pipeline() {
+    let mut world = World::new();
+    let other = world.key_where(|key| world.homes(key)[0] != world.homes("k")[0]);
+    let both = format!("SUNION k {other} {{own}}k");
+    let replies = world.run_at(FIELD, &format!("SADD k a; {both}; SADD {other} b; {both}; SADD {{own}}k c; {both}"));
+    assert_eq!(replies, "1; [a]; 1; [a b]; 1; [a b c]");
+}
+
+#[test]
 fn local_and_forwarded_replies_keep_their_order() {
     let mut world = World::new();
     let replies = world.run_at(FIELD, "INCR k; INCRBY {own}k 10; INCR j; PING; INCR k; GET {own}k; HELLO 2 BAD; GET k");
