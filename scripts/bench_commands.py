@@ -1,7 +1,7 @@
-"""Times each command on small and large values with valkey-benchmark, beside Valkey, and prints Markdown tables.
+"""Times each command on small and large values with valkey-benchmark, beside Valkey, and prints a Markdown table.
 
 Needs valkey-server and valkey-benchmark 9 on the path, and redis-py. Run it as
-`PYTHONPATH=examples python3 scripts/bench_commands.py commands` or `... scale`.
+`PYTHONPATH=examples python3 scripts/bench_commands.py`.
 """
 
 import argparse
@@ -32,10 +32,6 @@ ZRANGE z 0 -1 | ZSCAN z 0 | ZINTER 2 z z2 | ZUNION 2 z z2
 ZADD z N M | ZINCRBY z 1 M | ZINCRBY z 0.1 M | ZREM z M ; ZADD z N M | ZADD z N new:M ; ZPOPMIN z
 ZUNIONSTORE z3 2 z z2
 """
-SCALE_CASES = """
-SISMEMBER s M | SADD s M | HGET h M | HINCRBY h M 1 | HSET h M N | ZSCORE z M | ZRANK z M | ZADD z N M
-EDGE.GET g M hub | EDGE.OUT g M | EDGE.ADD g M hub 2
-"""
 # A name, the members of a collection, and the bytes of a string.
 SIZES = [("small", 10, 16), ("large", 10_000, 16_384)]
 FILLS = {"v": "SET v:M DATA", "h": "HSET h M 1", "s": "SADD s M", "z": "ZADD z N M", "g": "EDGE.ADD g M hub 1"}
@@ -43,8 +39,8 @@ WHOLE_KEY = re.compile(r"HGETALL|SMEMBERS|INTER|UNION|DIFF|0 -1")
 PLACEHOLDERS = {"M": "__rand_1st__", "N": "__rand_2nd__", "DATA": "__data__"}
 
 
-def split_cases(cases: str, pattern: str) -> list[str]:
-    return [case.strip() for case in re.split(r"[|\n]", cases) if case.strip() and re.search(pattern, case)]
+def cases_matching(pattern: str) -> list[str]:
+    return [case for case in map(str.strip, re.split(r"[|\n]", CASES)) if case and re.search(pattern, case)]
 
 
 def benchmark(port: int, case: str, options: list[object]) -> float:
@@ -89,7 +85,7 @@ def compare_commands(launcher: list[str], arguments: argparse.Namespace) -> None
             core=["home"], field={"edge": ["{elsewhere}"]}, launcher=launcher, memory=arguments.memory
         )
         with valkey(launcher) as peer, cluster:
-            for case in split_cases(CASES, arguments.only):
+            for case in cases_matching(arguments.only):
                 for port in (peer, cluster.ports["home"]):
                     redis.Redis("127.0.0.1", port).flushall()
                     for key in re.findall(r"\b(v(?=:)|[hsz]2?\b)", case):
@@ -104,39 +100,18 @@ def compare_commands(launcher: list[str], arguments: argparse.Namespace) -> None
                 print(f"| `{case}` | {size} | {figures} |", flush=True)
 
 
-def compare_sizes(launcher: list[str], arguments: argparse.Namespace) -> None:
-    sizes = (1000, arguments.members)
-    print(f"| command | thousands/s at {sizes[0]:,} members | at {sizes[1]:,} | cost ratio |\n" + "| --- " * 4 + "|")
-    for key in "shzg":
-        cases = [case for case in split_cases(SCALE_CASES, arguments.only) if case.split()[1] == key]
-        rates: dict[str, list[float]] = {case: [] for case in cases}
-        for members in sizes if cases else ():
-            with LocalCluster(core=["home"], field={}, launcher=launcher, memory=arguments.memory) as cluster:
-                port = cluster.ports["home"]
-                fill(port, FILLS[key], members)
-                for case in cases:
-                    benchmark(port, case, ["-n", 1, "-c", 1, "-r", members])  # Builds any index that it needs.
-                    runs = [rate(port, case, members, 16, arguments) for _ in range(arguments.repeats)]
-                    rates[case].append(statistics.median(runs))
-        for case, (few, many) in rates.items():
-            print(f"| `{case}` | {few / 1000:.0f} | {many / 1000:.0f} | {few / many:.1f} |", flush=True)
-
-
 def main() -> None:
-    tables = {"commands": compare_commands, "scale": compare_sizes}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("table", choices=tables)
     parser.add_argument("--only", default="", metavar="REGEX", help="only the cases that match")
     parser.add_argument("--seconds", type=int, default=1, help="the length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, of which the median counts")
-    parser.add_argument("--members", type=int, default=5_000_000, help="the large size of the scale table")
     parser.add_argument("--memory", default="4GiB", help="each cell's memory")
     parser.add_argument("--depth", type=int, default=16, help="commands in each pipeline")
     arguments = parser.parse_args()
     # The servers get four cores, and the load the rest if there are any.
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[4:] or cores)
-    tables[arguments.table](["taskset", "-c", ",".join(map(str, cores[:4]))], arguments)
+    compare_commands(["taskset", "-c", ",".join(map(str, cores[:4]))], arguments)
 
 
 if __name__ == "__main__":
