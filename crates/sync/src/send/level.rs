@@ -1,8 +1,7 @@
 //! Picks how hard to compress by what holds a backlog back: the link or the CPU.
 //!
 //! While the link is full, each byte saved shortens the merge, so the effort rises as far as half a core can keep up
-//! with. It falls when this cell's work waits for a processor, or when the link has room, since one at either end is
-//! then behind.
+//! with, if the cell has time to spare. Once the link has room, a processor at one of its ends is behind, and it falls.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
@@ -19,7 +18,7 @@ const PERIOD_MAX: Duration = Duration::from_secs(2);
 const FIRST_GROWTH: f64 = 4.0;
 /// An effort is kept until the rate passes its limit by this factor.
 const HYSTERESIS: f64 = 1.5;
-/// How long the effort does not rise after a processor was found short. It doubles each time.
+/// How long the effort does not rise after the link was found with room. It doubles each time.
 const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(60);
 /// A link that has had no backlog for this long forgets the last.
@@ -95,24 +94,25 @@ impl Level {
             return;
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
-        self.effort = if 2 * period.queued_batches >= period.batches && means.has_spare_time {
-            self.for_full_link(rate, means.bytes, now)
+        self.effort = if 2 * period.queued_batches >= period.batches {
+            self.for_full_link(rate, means, now)
         } else {
-            self.for_short_processor(rate, now)
+            self.for_link_with_room(rate, now)
         };
         self.last_period = Some((now, rate));
         self.period = Some(Period { started: now, ..Period::default() });
     }
 
-    fn for_full_link(&self, rate: f64, share_bytes: usize, now: Duration) -> Effort {
+    fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
-        let rising = if now < self.held_until { self.effort } else { strongest_for(rate * growth) };
-        let affordable = if share_bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
+        let may_rise = means.has_spare_time && now >= self.held_until;
+        let rising = if may_rise { strongest_for(rate * growth) } else { self.effort.max(Effort::Light) };
+        let affordable = if means.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
         rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(affordable)
     }
 
-    fn for_short_processor(&mut self, rate: f64, now: Duration) -> Effort {
+    fn for_link_with_room(&mut self, rate: f64, now: Duration) -> Effort {
         if now >= self.held_until {
             self.held_until = now + self.hold;
             self.hold = (2 * self.hold).min(HOLD_MAX);
@@ -161,6 +161,6 @@ mod tests {
         let phases = [(1, 250_000, true), (2, 100_000, false), (1, 250_000, true), (9, 250_000, true)];
         assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
         assert_eq!(efforts(AMPLE, [(1, 40_000_000, false)]), [Effort::Lightest]);
-        assert_eq!(efforts(Means { has_spare_time: false, ..AMPLE }, [(1, 250_000, true)]), [Effort::Light]);
+        assert_eq!(efforts(Means { has_spare_time: false, ..AMPLE }, [(1, 250_000, true)]), [Effort::Usual]);
     }
 }
