@@ -26,6 +26,8 @@ pub(crate) struct Tree {
     /// The home that each range is attached to, by the range's first position.
     pub parents: BTreeMap<Position, CellId>,
     pub has_backlog: bool,
+    /// Since when no link has had a backlog.
+    calm_since: Option<Duration>,
     /// Over how many links this cell reaches a home for all that it holds.
     hops: Option<u8>,
     /// Since when no link has led towards the voters.
@@ -45,6 +47,7 @@ struct Plan {
 impl Mesh {
     pub(crate) fn attach(&mut self) {
         let mut plan = Plan::default();
+        self.tree.calm_since = (!self.tree.has_backlog).then(|| self.tree.calm_since.unwrap_or(self.now.uptime));
         if let Some(map) = self.map().cloned() {
             for stretch in self.listed.clone() {
                 self.plan_range(&map, map.range_at(stretch.start), &mut plan);
@@ -120,12 +123,11 @@ impl Mesh {
         parent
     }
 
-    /// Going back spreads the field cells evenly, but in a backlog it would send what is in flight twice.
+    /// Going back spreads the field cells evenly, but in a backlog it would send what is in flight twice. A backlog
+    /// comes in waves, so a moment without one is not its end.
     fn may_return_to(&mut self, home: &CellId) -> bool {
-        if self.tree.has_backlog {
-            self.wake_by(self.now.uptime + self.config.return_delay);
-        }
-        self.has_passed(self.peers[home].linked_at + self.config.return_delay) && !self.tree.has_backlog
+        let calm_since = self.tree.calm_since.unwrap_or(self.now.uptime);
+        self.has_passed(self.peers[home].linked_at.max(calm_since) + self.config.return_delay)
     }
 
     /// Whether the first dial to this cell has neither failed nor outlasted the patience.

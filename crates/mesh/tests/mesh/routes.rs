@@ -38,7 +38,8 @@ fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
     world.run_for(A_WHILE);
     assert!(world.partners("ship", KEY).len() == 1 && world.partners("ship", KEY) != [&preferred]);
     world.cell("ship").mesh.handle_backlog(false);
-    world.run_until(|world| world.partners("ship", KEY) == [&preferred]);
+    let took = world.run_until(|world| world.partners("ship", KEY) == [&preferred]);
+    assert!(took >= cellmesh_mesh::Config::default().return_delay, "a lull in the backlog was enough: {took:?}");
 }
 
 #[test]
