@@ -49,6 +49,8 @@ struct Flight {
     end_bytes: u64,
     sent_at: Instant,
     acked_bytes_then: u64,
+    /// The time that it took to send all that was in flight with it.
+    sending_took: Duration,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -104,10 +106,12 @@ impl Pacer {
     pub(crate) fn handle_sent(&mut self, now: Instant, wire_bytes: usize) {
         self.sent_bytes += wire_bytes as u64;
         if self.flights.len() < FLIGHTS_MAX {
+            let sending_took = self.flights.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
             self.flights.push_back(Flight {
                 end_bytes: self.sent_bytes,
                 sent_at: now,
                 acked_bytes_then: self.acked_bytes,
+                sending_took,
             });
         }
     }
@@ -131,8 +135,9 @@ impl Pacer {
         if busy && now.duration_since(self.period_start) >= PEAK_MEMORY {
             (self.peaks, self.period_start) = ([self.peaks[1], Peaks::default()], now);
         }
+        // After a repair much arrives at once, but never faster than it was sent.
         let peak = &mut self.peaks[1].bytes_per_second;
-        *peak = (*peak).max((delivered_bytes as f64 / took.as_secs_f64()) as u64);
+        *peak = (*peak).max((delivered_bytes as f64 / took.max(flight.sending_took).as_secs_f64()) as u64);
     }
 
     fn sample_round_trip(&mut self, now: Instant, flight: &Flight, took: Duration) {
@@ -223,6 +228,16 @@ mod tests {
         let (used, queueing_max) = fill_link(ROUND_TRIP, Duration::ZERO, 600);
         assert!(used > 0.97, "{used}");
         assert!(queueing_max < 2 * ROUND_TRIP, "{queueing_max:?}");
+    }
+
+    #[test]
+    fn bytes_that_a_repair_held_back_do_not_make_the_link_seem_faster() {
+        let start = Instant::now();
+        let mut pacer = Pacer::new(start, ROUND_TRIP);
+        (0..=40).for_each(|tenths| pacer.handle_sent(start + Duration::from_millis(100 * tenths), 25_000));
+        let ack = Ack { received_bytes: pacer.sent_bytes, received_at: Duration::ZERO, delay: Duration::ZERO };
+        pacer.handle_ack(start + Duration::from_secs(4) + ROUND_TRIP, ack);
+        assert_eq!(pacer.rate_bytes_per_second(), 256_250);
     }
 
     #[test]
