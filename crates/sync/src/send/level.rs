@@ -42,6 +42,8 @@ pub(super) struct Level {
     bytes_are_dear: bool,
     effort: Effort,
     period: Option<Period>,
+    /// The last batch's bytes, until the network's queue has been looked at since.
+    unseen_bytes: Option<usize>,
     /// When the last period ended, and its rate.
     last_period: Option<(Duration, f64)>,
     hold: Duration,
@@ -53,8 +55,8 @@ struct Period {
     started: Duration,
     bytes: usize,
     batches: u32,
-    /// The batches that found the network still busy with others.
-    queued_batches: u32,
+    /// The bytes of the batches that were ready before the link had run dry.
+    timely_bytes: usize,
 }
 
 /// What the cell can spend on a backlog.
@@ -69,15 +71,22 @@ pub(super) struct Means {
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
         let (effort, hold, held_until) = (Effort::Usual, HOLD_MIN, Duration::ZERO);
-        Self { bytes_are_dear, effort, period: None, last_period: None, hold, held_until }
+        Self { bytes_are_dear, effort, period: None, unseen_bytes: None, last_period: None, hold, held_until }
     }
 
     pub fn get(&self) -> Effort {
         self.effort
     }
 
+    /// Notes what waits in the network. Right after a batch, only what is older shows that the link was still busy.
+    pub fn note_queue(&mut self, queued_bytes: usize) {
+        if let Some((bytes, period)) = self.unseen_bytes.take().zip(self.period.as_mut()) {
+            period.timely_bytes += if queued_bytes > bytes { bytes } else { 0 };
+        }
+    }
+
     /// Notes a batch, and the means if a backlog waits behind it. Only then does a link show what it can carry.
-    pub fn note_batch(&mut self, wire_bytes: usize, was_queued: bool, backlog: Option<Means>, now: Duration) {
+    pub fn note_batch(&mut self, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
         let Some((period, means)) = self.period.as_mut().zip(backlog) else {
             if self.last_period.is_some_and(|(ended, _)| now >= ended + CALM_AFTER) {
                 *self = Self::new(self.bytes_are_dear);
@@ -88,13 +97,13 @@ impl Level {
         };
         period.bytes += wire_bytes;
         period.batches += 1;
-        period.queued_batches += u32::from(was_queued);
+        self.unseen_bytes = Some(wire_bytes);
         let lasted = now - period.started;
         if lasted < PERIOD || (period.batches < BATCHES_MIN && (lasted < PERIOD_MAX || period.batches < 2)) {
             return;
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
-        self.effort = if 2 * period.queued_batches >= period.batches {
+        self.effort = if 2 * period.timely_bytes >= period.bytes {
             self.for_full_link(rate, means, now)
         } else {
             self.for_link_with_room(rate, now)
@@ -139,10 +148,12 @@ mod tests {
     /// The effort after each phase of (seconds, bytes a second, whether the link is full), on a link that may be billed.
     fn efforts<const N: usize>(means: Means, phases: [(usize, usize, bool); N]) -> [Effort; N] {
         let (mut level, mut now) = (Level::new(true), Duration::ZERO);
-        phases.map(|(seconds, bytes_per_second, was_queued)| {
+        phases.map(|(seconds, bytes_per_second, is_full)| {
             for _ in 0..100 * seconds {
                 now += STEP;
-                level.note_batch(bytes_per_second / 100, was_queued, Some(means), now);
+                let bytes = bytes_per_second / 100;
+                level.note_batch(bytes, Some(means), now);
+                level.note_queue(if is_full { 2 * bytes } else { bytes });
             }
             level.get()
         })

@@ -147,17 +147,18 @@ impl Sender {
         now: Duration,
         mut step: Step,
     ) -> Result<Step, Error> {
+        self.outlet.note_path(path);
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
         let load_next = |sender: &mut Self, step: &mut Step| sender.try_to_load(replica, path, credit_bytes, now, step);
         let load = match self.unpacked.take() {
-            Some(batch) => self.send(batch, path, now, &mut step, load_next)?,
+            Some(batch) => self.send(batch, now, &mut step, load_next)?,
             None => load_next(self, &mut step)?,
         };
         if let Some(batch) = load.map(|load| self.seal(load)) {
             if batch.is_sweep && self.outlet.is_fast(&self.config, path) {
                 self.unpacked = Some(batch);
             } else {
-                self.send(batch, path, now, &mut step, |_, _| ());
+                self.send(batch, now, &mut step, |_, _| ());
             }
         }
         step.backlog = self.has_backlog();
@@ -169,7 +170,7 @@ impl Sender {
             if now >= rest_at {
                 self.outlet.rest();
                 let empty = self.seal(Load::default());
-                self.send(empty, path, now, &mut step, |_, _| ());
+                self.send(empty, now, &mut step, |_, _| ());
             } else {
                 step.again_at(rest_at);
             }
@@ -398,7 +399,6 @@ impl Sender {
     fn send<T>(
         &mut self,
         batch: Sealed,
-        path: Path,
         now: Duration,
         step: &mut Step,
         meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
@@ -411,7 +411,7 @@ impl Sender {
         let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
         self.outlet.packer = packer;
         let means = || Means { has_spare_time: self.share.has_spare_time(), bytes: self.share.bytes(&self.config) };
-        self.outlet.note_batch(weight, message.len(), path, self.has_backlog().then(means), now);
+        self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_sweep { 0 } else { message.len() });
         self.peer.lock().note_packed(message.len());
         step.messages.push((Lane::Bulk, message));

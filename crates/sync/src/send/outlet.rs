@@ -140,16 +140,18 @@ impl Outlet {
         queued_until.max(Some(self.paid_at).filter(|paid_at| *paid_at > now))
     }
 
+    /// Takes note of the network's queue at the start of a poll. Under a rate limit the link counts as full.
+    pub fn note_path(&mut self, path: Path) {
+        self.level.note_queue(if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes });
+    }
+
     pub fn effort(&self) -> Effort {
         self.level.get()
     }
 
     /// Takes note of a batch that was packed.
-    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, path: Path, backlog: Option<Means>, now: Duration) {
-        // On a fast link the last batch was queued only a moment ago, which says nothing.
-        let fresh_bytes = wire_bytes.min(path.bytes_per_second as usize / 100);
-        let was_held_back = path.queued_bytes > fresh_bytes || self.bytes_per_second_max.is_some();
-        self.level.note_batch(wire_bytes, was_held_back, backlog, now);
+    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
+        self.level.note_batch(wire_bytes, backlog, now);
         const KEPT: f64 = 0.8;
         self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + wire_bytes as f64);
         self.last_batch_at = now;
