@@ -199,7 +199,7 @@ def merge_beside_clients(arguments: argparse.Namespace) -> dict[str, Any]:
 
 
 def merge_storm(arguments: argparse.Namespace) -> dict[str, Any]:
-    """Sixty ships return to one depot at 14 Mbit/s each. Each six share a tag, so every link has a backlog both ways."""
+    """Sixty ships return to one depot at 14 Mbit/s each. Six share each tag, so backlogs go both ways."""
     regions = {f"ship-{index}": f"{{region-{index // 6}}}" for index in range(60)}
     make, limit = documents(arguments.count or 2500, DOCUMENT_BYTES), 'sync_limit = "1750kB"'
 

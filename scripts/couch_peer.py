@@ -42,7 +42,8 @@ def couchdb(launcher: list[str]) -> Iterator[str]:
         )
         # With no node name, two can run side by side and no port mapper is left behind.
         machine.write_text("+SDio 16\n+Bd -noinput\n")
-        files = {"COUCHDB_INI_FILES": f"{program.parents[1]}/etc/default.ini {settings}", "COUCHDB_ARGS_FILE": machine}
+        defaults = program.parents[1] / "etc/default.ini"
+        files = {"COUCHDB_INI_FILES": f"{defaults} {settings}", "COUCHDB_ARGS_FILE": str(machine)}
         with subprocess.Popen([*launcher, program], env={**os.environ, **files}, stdout=subprocess.DEVNULL) as server:
             try:
                 url = f"http://127.0.0.1:{port}"
@@ -60,7 +61,9 @@ def replication_seconds(documents: Iterable[tuple[bytes, bytes]], launchers: Ite
         texts, count = (b'{"_id":"%b",%b' % (key, text[1:]) for key, text in documents), 0
         while batch := list(itertools.islice(texts, 500)):
             count += len(call("POST", f"{source}/data/_bulk_docs", b'{"docs":[%b]}' % b",".join(batch)))
-        ends = {end: {"url": f"{url}/data", "headers": HEADERS} for end, url in (("source", source), ("target", target))}
+        ends = {
+            end: {"url": f"{url}/data", "headers": HEADERS} for end, url in (("source", source), ("target", target))
+        }
         started = time.monotonic()
         call("POST", f"{target}/_replicate", json.dumps(ends).encode())
         seconds = time.monotonic() - started
