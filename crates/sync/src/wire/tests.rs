@@ -122,3 +122,24 @@ fn a_header_does_not_grow_with_the_actors() {
     };
     assert_eq!(header_bytes(1000), header_bytes(1));
 }
+
+#[test]
+fn a_field_costs_less_than_its_dot() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    const KEYS: usize = 2000;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut delta = |index: usize| {
+        let dot = Dot { actor: Actor(1), sequence: random.random_range(1..500_000) };
+        let versions = [Version { dot, time_ms: 0, payload: [0, 0, 0, random.random_range(1..9)].into() }].into();
+        let parts = [Part { name: "one writer's run".into(), versions }].into();
+        let units = [Unit { name: format!("member-{}", random.random_range(0..64)).into(), parts }].into();
+        let key = format!("crew:{index}");
+        KeyDelta { position: Position::of(key.as_bytes()), key: key.into(), whole: false, units }
+    };
+    let keys = (0..KEYS).map(&mut delta).collect();
+    let frame = Frame { span: RING.clone(), base: Vector::default(), upto: Vector::default(), swept: true, keys };
+    let bytes = Packer::default().pack(&[frame.into()], Effort::Usual).len();
+    // The dots alone have 2.4 bytes of entropy each.
+    assert!(bytes < KEYS * 9 / 2, "{bytes} bytes");
+}
