@@ -36,8 +36,7 @@ impl StoreConfig {
     /// The options of the database and of its tables.
     pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
         // Memtables take their room from the block cache, which has it all while little is written.
-        // A lookup visits it once for each level, so it must take no lock.
-        let cache = Cache::new_hyper_clock_cache(self.memory_bytes, 0);
+        let cache = Cache::new_lru_cache(self.memory_bytes);
         let memtables =
             WriteBufferManager::new_write_buffer_manager_with_cache(self.memory_bytes / 2, false, cache.clone());
         let mut database = database(self);
@@ -105,7 +104,10 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
     let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };
     options.set_write_buffer_size(memtable_bytes);
     options.set_arena_block_size(256 * KIB);
-    options.set_max_bytes_for_level_base(512 * MIB as u64);
+    // Every four flushes rewrite the whole level below them, so it must not be much larger than they are.
+    let level_bytes = (4 * config.memtable_bytes()).max(32 * MIB) as u64;
+    options.set_max_bytes_for_level_base(level_bytes);
+    options.set_target_file_size_base((level_bytes / 4).min(64 * MIB as u64));
     // Files that are mostly removals are compacted soon, so that their space comes back.
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
     match table {
