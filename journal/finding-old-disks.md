@@ -16,6 +16,23 @@ The cell uses three of them together: the counter, the dots of its last run, and
 can still slip through is a copy that is under a second old, of a cell that only received in that second, and that
 cannot catch up within the limit. Tests in `crates/mesh/tests/mesh/disks.rs` hold each layer with the catch-up blocked.
 
+## Copies
+
+That gap was real, and a second one was wider: only cells that it synced with have a cell's counter, so a ship of any age
+that came back at another home was not found out until it met its usual one.
+
+| option | verdict |
+| --- | --- |
+| Count at every acknowledgement | Still lags by a round trip, and the peer must save it before the cell may answer. |
+| Cover all that the peer had when the link ended | Exact, but it arrives mixed with three days of backlog, so every restart waits for all of it. |
+| Look at the files instead of the data (chosen) | No copy keeps both the inode and the change time of a file. It needs no peer's memory and has no blind second. |
+
+A copy waits for one replica without a time limit, but only if one is in reach at its start. A folder that was merely
+moved pays one such wait. A snapshot of the whole device keeps the inode, and is left to the three layers above.
+
+For Raft, a copy must hear every other voter, since only the leader of the moment may have seen what it forgot. Giving
+each copy a new id at once was simpler, but moving a whole cluster to new hosts would then throw its logs away.
+
 ## Details that mattered
 
 - The counter is saved before it is sent. Otherwise a crash looks like a restore.

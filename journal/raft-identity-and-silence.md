@@ -37,6 +37,18 @@ Two things went wrong on the way.
   could not win, and with no timers nobody followed up: the test that stops each voter in turn hung with one candidate
   and two followers. `enable_leader_restore` is off.
 
+## Distance
+
+With voters 800 ms apart no change went through. openraft gives a vote `election_timeout_min`, then 500 ms, and our own
+limits were 600 ms for an election of two round trips and 2 s for a request of three. A loaded machine's syncs hit the
+same limits. Larger constants would have made every failover slow, so each wait is now a fixed part and a number of
+exchanges, timed by the slowest recent answer. Late answers are timed too, or the estimate could never grow past the limit.
+
+The lease cannot change while Raft runs, and is 3 s. On real processes through a relay with an 800 ms round trip, a
+change took 0.8 s at the leader and 1.6 to 2.0 s elsewhere. When the leader was killed just after a change, the next took
+7.1 to 9.4 s in six runs, so a proposal now has 15 s instead of 10. Giving up sooner on a refused pre-vote did not
+shorten that: 9.3 and 9.4 s after, against 7.1 to 8.9 s before.
+
 ## Founding again
 
 The first formation, the loss of most voters' disks, and the operator's `MESH RESTOREVOTERS` are one operation: start a

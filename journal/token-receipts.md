@@ -1,0 +1,38 @@
+# Tokens that outlive a disk
+
+## Problem
+
+A `MESH ONCE` token lived only on the disks of the cell that took it and the cell that ran it. After either was wiped
+or restored, the write came back from other replicas and the token did not, so a retry counted twice. With tokens in its
+disk-loss rounds the fault suite failed in 9 s. A simulator that repeats every token at the end of a run failed 119 of
+1,500 seeds.
+
+A token is any bytes, so a cell cannot tell a forgotten one from a new one. Something must be replicated.
+
+| option | verdict |
+| --- | --- |
+| After a loss, answer `UNCERTAIN` to unknown tokens | Safe, and no exactly-once write at that cell for 7 days. |
+| Ask the homes about each unknown token | A round trip for each write, and a dark ship could take none. |
+| A hidden key or item for each token | Syncs by itself, but goes to every holder: a hot counter would cost 240 links bytes for each increment instead of each window. It must be hidden from `SCAN`, `DEL` and the rest, and a frame can end between it and its write. |
+| A journal of tokens that is sent on the control lane | Needs cursors and acknowledgements of its own, and frames can overtake it. Under load the last writes before a kill would have no token. |
+| Receipts named by the write's dot, sent ahead of frames (chosen) | A peer's knowledge already says which it has. |
+
+Only the last was built.
+
+## The rule
+
+A link holds each batch back until it has sent the receipts that its knowledge covers and the peer's does not. They go on
+the same lane, and the receiver logs them first. So a home that has a write has its receipt, through moves and refills,
+and a cell needs no state that says "I may have forgotten": it looks for a receipt whenever it has no reply. A cluster that
+uses no tokens pays one check of an empty index for each batch.
+
+Receipts flow towards homes and between neighbours. A core cell sends a field cell only the receipts of that cell's own
+clients, unless it is the only home, in which case its holders are all that could refill it.
+
+A receipt has no reply, so the retry gets `UNCERTAIN` and not the first answer. Replies can be megabytes.
+
+## What is left
+
+The retry can run at a replica that does not have the first write yet. To rule that out, a cell would have to hear from
+every replica before each new token, which is the second option above. A write that reaches a home by courier, or by way
+of a holder that had it from another home, arrives without its receipt.
