@@ -39,8 +39,6 @@ pub struct Suite {
     pub history: Mutex<HashMap<Key, Vec<Event>>>,
     pub conditions: Mutex<Conditions>,
     pub is_loading: AtomicBool,
-    /// No disk will be lost in this round. A token goes with its disk.
-    pub tokens_are_safe: AtomicBool,
     pub repeats_answered: AtomicU64,
     start: Instant,
     supply: Mutex<Supply>,
@@ -87,7 +85,6 @@ impl Suite {
             history: Mutex::default(),
             conditions: Mutex::new(conditions),
             is_loading: AtomicBool::default(),
-            tokens_are_safe: AtomicBool::default(),
             repeats_answered: AtomicU64::default(),
             start: Instant::now(),
             supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), first_number }),
@@ -136,7 +133,6 @@ impl Suite {
     async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
         self.log(format_args!("round {}", round + 1));
         let weather = nemesis.map(|nemesis| nemesis.forecast(round));
-        self.tokens_are_safe.store(!matches!(weather, Some(Weather::DiskLoss(_))), Relaxed);
         self.is_loading.store(true, Relaxed);
         let start = self.now();
         let session_count = self.cells.len() * SESSIONS_PER_CELL;

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::iter;
-use std::sync::atomic::Ordering::Relaxed;
 
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
 use itertools::Itertools;
@@ -154,10 +153,7 @@ impl Workload {
         let tag = self.tag();
         let request = self.request(suite, tag);
         let is_increment = matches!(request.action, Action::Add(_)) && request.key.model.family() == Family::Increments;
-        Request {
-            may_repeat: is_increment && suite.tokens_are_safe.load(Relaxed) && self.random.random_bool(0.5),
-            ..request
-        }
+        Request { may_repeat: is_increment && self.random.random_bool(0.5), ..request }
     }
 
     fn request(&mut self, suite: &Suite, tag: Tag) -> Request {
