@@ -5,20 +5,21 @@ use std::time::Duration;
 
 use cellmesh_crdt::CellId;
 use cellmesh_map::Map;
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{RaftMetrics, ServerState};
 use tokio::time::{sleep, timeout};
 
 use crate::ProposeError;
 use crate::message::{Answer, Request};
 use crate::node::Node;
 use crate::pace::Wait;
-use crate::types::{Command, Outcome, Raft};
+use crate::types::{Command, Outcome, Raft, Types};
 
 const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);
-/// A pre-vote and a vote.
-const ELECTION_WAIT: Wait = Wait(Duration::from_millis(600), 3);
+/// A pre-vote that is refused says nothing, so this is what a cell that cannot win costs.
+const PRE_VOTE_WAIT: Wait = Wait(Duration::from_millis(300), 1);
+const VOTE_WAIT: Wait = Wait(Duration::from_millis(600), 2);
 /// A heartbeat, a map to adopt, and the command.
 const WRITE_WAIT: Wait = Wait(Duration::from_secs(2), 4);
 const ASK_WAIT: Wait = Wait(Duration::from_secs(2), 6);
@@ -75,7 +76,9 @@ impl Node {
                 return None;
             }
             raft.trigger().elect(true).await.ok()?;
-            raft.wait(Some(self.pace.of(ELECTION_WAIT))).state(ServerState::Leader, "election").await.ok()?;
+            let stands = |metrics: &RaftMetrics<Types>| metrics.state != ServerState::Follower;
+            raft.wait(Some(self.pace.of(PRE_VOTE_WAIT))).metrics(stands, "pre-vote").await.ok()?;
+            raft.wait(Some(self.pace.of(VOTE_WAIT))).state(ServerState::Leader, "election").await.ok()?;
         }
         let writes = async {
             if let Some(map) = self.map_to_adopt(ledger.saved().group?.generation) {

@@ -69,7 +69,7 @@ impl Default for Config {
             mark_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),
             push_gap_max: Duration::from_secs(2),
-            proposal_timeout: Duration::from_secs(10),
+            proposal_timeout: Duration::from_secs(15),
             attempt_timeout: Duration::from_secs(4),
             retry_pause: Duration::from_millis(100),
             retry_pause_max: Duration::from_secs(10),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, render};
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, Shape, render};
 use cellmesh_settings::CellFolder;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -92,6 +92,25 @@ async fn the_map_changes_again_once_its_voters_are_restored() -> Result<()> {
     assert!(voters.contains("core-1") && !voters.contains("core-2"), "{voters}");
     cluster.change_map("core-1", "MESH RETIRE core-2").await?;
     cluster.change_map("field-1", "MESH SPLIT 0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_map_changes_with_its_voters_a_satellite_hop_apart() -> Result<()> {
+    let cluster = start(3, 0).await?;
+    // A link crosses the lines of both its cells.
+    let shape = Shape { bytes_per_second: None, round_trip: Duration::from_millis(400) };
+    cluster.names().iter().for_each(|cell| cluster.relay.shape(cell, shape));
+    for (slot, cell) in cluster.names().iter().enumerate() {
+        cluster.change_map(cell, format!("MESH SPLIT {slot}")).await?;
+    }
+    // One of these two leads, or else its loss needs no election.
+    for (slot, (away, cell)) in [("core-1", "core-2"), ("core-2", "core-3")].into_iter().enumerate() {
+        cluster.kill(away).await?;
+        cluster.change_map(cell, format!("MESH PRIORITY {slot} 1")).await?;
+        cluster.serve(away).await?;
+        cluster.wait_until_caught_up().await?;
+    }
+    Ok(())
 }
 
 /// What one client met after its home failed.
