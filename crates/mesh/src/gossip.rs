@@ -108,6 +108,9 @@ impl Mesh {
         };
         match diff.apply_to(self.map().map(Arc::as_ref)) {
             Ok(map) if Stamp::of(&map) == stamp && is_genuine(&map) => {
+                if self.hearing().contains(from) {
+                    probe!("mesh: took a map from a cell that it knew as retired");
+                }
                 self.notebook.seal = seal.filter(|_| !self.is_core());
                 self.adopt(Arc::new(map), stamp);
             }

@@ -11,11 +11,22 @@ use crate::{Action, Script, Step};
 
 pub type Random = Xoshiro256PlusPlus;
 
-/// Scripts of cases that random steps seldom reach.
-pub static KNOWN_CASES: LazyLock<Vec<Script>> = LazyLock::new(|| {
-    let text = include_str!("known_cases.txt").lines().filter(|line| !line.starts_with('#')).join("\n");
-    let scripts = text.split("\n\n").filter(|script| !script.trim().is_empty());
-    scripts.map(|script| script.parse().expect("a known case is a script")).collect()
+/// A case that random steps seldom reach.
+pub struct KnownCase {
+    /// Its steps.
+    pub script: Script,
+    /// The rare path that it was kept for, if it once showed a bug there.
+    pub probe: Option<&'static str>,
+}
+
+/// Those of `known_cases.txt`.
+pub static KNOWN_CASES: LazyLock<Vec<KnownCase>> = LazyLock::new(|| {
+    let case = |text: &'static str| {
+        let script = text.lines().filter(|line| !line.starts_with('#')).join("\n");
+        let probe = text.lines().find_map(|line| line.strip_prefix("# reaches: "));
+        (!script.is_empty()).then(|| KnownCase { script: script.parse().expect("a known case is a script"), probe })
+    };
+    include_str!("known_cases.txt").split("\n\n").filter_map(case).collect()
 });
 
 /// A seed takes each family or leaves it out, since many faults at once can hide what one would show.
@@ -73,7 +84,7 @@ impl Steps {
 
     fn mutant(&mut self) -> Script {
         let [mut script, other] =
-            [(); 2].map(|()| KNOWN_CASES.choose(&mut self.random).expect("there are some").clone());
+            [(); 2].map(|()| KNOWN_CASES.choose(&mut self.random).expect("there are some").script.clone());
         for _ in 0..self.random.random_range(0..10) {
             let at = self.random.random_range(0..script.steps.len());
             match self.random.random_range(0..6) {

@@ -27,7 +27,7 @@ use std::panic::catch_unwind;
 
 use cellmesh_crdt::planted;
 
-pub use generate::KNOWN_CASES;
+pub use generate::{KNOWN_CASES, KnownCase};
 pub use script::{Action, Script, Step};
 
 /// What a run that passed did.

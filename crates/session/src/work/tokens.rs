@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now};
+use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_map::DiskId;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Lsn, Note, Notes, Refusal, Replica, StorageError, Token};
@@ -70,7 +70,10 @@ impl Tokens {
     /// The reply from the first time that `origin` sent this token. The keys' locks keep two tries apart.
     pub fn saved_reply(notes: &Notes, origin: &CellId, token: &[u8], protocol: Protocol) -> Option<Blob> {
         let Some(saved) = notes.get(&reply_name(origin, token)) else {
-            let forgotten = || Reply::error("UNCERTAIN this token's write has run, but its reply was lost with a disk");
+            let forgotten = || {
+                probe!("session: a receipt stops a repeat");
+                Reply::error("UNCERTAIN this token's write has run, but its reply was lost with a disk")
+            };
             return notes.has_receipt(Token::new(origin, token)).then(|| encode_reply(&forgotten(), protocol));
         };
         let reply = match decode::<SavedReply>(&saved) {

@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_sim::{KNOWN_CASES, Script, run};
+use cellmesh_sim::{KNOWN_CASES, KnownCase, Script, run};
 use rayon::prelude::*;
 
 const SEEDS: u64 = 1000;
+/// Any change to the code shifts a run's timing, so each known case runs with this many.
+const TIMINGS: u64 = 16;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
 const PROBES: [&str; 5] = [
@@ -28,8 +30,15 @@ fn the_first_seeds_pass_and_reach_the_rare_paths() {
 }
 
 #[test]
-fn the_known_cases_pass() {
-    KNOWN_CASES.par_iter().for_each(|script| assert_eq!(run(script, false).err(), None, "{script}"));
+fn the_known_cases_pass_and_still_reach_what_they_were_kept_for() {
+    KNOWN_CASES.par_iter().for_each(|KnownCase { script, probe }| {
+        let probes_of = |seed| {
+            let script = Script { seed, ..script.clone() };
+            run(&script, false).unwrap_or_else(|failure| panic!("{script}: {failure}")).probes.into_keys()
+        };
+        let reached: BTreeSet<_> = (script.seed..script.seed + TIMINGS).flat_map(probes_of).collect();
+        assert!(probe.is_none_or(|probe| reached.contains(probe)), "{script} no longer reaches {probe:?}");
+    });
 }
 
 #[test]
