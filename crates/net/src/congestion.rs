@@ -1,8 +1,10 @@
-//! Runs a socket on BBR, and starts BBR anew where it would leave a long link idle.
+//! Runs a socket on BBR, and mends what BBR does badly on a long link that is full.
 //!
-//! Every ten seconds BBR stops for a round trip or more to measure it, which costs a ship's link a tenth of its time. And
-//! a connection that once had little of its line needs dozens of round trips to take it all. A new start has neither
-//! fault. It would overrun a link that is full already, so the rate is then capped until it has settled.
+//! BBR overruns a short queue, and the repairs then hold up the stream for seconds. So once the rate stops growing, it is
+//! capped just above the best that was delivered.
+//!
+//! Every ten seconds BBR also stops for a round trip or more to measure it, which costs a ship's link a tenth of its time,
+//! and it needs dozens of round trips to take a line that has become free. A new start has neither fault.
 
 use std::io;
 use std::sync::Once;
@@ -17,13 +19,14 @@ use crate::tcp_info::TcpInfo;
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(20);
 /// Just short of BBR's own pause.
 const RESTART_EVERY: Duration = Duration::from_secs(9);
-/// The rate is measured over this time and some round trips. A connection that had room for that long has paused.
-const PERIOD_MIN: Duration = Duration::from_millis(300);
-const PERIOD_ROUND_TRIPS: u32 = 3;
-/// BBR ends its start after three round trips with no gain, and drains its queue in another.
-const SETTLING_ROUND_TRIPS: u32 = 6;
-/// The cap, over the best rate since the last start.
-const SETTLING_GAIN: f64 = 1.25;
+/// The rate is measured over a round trip and this much more.
+const PERIOD_SLACK: Duration = Duration::from_millis(100);
+/// A connection that had room for this many periods has rested, and its line may have changed.
+const REST_PERIODS: u32 = 3;
+/// The cap, over the best rate.
+const CAP_GAIN: f64 = 1.12;
+/// A rate that passes the best by this much is still growing.
+const GROWTH_MIN: f64 = 1.08;
 
 mod option {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -33,10 +36,9 @@ mod option {
 
 /// What to do to the socket.
 #[derive(Debug, PartialEq)]
-enum Order {
-    /// With the cap in bytes a second, if there is one.
-    Restart(Option<u32>),
-    LiftCap,
+struct Order {
+    cap_bytes_per_second: Option<u32>,
+    restart: bool,
 }
 
 pub(crate) struct Bbr {
@@ -44,8 +46,9 @@ pub(crate) struct Bbr {
     full_at: Instant,
     /// When this period began, and the segments delivered by then.
     period: (Instant, u32),
-    best_bytes_per_second: f64,
-    capped_until: Option<Instant>,
+    /// The best bytes a second before the last start, and since.
+    best_rates: [f64; 2],
+    is_capped: bool,
 }
 
 impl Bbr {
@@ -60,16 +63,20 @@ impl Bbr {
     }
 
     fn new(now: Instant, delivered_segments: u32) -> Self {
-        let period = (now, delivered_segments);
-        Self { started_at: now, full_at: now, period, best_bytes_per_second: 0.0, capped_until: None }
+        Self {
+            started_at: now,
+            full_at: now,
+            period: (now, delivered_segments),
+            best_rates: [0.0; 2],
+            is_capped: false,
+        }
     }
 
     /// The socket has no room for a write, so the link is what holds the cell back.
     pub(crate) fn handle_full(&mut self, stream: &TcpStream) -> io::Result<()> {
         let Some(order) = self.decide(Instant::now(), &TcpInfo::of(stream)?) else { return Ok(()) };
-        let cap = if let Order::Restart(Some(cap)) = order { cap } else { u32::MAX };
-        nix::sys::socket::setsockopt(stream, option::PacingRateMax, &cap)?;
-        if order != Order::LiftCap {
+        nix::sys::socket::setsockopt(stream, option::PacingRateMax, &order.cap_bytes_per_second.unwrap_or(u32::MAX))?;
+        if order.restart {
             // Only a change of algorithm resets one, and every kernel has Reno.
             SockRef::from(stream).set_tcp_congestion(b"reno")?;
             SockRef::from(stream).set_tcp_congestion(b"bbr")?;
@@ -78,24 +85,25 @@ impl Bbr {
     }
 
     fn decide(&mut self, now: Instant, info: &TcpInfo) -> Option<Order> {
-        let round_trip = Some(info.least_round_trip).filter(|time| *time >= ROUND_TRIP_MIN)?;
-        let period = PERIOD_MIN + round_trip * PERIOD_ROUND_TRIPS;
-        if now - std::mem::replace(&mut self.full_at, now) >= period {
+        let period = Some(info.least_round_trip).filter(|time| *time >= ROUND_TRIP_MIN)? + PERIOD_SLACK;
+        if now - std::mem::replace(&mut self.full_at, now) >= period * REST_PERIODS {
             *self = Self::new(now, info.delivered_segments);
-            return Some(Order::Restart(None));
+            return Some(Order { cap_bytes_per_second: None, restart: true });
         }
-        if now - self.period.0 >= period {
-            let (began_at, segments) = std::mem::replace(&mut self.period, (now, info.delivered_segments));
-            let bytes = f64::from(info.delivered_segments.wrapping_sub(segments)) * f64::from(info.segment_bytes);
-            self.best_bytes_per_second = self.best_bytes_per_second.max(bytes / (now - began_at).as_secs_f64());
+        if now - self.period.0 < period {
+            return None;
         }
-        if now - self.started_at >= RESTART_EVERY && self.best_bytes_per_second > 0.0 {
-            let cap = (self.best_bytes_per_second * SETTLING_GAIN) as u32;
-            *self = Self::new(now, info.delivered_segments);
-            self.capped_until = Some(now + round_trip * SETTLING_ROUND_TRIPS);
-            return Some(Order::Restart(Some(cap)));
+        let (began_at, segments) = std::mem::replace(&mut self.period, (now, info.delivered_segments));
+        let bytes = f64::from(info.delivered_segments.wrapping_sub(segments)) * f64::from(info.segment_bytes);
+        let (rate, best) = (bytes / (now - began_at).as_secs_f64(), self.best_rates[0].max(self.best_rates[1]));
+        let is_growing = rate >= best * GROWTH_MIN;
+        let was_capped = std::mem::replace(&mut self.is_capped, !is_growing);
+        self.best_rates[1] = self.best_rates[1].max(rate);
+        let restart = (is_growing && was_capped) || now - self.started_at + period >= RESTART_EVERY;
+        if restart {
+            (self.started_at, self.best_rates) = (now, [self.best_rates[1], 0.0]);
         }
-        self.capped_until.take_if(|until| now >= *until).map(|_| Order::LiftCap)
+        Some(Order { cap_bytes_per_second: self.is_capped.then(|| (best.max(rate) * CAP_GAIN) as u32), restart })
     }
 }
 
@@ -103,22 +111,35 @@ impl Bbr {
 mod tests {
     use super::*;
 
-    /// The orders for a link that delivers 100 kB a second and is found full at these seconds.
-    fn orders(round_trip_ms: u64, seconds: impl Iterator<Item = u32>) -> Vec<(u32, Order)> {
+    /// The orders for a link that is found full at these seconds, having delivered so many kilobytes since the last.
+    fn orders(round_trip_ms: u64, moments: &[(u64, u32)]) -> Vec<(Option<u32>, bool)> {
         let (start, least_round_trip) = (Instant::now(), Duration::from_millis(round_trip_ms));
-        let mut bbr = Bbr::new(start, 0);
-        let order = |second: u32| {
-            let (smoothed_round_trip, delivered_segments) = (least_round_trip, 100 * second);
+        let (mut bbr, mut delivered_segments) = (Bbr::new(start, 0), 0);
+        let order = |&(second, kilobytes): &(u64, u32)| {
+            delivered_segments += kilobytes;
+            let smoothed_round_trip = least_round_trip;
             let info = TcpInfo { segment_bytes: 1000, smoothed_round_trip, least_round_trip, delivered_segments };
-            Some((second, bbr.decide(start + Duration::from_secs(second.into()), &info)?))
+            let order = bbr.decide(start + Duration::from_secs(second), &info)?;
+            Some((order.cap_bytes_per_second.map(|cap| cap / 1000), order.restart))
         };
-        seconds.filter_map(order).collect()
+        moments.iter().filter_map(order).collect()
     }
 
     #[test]
-    fn a_full_link_is_restarted_under_a_cap_and_a_rested_one_without() {
-        let expected = [(9, Order::Restart(Some(125_000))), (13, Order::LiftCap), (40, Order::Restart(None))];
-        assert_eq!(orders(600, (1..16).chain(40..45)), expected);
-        assert_eq!(orders(1, (1..16).chain(40..45)), []);
+    fn a_link_is_capped_while_its_rate_stands_still() {
+        let moments = [(1, 50), (2, 100), (3, 100), (4, 60), (5, 112), (6, 200), (7, 200), (30, 0)];
+        let (free, restarted, capped) = ((None, false), (None, true), |cap| (Some(cap), false));
+        assert_eq!(
+            orders(600, &moments),
+            [free, free, capped(112), capped(112), restarted, free, capped(224), restarted]
+        );
+        assert_eq!(orders(1, &moments), []);
+    }
+
+    #[test]
+    fn a_full_link_is_restarted_under_its_cap_before_bbr_would_pause() {
+        let moments: Vec<_> = (1..=20).map(|second| (second, 100)).collect();
+        let restarts = (1..).zip(orders(600, &moments)).filter(|(_, (_, restart))| *restart);
+        assert_eq!(Vec::from_iter(restarts.map(|(second, (cap, _))| (second, cap))), [(9, Some(112)), (18, Some(112))]);
     }
 }
