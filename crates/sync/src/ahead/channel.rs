@@ -65,7 +65,7 @@ pub(super) struct Turn<'a> {
     pub now: Now,
     /// Whether a key was read. The knowledge that came with it may be ahead of the key's own last change.
     pub has_read: bool,
-    /// By link.
+    /// For each link that has made an announcement.
     pub renewed: BTreeMap<u64, Pending>,
     /// Each with its link and its hops.
     pub touched: Vec<(u64, u8, Marks)>,

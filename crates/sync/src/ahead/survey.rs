@@ -20,7 +20,7 @@ use crate::spans::without;
 use crate::wire::Malformed;
 
 /// The most pages under way on one link. Each has a slot, which names it in signals.
-const SLOTS: u8 = 4;
+const SLOTS: u8 = 8;
 
 /// Surveys take at most this part of a link.
 const LINK_DIVISOR: u64 = 10;
@@ -34,7 +34,7 @@ const MARK_WIRE_BYTES: usize = 3;
 const FIRST_SYMBOLS: usize = 32;
 
 /// What a link has not spent on surveys for this long, it may spend at once.
-const BURST: Duration = Duration::from_secs(2);
+const BURST: Duration = Duration::from_secs(1);
 
 /// How long an asker waits after a refusal.
 const REST: Duration = Duration::from_secs(2);
@@ -65,6 +65,8 @@ pub(super) struct Page {
 pub(super) struct Inquirer {
     inquiries: BTreeMap<u8, (Span, Option<Comparison>)>,
     rests_until: Duration,
+    /// Whether a page has ended before its span.
+    has_long_spans: bool,
 }
 
 /// This cell's side of a page.
@@ -92,15 +94,23 @@ impl Inquirer {
         let (mut open, misses) =
             (without(&source.pending_spans(), &taken), Vec::from_iter(source.misses.keys().copied()));
         drop(table);
-        let mut signals = Vec::new();
-        for miss in misses.into_iter().map(Border::before) {
-            let Some(slot) = (0..SLOTS).find(|slot| !self.inquiries.contains_key(slot)) else { break };
-            let Some(gap) = open.get(&miss) else { continue };
+        let (mut signals, mut slots) =
+            (Vec::new(), Vec::from_iter((0..SLOTS).filter(|slot| !self.inquiries.contains_key(slot))));
+        let misses = Vec::from_iter(misses.into_iter().map(Border::before));
+        for miss in &misses {
+            let Some(gap) = open.get(miss).filter(|_| !slots.is_empty()) else { continue };
             let stretches = tally::stretches(&ahead.replica.published().knowledge, gap);
-            let Some((span, base)) = stretches.into_iter().find(|(span, _)| span.contains(&miss)) else { continue };
+            let Some((mut span, base)) = stretches.into_iter().find(|(span, _)| span.contains(miss)) else { continue };
+            // Pages of one span follow each other by a round trip, so a long one is shared among the slots.
+            let later = Vec::from_iter(misses.iter().filter(|other| *other > miss && span.contains(other)));
+            if self.has_long_spans
+                && let Some(cut) = later.get(later.len() / slots.len())
+            {
+                span.end = (*cut).clone();
+            }
             open.remove(span.clone());
-            self.inquiries.insert(slot, (span.clone(), None));
-            signals.push((slot, Signal::Ask(span, base)));
+            signals.extend(slots.pop().map(|slot| (slot, Signal::Ask(span.clone(), base))));
+            self.inquiries.extend(signals.last().map(|(slot, _)| (*slot, (span, None))));
         }
         signals
     }
@@ -117,6 +127,7 @@ impl Inquirer {
             self.inquiries.remove(&slot).ok_or(Malformed("a survey was answered but never asked"))?;
         let (span, mut comparison, evidence) = match (signal, comparison) {
             (Signal::Page(page), None) if span.start < page.end && page.end <= span.end => {
+                self.has_long_spans |= page.end < span.end;
                 let Some(compared) = Comparison::start(link, span, page, ahead) else { return Ok(None) };
                 compared
             }

@@ -52,7 +52,7 @@ impl Worker {
             }
         }
         // Announcements come before answers, so that a peer can tell which answers know of them.
-        let is_urgent = has_lost_link || turn.renewed.values().any(|spans| !spans.is_empty());
+        let is_urgent = has_lost_link || !turn.renewed.is_empty();
         let ticks = now.uptime >= self.tick_at || is_urgent;
         if ticks {
             self.tick_at = now.uptime + ahead.config.tick;
