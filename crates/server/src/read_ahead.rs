@@ -48,6 +48,10 @@ pub(crate) fn start(
 }
 
 impl Handler for Driver {
+    fn link_up(&self, _: &Link) {
+        self.waker.wake_by_ref();
+    }
+
     fn message(&self, link: &Link, _: Lane, message: Bytes) {
         let (messages, bytes) = &mut *self.inbox.lock();
         if *bytes > QUEUED_BYTES_MAX {

@@ -286,6 +286,11 @@ impl Link {
         self.inbox.lock().spans.clone()
     }
 
+    /// Whether it leads from a field cell to the core.
+    pub(crate) fn is_uplink(&self) -> bool {
+        self.config.shares_line
+    }
+
     pub(crate) fn outlook(&self) -> Outlook {
         let (spans, peer) = (self.spans(), self.peer.lock());
         Outlook {

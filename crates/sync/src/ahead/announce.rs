@@ -29,6 +29,8 @@ pub(super) struct Announcement {
     pub pending: Vec<(Span, u8)>,
     /// Where a link has just begun to sync, here or further away, so that earlier answers say nothing of its data.
     pub renewed: Vec<(Span, u8)>,
+    /// What stops being pending only because this link no longer syncs it.
+    pub unshared: Vec<Span>,
 }
 
 /// Makes the announcements for one peer.
@@ -57,7 +59,8 @@ impl Herald {
     pub fn update<'a>(
         &mut self,
         outlook: &Outlook,
-        [heard, renewed]: [impl Iterator<Item = &'a Pending>; 2],
+        heard: impl Iterator<Item = &'a Pending>,
+        renewed: impl Iterator<Item = &'a Pending>,
         replica: &Replica,
         now: Duration,
     ) -> Option<Announcement> {
@@ -73,6 +76,7 @@ impl Herald {
             self.owed.join(&known.within(&span));
             renewed.insert(span, 0);
         }
+        let unshared = Vec::from_iter(self.announced.iter().flat_map(|(span, _)| outlook.shared.gaps(span)));
         (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
         self.owe_overdue(outlook, known, now);
 
@@ -86,7 +90,7 @@ impl Herald {
         let pending: Pending = owed.chain(passed_on).collect();
         let has_news = pending != self.announced || !renewed.is_empty();
         self.announced = pending.clone();
-        has_news.then(|| Announcement { pending: Vec::from_iter(pending), renewed: Vec::from_iter(renewed) })
+        has_news.then(|| Announcement { pending: Vec::from_iter(pending), renewed: Vec::from_iter(renewed), unshared })
     }
 
     fn owe_overdue(&mut self, outlook: &Outlook, known: Arc<Knowledge>, now: Duration) {

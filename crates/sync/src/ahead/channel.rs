@@ -9,15 +9,15 @@ use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
 use cellmesh_replica::Access;
 
 use super::announce::{Announcement, HOPS_MAX, Herald, Pending};
-use super::filter::{Mark, PackedMarks};
 use super::kept::Kept;
+use super::mark::{Mark, PackedMarks};
 use super::overlay::{self, Fetched, MergedKey};
 use super::survey::{Inquirer, Signal, Surveyor};
 use super::table::{Ask, Demand};
 use super::wire::{Codec, News, Note, Touched};
 use super::{Lag, Neighbor, ReadAhead};
-use crate::spans::entries_within;
-use crate::wire::Malformed;
+use crate::spans::{entries_within, without};
+use crate::wire::{Malformed, span_set};
 use crate::{Error, Path};
 
 /// A link that is not full shows less than its rate, so this much may always be queued.
@@ -79,14 +79,15 @@ impl Channel {
     pub fn receive(&mut self, neighbor: &Neighbor, bytes: &[u8], turn: &mut Turn) -> Result<(), Error> {
         let ((news, keys), shared) = (self.codec.decode(bytes)?, neighbor.link.spans());
         let (ahead, link, now) = (turn.ahead, neighbor.id, turn.now.uptime);
-        if let Some(Announcement { pending, renewed }) = news.announcement {
+        if let Some(Announcement { pending, renewed, unshared }) = news.announcement {
             let [pending, renewed] = [pending, renewed].map(|spans| {
                 let spans: Pending = spans.into_iter().filter(|(span, _)| !span.is_empty()).collect();
                 Pending::from_iter(shared.iter().flat_map(|span| entries_within(&spans, span)))
             });
-            let watched = ahead.watched.read().clone();
-            ahead.watch(watched.into_iter().chain(pending.iter().map(|(span, _)| span.clone())).collect());
-            let anew = ahead.table.lock().announce(link, pending, &renewed);
+            ahead.watch_also(pending.iter().map(|(span, _)| span.clone()));
+            let (still_shared, mut table) = (without(&shared, &span_set(unshared)), ahead.table.lock());
+            table.unshare(link, &still_shared, now);
+            let anew = table.announce(link, pending, &renewed, now);
             turn.renewed.entry(link).or_default().extend(anew);
         }
         keys.into_iter().try_for_each(|(note, fetched)| self.receive_key(link, &shared, note, fetched, turn))?;

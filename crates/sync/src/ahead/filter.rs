@@ -1,62 +1,15 @@
 //! The filter of pending keys: in the spans that were surveyed, only a key with a mark needs a fetch.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position, Span, Spans, hash_tag};
-use serde::{Deserialize, Serialize};
+use cellmesh_crdt::{Border, Position, Span, Spans};
 
 use super::Lag;
+use super::mark::Mark;
 
 /// What a mark takes in memory.
 const MARK_BYTES: usize = 16;
-
-/// The bits of a position that tell the keys of one hash tag apart.
-const KEY_BITS: u32 = 24;
-
-/// Stands for a key: its position, less the bits that a key with no hash tag does not need.
-///
-/// Unlike the bits of a Bloom filter, marks can be cut to a span and joined by the cells that pass them on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Mark(Position);
-
-impl Mark {
-    pub fn of(position: Position, key: &[u8]) -> Self {
-        Self(if hash_tag(key).is_some() { position } else { *position.tag_range().start() })
-    }
-
-    /// Where the keys with this mark lie.
-    pub fn positions(self) -> RangeInclusive<Position> {
-        Some(self.0.tag_range()).filter(|range| *range.start() == self.0).unwrap_or(self.0..=self.0)
-    }
-
-    pub fn span(self) -> Span {
-        Border::around(self.positions())
-    }
-}
-
-/// Marks on the wire: the gaps between them, each with a bit that says whether its low zeros are left out.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct PackedMarks(Vec<u128>);
-
-impl PackedMarks {
-    pub fn of(marks: &BTreeSet<Mark>) -> Self {
-        let mut last = 0;
-        let gaps = marks.iter().map(|Mark(position)| position.0 - std::mem::replace(&mut last, position.0));
-        let pack = |gap: u128| if gap.trailing_zeros() >= KEY_BITS { gap >> KEY_BITS << 1 | 1 } else { gap << 1 };
-        Self(gaps.map(u128::from).map(pack).collect())
-    }
-
-    pub fn unpack(&self) -> BTreeSet<Mark> {
-        let gaps = self.0.iter().map(|packed| ((packed >> 1) as u64) << if packed & 1 == 1 { KEY_BITS } else { 0 });
-        let positions = gaps.scan(0_u64, |sum, gap| {
-            *sum = sum.wrapping_add(gap);
-            Some(*sum)
-        });
-        positions.map(|position| Mark(Position(position))).collect()
-    }
-}
 
 /// What is known of the keys that one peer has pending.
 #[derive(Default)]
@@ -85,21 +38,22 @@ impl Filter {
 
     /// How far this cell's replica is behind the peer in a key.
     pub fn lag(&self, position: Position, key: &[u8], now: Duration) -> Lag {
-        let mark = Mark::of(position, key);
-        match (self.complete.contains(&Border::before(position)), self.marks.contains(&mark)) {
-            (false, _) => Lag::Unknown,
-            (true, false) => Lag::Level,
-            (true, true) => self.recent.get(&mark).map_or(Lag::Unknown, |at| Lag::since(*at, now)),
+        if !self.complete.contains(&Border::before(position)) {
+            return Lag::Unknown;
         }
+        let marks = [Mark::of(position, key), Mark::any_at(position)].into_iter();
+        let lag = |mark: Mark| self.recent.get(&mark).map_or(Lag::Unknown, |at| Lag::since(*at, now));
+        marks.filter(|mark| self.marks.contains(mark)).map(lag).max().unwrap_or(Lag::Level)
     }
 
     /// The marks that keys in the span may have.
     pub fn marks_in(&self, span: &Span) -> impl Iterator<Item = Mark> {
-        let first = span.start.position().map_or(Position(u64::MAX), |start| *start.tag_range().start());
-        let from = span.start.position().map(|start| Mark(Position(start.0.max(first.0 + 1))));
-        let of_tag = self.marks.get(&Mark(first)).into_iter();
-        let rest = from.into_iter().flat_map(|from| self.marks.range(from..));
-        of_tag.chain(rest.take_while(|mark| Border::before(mark.0) < span.end)).copied()
+        let start = span.start.position().unwrap_or(Position(u64::MAX));
+        let untagged = Some(*start.tag_range().start()).filter(|first| *first < start);
+        let untagged = untagged.and_then(|first| self.marks.get(&Mark::any_at(first)));
+        let rest =
+            self.marks.range(Mark::any_at(start)..).take_while(|mark| Border::before(mark.position()) < span.end);
+        untagged.into_iter().chain(rest).copied()
     }
 
     /// Takes the marks that the peer found in a span.
@@ -140,23 +94,6 @@ impl Filter {
         for mark in unused {
             self.marks.remove(&mark);
             self.recent.remove(&mark);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn marks_come_back_from_a_few_bytes_each() {
-        for (prefix, bytes_each) in [("{east}:", 2.0), ("", 4.5)] {
-            let keys = (0..10_000).map(|index| format!("{prefix}{index}"));
-            let marks = keys.map(|key| Mark::of(Position::of(key.as_bytes()), key.as_bytes())).collect();
-            let packed = PackedMarks::of(&marks);
-            assert_eq!(packed.unpack(), marks);
-            let bytes = postcard::to_stdvec(&packed).expect("it is plain data").len();
-            assert!(bytes as f64 <= bytes_each * 10_000.0, "{bytes} bytes");
         }
     }
 }

@@ -11,7 +11,9 @@ mod announce;
 mod channel;
 mod draft;
 mod filter;
+mod handover;
 mod kept;
+mod mark;
 mod overlay;
 mod source;
 mod survey;
@@ -58,6 +60,8 @@ pub struct AheadConfig {
     pub wait_max: Duration,
     /// How long the backlog of a link that has ended still counts, since the link may only have flapped.
     pub linger: Duration,
+    /// How long reads wait for the first announcement of a link that is expected to take over a span.
+    pub handover: Duration,
     /// The usual time between two announcements.
     pub tick: Duration,
     /// The most fetches under way on one link.
@@ -79,6 +83,7 @@ impl Default for AheadConfig {
             queue_time_max: Duration::from_secs(8),
             wait_max: Duration::from_millis(9500),
             linger: Duration::from_secs(5),
+            handover: Duration::from_secs(4),
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,
             overlay_bytes_max: 64 << 20,
@@ -188,6 +193,11 @@ impl ReadAhead {
         let mut watched = self.watched.write();
         self.is_active.store(!spans.is_empty(), Ordering::Release);
         *watched = spans;
+    }
+
+    fn watch_also(&self, spans: impl Iterator<Item = Span>) {
+        let watched = self.watched.read().clone();
+        self.watch(watched.into_iter().chain(spans).collect());
     }
 
     /// Fetches these keys where a backlog may hold something newer. While that takes time, the waker is kept.

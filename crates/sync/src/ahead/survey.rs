@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ReadAhead;
 use super::announce::whole_positions;
-use super::filter::{Mark, PackedMarks};
+use super::mark::{Mark, PackedMarks};
 use super::tally::{self, UNITS_MAX};
 use crate::Path;
 use crate::sketch::{self, Evidence, Need, Summary, Symbol};

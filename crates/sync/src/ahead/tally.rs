@@ -6,8 +6,8 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Vector};
 use cellmesh_replica::{Refusal, Snapshot};
 
-use super::filter::Mark;
 use super::inner;
+use super::mark::Mark;
 use crate::fingerprint::Fingerprinter;
 
 /// A key with more units is marked without being read to its end.
@@ -101,5 +101,5 @@ pub(super) fn stretches(knowledge: &Knowledge, span: &Span) -> Vec<(Span, Vector
 /// The keys with knowledge of their own. They count as pending, since their stretch's vector says nothing of them.
 pub(super) fn exceptions(knowledge: &Knowledge, span: &Span) -> BTreeSet<Mark> {
     let pieces = knowledge.pieces(span);
-    pieces.iter().filter_map(|(piece, _)| inner(&piece.start)).map(|(position, key)| Mark::of(position, key)).collect()
+    pieces.iter().filter_map(|(piece, _)| inner(&piece.start)).map(|(position, _)| Mark::any_at(position)).collect()
 }

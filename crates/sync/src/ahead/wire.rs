@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Lag;
 use super::announce::Announcement;
-use super::filter::PackedMarks;
+use super::mark::PackedMarks;
 use super::overlay::Fetched;
 use super::survey::Signal;
 use crate::Error;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Now, Spans};
+use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
 
 use super::announce::Pending;
@@ -35,6 +35,8 @@ pub(super) struct Worker {
     tick_at: Duration,
     written: Written,
     has_no_old_notes: bool,
+    /// Whether this is a field cell with a link to the core.
+    reaches_core: bool,
 }
 
 impl Worker {
@@ -46,6 +48,11 @@ impl Worker {
         self.channels.retain(|id, _| links.contains_key(id));
         let has_lost_link = self.channels.len() < channel_count;
         links.keys().for_each(|id| _ = self.channels.entry(*id).or_default());
+        let reaches_core = links.values().any(|neighbor| neighbor.link.is_uplink());
+        if !std::mem::replace(&mut self.reaches_core, reaches_core) && reaches_core {
+            ahead.watch(Spans::from_iter([RING.clone()]));
+            ahead.table.lock().handovers.expect_homes(now.uptime);
+        }
         for (id, bytes) in messages {
             if let Some(channel) = self.channels.get_mut(&id) {
                 step.failures.extend(channel.receive(links[&id], &bytes, &mut turn).err().map(|error| (id, error)));
@@ -108,11 +115,14 @@ impl Worker {
     fn announce(&mut self, links: &Links, Turn { ahead, now, renewed, .. }: &Turn) {
         let (replica, mut table) = (&*ahead.replica, ahead.table.lock());
         table.tidy_sources(|id| links.contains_key(&id), &replica.published().knowledge, now.uptime);
+        links.iter().for_each(|(id, neighbor)| table.unshare(*id, &neighbor.link.spans(), now.uptime));
+        let awaited = table.handovers.spans().clone();
         let heard: BTreeMap<u64, Pending> = table.sources.iter().map(|(id, it)| (*id, it.pending.clone())).collect();
         drop(table);
         for (id, channel) in &mut self.channels {
-            let others = [&heard, renewed].map(|all| all.iter().filter(|(other, _)| *other != id).map(|(_, it)| it));
-            let announcement = channel.herald.update(&links[id].link.outlook(), others, replica, now.uptime);
+            let others = |all| BTreeMap::iter(all).filter(|(other, _)| *other != id).map(|(_, spans)| spans);
+            let (heard, outlook) = (others(&heard).chain([&awaited]), links[id].link.outlook());
+            let announcement = channel.herald.update(&outlook, heard, others(renewed), replica, now.uptime);
             announcement.into_iter().for_each(|announcement| channel.announce(announcement));
         }
         self.written.announced =

@@ -7,7 +7,7 @@ use cellmesh_replica::{Origin, Record, Replica, Source};
 
 use super::announce::Pending;
 use super::channel::Marks;
-use super::filter::Mark;
+use super::mark::Mark;
 
 const RECORDS_PER_READ: u64 = 256;
 

@@ -3,14 +3,14 @@
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::{Blob, Position, Spans};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sync::{AheadConfig, Freshness, Pace};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::costs::{NO_HISTORY, fill};
-use crate::net::Net;
+use crate::net::{Net, everything};
 use crate::oracle::Change;
 
 const SHIP: usize = 0;
@@ -231,6 +231,28 @@ fn a_pending_key_is_stale_while_its_link_flaps() {
     net.connect(SHIP, HOME);
     net.run(Duration::from_secs(3));
     assert_eq!(read(&mut net, FAR, &key).1, [Blob::from("new")]);
+}
+
+#[test]
+fn reads_wait_while_a_ship_changes_homes() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    net.connect(SHIP, FAR);
+    net.link(SHIP, FAR).set_spans(Spans::new());
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    net.run(Duration::from_secs(2));
+    net.link(SHIP, FAR).set_spans(everything());
+    assert_eq!(read(&mut net, HOME, &key).1, [Blob::from("new")]);
+}
+
+#[test]
+fn a_ship_that_has_reached_the_core_waits_for_word_of_its_spans() {
+    let ([key], mut net) = (late(), Net::new(2, SHORT_HISTORY));
+    net.set(HOME, &key, b"new");
+    net.config.shares_line = true;
+    net.connect(SHIP, HOME);
+    net.tick();
+    assert_eq!(read(&mut net, SHIP, &key).1, [Blob::from("new")]);
 }
 
 #[test]

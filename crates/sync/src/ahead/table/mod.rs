@@ -7,14 +7,16 @@ use std::ops::RangeInclusive;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, probe};
+use cellmesh_crdt::{Blob, Border, Position, Span, Spans, probe};
 
 pub(super) use self::tidy::Chores;
 use super::announce::Pending;
-use super::filter::Mark;
+use super::handover::Handovers;
 use super::kept::Kept;
+use super::mark::Mark;
 use super::source::{Check, Source};
 use super::{AheadConfig, AheadTotals, Lag};
+use crate::spans::entries_within;
 
 /// What an entry takes besides its key and its state.
 const ENTRY_BYTES: usize = 256;
@@ -62,6 +64,7 @@ struct Entry {
 pub(super) struct Table {
     config: AheadConfig,
     pub sources: BTreeMap<u64, Source>,
+    pub handovers: Handovers,
     entries: BTreeMap<Name, Entry>,
     /// The memory of the entries.
     bytes: usize,
@@ -120,6 +123,9 @@ impl Table {
         for link in Vec::from_iter(pending.map(|(link, _)| *link).filter(|link| Some(*link) != demand.from)) {
             has_work |= self.sources.get_mut(&link).is_some_and(|source| source.note_miss(name.0, now));
             poll = worst([poll, self.require_of(link, &name, demand, now)].into_iter());
+        }
+        if self.handovers.is_awaited(&border, demand.from.is_some()) {
+            poll = Poll::Pending;
         }
         if let Some(waker) = demand.waker {
             if poll.is_pending() {
@@ -193,13 +199,26 @@ impl Table {
     }
 
     /// Takes a peer's announcement. Returns the spans in which its earlier answers no longer hold.
-    pub fn announce(&mut self, link: u64, pending: Pending, renewed: &Pending) -> Pending {
+    pub fn announce(&mut self, link: u64, pending: Pending, renewed: &Pending, now: Duration) -> Pending {
+        self.handovers.note_renewed(link, renewed, now);
         // A link that begins to sync a span speaks for it, in place of any that was lost.
         for lost in self.sources.values_mut().filter(|source| source.lost_at.is_some()) {
             renewed.iter().for_each(|(span, _)| lost.pending.remove(span.clone()));
         }
         self.wake_all();
         self.sources.entry(link).or_default().announce(pending, renewed)
+    }
+
+    /// Ends what a peer has pending where the two no longer sync, which is mostly because one has a new home.
+    pub fn unshare(&mut self, link: u64, shared: &Spans, now: Duration) {
+        let Some(source) = self.sources.get_mut(&link) else { return };
+        let kept = shared.iter().flat_map(|span| entries_within(&source.pending, span));
+        let (kept, mut dropped): (Pending, _) = (kept.collect(), source.pending.clone());
+        kept.iter().for_each(|(span, _)| dropped.remove(span.clone()));
+        if !dropped.is_empty() {
+            self.handovers.expect_other_than(link, dropped, now);
+            source.announce(kept, &Pending::new());
+        }
     }
 
     /// A peer says that the keys with these marks were just written.
@@ -221,12 +240,12 @@ impl Table {
     }
 
     pub fn is_pending(&self, span: &Span) -> bool {
-        self.sources.values().any(|source| source.pending.overlaps(span))
+        self.sources.values().any(|source| source.pending.overlaps(span)) || self.handovers.spans().overlaps(span)
     }
 
     /// Whether the filters may take more memory.
     pub fn has_room_for_marks(&self) -> bool {
-        self.filter_bytes() < self.config.overlay_bytes_max / 4
+        self.filter_bytes() < self.config.overlay_bytes_max / 8 * 3
     }
 
     fn filter_bytes(&self) -> usize {

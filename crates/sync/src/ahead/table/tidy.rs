@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Span, Spans};
+use cellmesh_crdt::{Blob, Border, Knowledge, RING, Span, Spans};
 
 use super::{ENTRY_BYTES, Entry, Name, Table};
 use crate::ahead::filter::Filter;
@@ -25,12 +25,14 @@ pub(in crate::ahead) struct Chores {
 
 impl Table {
     pub fn is_idle(&self) -> bool {
-        self.entries.is_empty() && self.sources.values().all(|source| source.pending.is_empty())
+        self.entries.is_empty() && !self.is_pending(&RING)
     }
 
     /// The spans that commands must look at, if that is just those which are pending.
     pub fn spans_to_watch(&self) -> Option<Spans> {
-        (self.kept_count == 0).then(|| self.sources.values().flat_map(|source| source.pending_spans()).collect())
+        let pending = self.sources.values().flat_map(|source| source.pending_spans());
+        (self.kept_count == 0)
+            .then(|| pending.chain(self.handovers.spans().iter().map(|(span, _)| span.clone())).collect())
     }
 
     /// Whether the entries take so much memory that they should not wait for the next tick.
@@ -51,6 +53,7 @@ impl Table {
         let is_cut_out = |span: &Span| known.pieces(span).len() > 1;
         let is_pending = |span: &Span| self.sources.values().any(|source| source.pending.overlaps(span));
         self.merged.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| is_pending(&at) && is_cut_out(&at)));
+        self.handovers.expire(now.saturating_sub(self.config.handover));
         self.wake_all();
     }
 
