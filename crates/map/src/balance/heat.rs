@@ -16,15 +16,17 @@ pub(super) fn cool(planner: &mut Planner) -> Option<Reason> {
     let (busiest, heat) = planner.ranked(|burden| burden.heat).pop()?;
     let limit = (mean * planner.config.heat_ratio_max).max(planner.config.heat_min);
     let goal = mean * planner.config.heat_ratio_goal;
-    // A cell that cannot be helped is no reason to polish the others.
-    while relieve_any(planner, if planner.changes.is_empty() { limit } else { goal }, goal) {}
+    // Each move holds up some requests at every cell, so cells between the goal and the limit are left as they are.
+    let too_busy = planner.burdens.iter().filter(|(_, burden)| burden.heat > limit);
+    let too_busy = too_busy.map(|(cell, _)| cell.clone()).collect_vec();
+    while relieve_any(planner, &too_busy, goal) {}
     Some(Reason::Hot(busiest, (heat / mean * 100.0) as u32))
 }
 
-/// Makes one move from the busiest cell above the limit that has one.
-fn relieve_any(planner: &mut Planner, limit: f64, goal: f64) -> bool {
+/// Makes one move from the busiest of these cells that is above the goal and has one.
+fn relieve_any(planner: &mut Planner, cells: &[CellId], goal: f64) -> bool {
     let ranked = planner.ranked(|burden| burden.heat);
-    let mut busy = ranked.iter().rev().take_while(|(_, heat)| *heat > limit);
+    let mut busy = ranked.iter().rev().filter(|(cell, heat)| *heat > goal && cells.contains(cell));
     busy.any(|(from, _)| relieve(planner, from, &ranked, goal))
 }
 
