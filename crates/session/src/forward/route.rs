@@ -42,7 +42,7 @@ pub(super) struct Route {
     /// Best first.
     pub holders: Vec<Holder>,
     pub phase: Phase,
-    /// Changes whenever the route leaves a server, and is never used again by any route.
+    /// Changes whenever the route leaves a server, and is never taken up again by any route.
     pub epoch: u64,
     /// Requests that wait for a server, by their order of arrival.
     pub parked: BTreeMap<u64, Request>,
@@ -117,6 +117,24 @@ impl Route {
             survey: Survey::default(),
             detour: None,
         }
+    }
+
+    /// Stays on the server of the route that this one was, or was a part of, if that server still serves it. A move
+    /// changes a replica list four times, and all of a cell's pipelines wait while one route looks for a server.
+    pub fn inherit(&mut self, old: &Self, takes_detours: bool) {
+        let Phase::Open { server, gap: None } = old.phase else { return };
+        let is_active_home = |peer| self.holders.contains(&Holder { peer, is_home: true, is_active: true });
+        match server {
+            Server::Here if self.own == Own::Serves => {}
+            Server::Peer(peer) if self.own == Own::Nothing && is_active_home(peer) => {
+                // If the server refuses a request that is under way, it must refuse the later ones too.
+                self.epoch = old.epoch;
+                let detour = old.detour.unwrap_or(Detour { review_at: Duration::ZERO, length: Duration::from_secs(1) });
+                self.detour = (takes_detours && self.holders[0].peer != peer).then_some(detour);
+            }
+            _ => return,
+        }
+        self.phase = Phase::Open { server, gap: None };
     }
 
     pub fn server(&self) -> Option<Server> {

@@ -172,12 +172,8 @@ impl Router {
                 std::mem::swap(&mut self.routes[index], &mut placed[first]);
                 continue;
             }
-            if old.is_local() {
-                let heirs = placed[first..].iter_mut().take_while(|route| stretch.encloses(route.stretch));
-                for heir in heirs.filter(|route| route.own == Own::Serves) {
-                    heir.phase = Phase::Open { server: Server::Here, gap: None };
-                }
-            }
+            let heirs = placed[first..].iter_mut().take_while(|route| stretch.encloses(route.stretch));
+            heirs.for_each(|heir| heir.inherit(old, !self.executor.is_field()));
             if let Some(server) = old.server() {
                 self.note_answered(index, server);
             }

@@ -267,6 +267,21 @@ fn a_cell_that_starts_serving_first_covers_what_it_was_answered() {
 }
 
 #[test]
+fn a_route_keeps_its_home_while_other_replicas_come_and_go() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
+    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    assert_eq!(world.run(client, "INCR k"), "1");
+    let slot = world.slot_of("k");
+    world.map.apply(&Change::Move { slot, from: second.into(), to: third.into() }).unwrap();
+    world.map.apply(&Change::Split { slot, at: Position::of(b"k") }).unwrap();
+    world.tell_map(FIELD);
+    let before = world.message_count;
+    assert_eq!(world.run(client, "INCR k"), "2");
+    assert_eq!(world.message_count - before, 2, "one request and its answer, with no probes");
+}
+
+#[test]
 fn a_pipeline_keeps_its_order_when_its_home_hears_of_a_move_first() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
