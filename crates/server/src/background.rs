@@ -9,8 +9,8 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-/// A tenth of a normal thread's share. With much less, a machine that clients keep busy would never finish a merge.
-const NICENESS: i32 = 10;
+use crate::scheduling::Work;
+
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How much of the earlier jobs' times counts after each new job.
 const KEPT: f32 = 0.95;
@@ -36,8 +36,7 @@ impl NiceThreads {
         let mut slot = self.pool.lock();
         if slot.is_none() {
             let builder = ThreadPoolBuilder::new().num_threads(self.count).thread_name(|_| "background".into());
-            // On Linux each thread has a niceness of its own, and raising it needs no right.
-            let pool = builder.start_handler(|_| _ = rustix::process::nice(NICENESS)).build().ok()?;
+            let pool = builder.start_handler(|_| Work::Bulk.take_up()).build().ok()?;
             *slot = Some((Arc::new(pool), Instant::now()));
             let watched = self.pool.clone();
             self.runtime.spawn(async move {
@@ -96,6 +95,6 @@ mod tests {
         let (mut there, mut here) = (None, None);
         let mut job = || there = Some(getpriority_process(None));
         NiceThreads::new(1).run(&mut job, &mut || here = Some(getpriority_process(None)));
-        assert_eq!((there, here), (Some(own.map(|own| (own + NICENESS).min(19))), Some(own)));
+        assert_eq!((there, here), (Some(own.map(|own| (own + 10).min(19))), Some(own)));
     }
 }

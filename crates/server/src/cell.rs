@@ -13,6 +13,7 @@ use crate::clients::{ClientPorts, ClientTls};
 use crate::control::Control;
 use crate::http::Site;
 use crate::listen::listen_if_set;
+use crate::scheduling::Work;
 use crate::status::CellHost;
 use crate::workers::Workers;
 use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, read_ahead};
@@ -121,7 +122,12 @@ fn link_runtime(threads: usize) -> Result<Handle> {
         return Ok(Handle::current());
     }
     let threads = threads.div_ceil(THREADS_PER_LINK_THREAD);
-    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name("links").enable_all().build()?;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("links")
+        .on_thread_start(|| Work::Urgent.take_up())
+        .enable_all()
+        .build()?;
     // It serves until the process ends.
     Ok(Box::leak(Box::new(runtime)).handle().clone())
 }

@@ -13,6 +13,7 @@ mod huge_pages;
 mod listen;
 mod mesh;
 mod read_ahead;
+mod scheduling;
 mod spec;
 mod status;
 mod storage;

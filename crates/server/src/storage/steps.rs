@@ -12,6 +12,7 @@ use cellmesh_replica::{Event, Refusal};
 use super::Shared;
 use super::bell::Bell;
 use super::memory::Governor;
+use crate::scheduling::Work;
 
 /// The time between two publications, within which writes share their records. It grows with what a publication
 /// costs, which is mostly a record for each stretch of knowledge that a write has raised.
@@ -109,6 +110,7 @@ impl Shared {
     }
 
     fn write_log(&self) -> Option<()> {
+        Work::Urgent.take_up();
         let mut noted = self.replica.synced();
         loop {
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);

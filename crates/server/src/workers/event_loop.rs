@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 
 use super::{Duty, Wait};
+use crate::scheduling::Work;
 use crate::{Clock, Storage};
 
 const READ_BYTES: usize = 128 << 10;
@@ -58,7 +59,10 @@ impl Worker {
         let (slots, due, unsynced, timers) = Default::default();
         let replica = storage.replica().clone();
         let event_loop = EventLoop { worker: worker.clone(), poll, replica, clock, slots, due, unsynced, timers };
-        std::thread::Builder::new().name("commands".into()).spawn(|| event_loop.run())?;
+        std::thread::Builder::new().name("commands".into()).spawn(|| {
+            Work::Urgent.take_up();
+            event_loop.run()
+        })?;
         Ok(worker)
     }
 

@@ -1,0 +1,52 @@
+//! Tells the kernel which threads somebody waits for.
+//!
+//! A thread that wakes normally waits out the running one's time slice, some milliseconds, whatever their niceness. From
+//! Linux 6.12 it takes over at once if its own slice is shorter. That gives it no larger share, and needs no right.
+
+use std::time::Duration;
+
+/// What a thread's work is like.
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    /// Brief, and on the way of a client's reply.
+    Urgent,
+    /// Long, and on the way of a backlog.
+    Bulk,
+}
+
+impl Work {
+    /// The kernel's own lies between these.
+    fn slice(self) -> Duration {
+        match self {
+            Self::Urgent => Duration::from_micros(300),
+            Self::Bulk => Duration::from_millis(6),
+        }
+    }
+
+    /// Bulk work gets a tenth of a normal thread's share. With much less, a machine that clients keep busy would never
+    /// finish a merge.
+    fn added_niceness(self) -> i32 {
+        match self {
+            Self::Urgent => 0,
+            Self::Bulk => 10,
+        }
+    }
+
+    /// Schedules the calling thread for this work. A kernel that refuses costs only latency.
+    #[expect(unsafe_code, reason = "neither rustix nor the C library wraps sched_setattr")]
+    pub fn take_up(self) {
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            // Threads that this one starts do other work.
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + self.added_niceness(),
+            sched_priority: 0,
+            sched_runtime: self.slice().as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `size` bytes at the pointer, and only during the call.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
