@@ -104,10 +104,11 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
     let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };
     options.set_write_buffer_size(memtable_bytes);
     options.set_arena_block_size(256 * KIB);
-    // Every four flushes rewrite the whole level below them, so it must not be much larger than they are.
-    let level_bytes = (4 * config.memtable_bytes()).max(32 * MIB) as u64;
+    // Every few flushes rewrite the whole level below them, so it must not be much larger than they are. They are
+    // small when payloads fill the memtables.
+    let level_bytes = config.memtable_bytes().max(4 * MIB) as u64;
     options.set_max_bytes_for_level_base(level_bytes);
-    options.set_target_file_size_base((level_bytes / 4).min(64 * MIB as u64));
+    options.set_target_file_size_base(level_bytes.min(64 * MIB as u64));
     // Files that are mostly removals are compacted soon, so that their space comes back.
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
     match table {
@@ -124,7 +125,10 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
             options.set_blob_gc_force_threshold(0.3);
             // The sorted files hold only keys here. Small ones make each compaction move few blobs.
             options.set_target_file_size_base(MIB as u64);
-            options.set_max_bytes_for_level_base(8 * MIB as u64);
+            options.set_max_bytes_for_level_base(level_bytes / 4);
+            options.set_compression_per_level(&[DBCompressionType::None]);
+            // Nothing looks here for a row that is absent, so more files cost little.
+            options.set_level_zero_file_num_compaction_trigger(8);
         }
     }
     options
