@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::history::{Cell, Conditions, Event, Time};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
-use crate::session::{Habits, Session};
+use crate::session::{Habits, Session, Token};
 use crate::settle::Breach;
 use crate::workload::{PAIR_LANE, TURN_REQUESTS_MAX};
 use crate::{Options, Report};
@@ -39,6 +39,8 @@ pub struct Suite {
     pub history: Mutex<HashMap<Key, Vec<Event>>>,
     pub conditions: Mutex<Conditions>,
     pub is_loading: AtomicBool,
+    /// By cell: the `MESH ONCE` requests that will be sent again if a disk is lost.
+    pub tokens: Mutex<HashMap<usize, Vec<Token>>>,
     pub repeats_answered: AtomicU64,
     start: Instant,
     supply: Mutex<Supply>,
@@ -85,6 +87,7 @@ impl Suite {
             history: Mutex::default(),
             conditions: Mutex::new(conditions),
             is_loading: AtomicBool::default(),
+            tokens: Mutex::default(),
             repeats_answered: AtomicU64::default(),
             start: Instant::now(),
             supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), first_number }),
@@ -110,6 +113,10 @@ impl Suite {
             if breaches.is_empty() {
                 breaches = self.check_large_collections(stopped + self.options.patience).await;
             }
+            if breaches.is_empty() && self.conditions.lock().lost_disks.last().is_some_and(|(_, loss)| loss.end > began)
+            {
+                breaches = self.repeat_tokens().await?;
+            }
         }
         let keys = self.supply.lock().keys.clone();
         report.keys = keys.len();
@@ -133,6 +140,10 @@ impl Suite {
     async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
         self.log(format_args!("round {}", round + 1));
         let weather = nemesis.map(|nemesis| nemesis.forecast(round));
+        let loses_disk = matches!(weather, Some(Weather::DiskLoss(_)));
+        if !loses_disk {
+            self.tokens.lock().clear();
+        }
         self.is_loading.store(true, Relaxed);
         let start = self.now();
         let session_count = self.cells.len() * SESSIONS_PER_CELL;
@@ -142,6 +153,7 @@ impl Suite {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
             let habits = Habits {
                 waits_for_copies: index.is_multiple_of(WAITING_ONE_IN),
+                repeats_at_once: !loses_disk,
                 is_strict: weather == Some(Weather::Backlog) && index.is_multiple_of(STRICT_ONE_IN),
             };
             Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, habits, random).run(pause)
@@ -161,6 +173,15 @@ impl Suite {
         self.log(format_args!("all is healed and writes have stopped; checking {} keys", keys.len()));
         let breaches = self.check_record(&keys, began);
         if breaches.is_empty() { self.settle(keys, stopped + self.options.patience).await } else { breaches }
+    }
+
+    /// After a disk is lost, only cells that have a write can know its token. Now that the replicas agree, all do.
+    async fn repeat_tokens(self: &Arc<Self>) -> Result<Vec<Breach>> {
+        let (began, tokens) = (self.now(), std::mem::take(&mut *self.tokens.lock()));
+        self.log(format_args!("sending {} tokens again", tokens.values().map(Vec::len).sum::<usize>()));
+        let session = |cell| Session::new(Arc::clone(self), cell, Habits::default(), SmallRng::seed_from_u64(0));
+        try_join_all(tokens.into_iter().map(|(cell, tokens)| session(cell).repeat(tokens))).await?;
+        Ok(self.check_round(began, self.now()).await)
     }
 
     pub fn now(&self) -> Time {

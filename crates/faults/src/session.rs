@@ -22,10 +22,15 @@ const SAVED_KEPT: usize = 8;
 
 type Connection = (Requests, Replies);
 
-#[derive(Clone, Copy)]
+/// A `MESH ONCE` request, with its reply if it was saved.
+pub type Token = (Request, Option<Reply>);
+
+#[derive(Clone, Copy, Default)]
 pub struct Habits {
     /// Sends `WAIT` after each turn.
     pub waits_for_copies: bool,
+    /// Sends `MESH ONCE` requests again during the round.
+    pub repeats_at_once: bool,
     /// Asks for `MESH READS STRICT`.
     pub is_strict: bool,
 }
@@ -38,7 +43,7 @@ pub struct Session {
     /// `MESH ONCE` requests whose answers were lost.
     unanswered: Vec<(Request, Event)>,
     /// `MESH ONCE` requests that were saved, with their replies. The cell cannot know that these arrived.
-    saved: Vec<(Request, Reply)>,
+    saved: Vec<Token>,
 }
 
 impl Session {
@@ -58,6 +63,17 @@ impl Session {
             sleep(RECONNECT_PAUSE).await;
         }
         self.unanswered.into_iter().for_each(|(request, event)| self.suite.record(request.key, event));
+    }
+
+    pub async fn repeat(mut self, tokens: Vec<Token>) -> anyhow::Result<()> {
+        let mut connection = self.connect().await?;
+        for batch in tokens.chunks(SAVED_KEPT) {
+            self.saved = batch.to_vec();
+            if self.repeat_saved(&mut connection).await.is_err() {
+                connection = self.connect().await?;
+            }
+        }
+        Ok(())
     }
 
     async fn connect(&self) -> anyhow::Result<Connection> {
@@ -93,10 +109,15 @@ impl Session {
                 self.workload.remember(request, &outcome);
                 let has_read = action == Action::Read || is_reading_transaction;
                 let event = Event { source, action, has_read, sent, answered, outcome };
-                if may_repeat && let (true, Ok(all)) = (event.is_saved(), &replies) {
-                    self.saved.push((request, all[index].clone()));
+                let first_reply = replies.as_ref().ok().filter(|_| event.is_saved()).map(|all| all[index].clone());
+                if may_repeat && (event.is_saved() || event.outcome == Outcome::Uncertain) {
+                    self.suite.tokens.lock().entry(self.cell).or_default().push((request, first_reply.clone()));
                 }
-                if may_repeat && event.outcome == Outcome::Uncertain {
+                let repeats = may_repeat && self.habits.repeats_at_once;
+                if repeats && event.is_saved() {
+                    self.saved.push((request, first_reply));
+                }
+                if repeats && event.outcome == Outcome::Uncertain {
                     self.unanswered.push((request, event));
                 } else {
                     self.suite.record(key, event);
@@ -136,7 +157,7 @@ impl Session {
         for (index, (Request { key, action, .. }, first)) in take(&mut self.saved).into_iter().enumerate() {
             let outcome = match replies.as_ref().map(|all| (&all[index], outcome(key, action, &all[index], false))) {
                 Ok((reply, Outcome::Saved { .. } | Outcome::NoDocument)) => {
-                    Outcome::Repeated { is_same: *reply == first }
+                    Outcome::Repeated { is_same: first.is_none_or(|first| first == *reply) }
                 }
                 Ok((_, Outcome::Refused(_))) => continue,
                 Ok((_, outcome)) => outcome,
