@@ -18,6 +18,8 @@ use crate::work::Work;
 
 /// TCP, TLS and the cells' greeting, with one to spare.
 const ROUND_TRIPS_PER_DIAL: u32 = 5;
+const ROUTES_PER_TICK: usize = 4;
+const TICKS_MAX: usize = 50;
 /// A link that keeps stalling and recovering would otherwise have a read sent for ever.
 const LOSSES_PER_READ_MAX: u8 = 3;
 
@@ -276,7 +278,9 @@ impl Router {
             |router: &Self| !(router.unsettled.is_empty() && router.spanning.is_empty() && router.direct.is_empty());
         if is_waiting(self) && now.uptime >= self.next_tick {
             self.driver = None;
-            self.next_tick = now.uptime + self.config.tick;
+            // A tick looks at each of these routes, and hundreds may wait at once. Answers advance them meanwhile.
+            let ticks = self.unsettled.len().div_ceil(ROUTES_PER_TICK).clamp(1, TICKS_MAX);
+            self.next_tick = now.uptime + self.config.tick * ticks as u32;
             self.advance_all(now);
         }
         let mut transmits = Transmits { wake_at: is_waiting(self).then_some(self.next_tick), ..Transmits::default() };
