@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use cellmesh_crdt::Tier;
 use cellmesh_net::Network;
 use cellmesh_session::{Service, Setup};
 use cellmesh_settings::{CellFolder, CellSettings, FolderLock, Identity};
@@ -61,8 +60,7 @@ impl Cell {
             storage.replica().mark_refilled(&cellmesh_crdt::RING)?;
         }
         let clock = Clock::start();
-        let core_cells = settings.cluster.cells.iter().filter(|cell| cell.tier == Tier::Core).count();
-        let syncer = Syncer::start(&network, storage.clone(), clock, options, core_cells);
+        let syncer = Syncer::start(&network, storage.clone(), clock, options);
         let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &storage, mesh.view(), clock)?;
         let ahead = read_ahead::start(&network, &storage, &syncer, clock, options);

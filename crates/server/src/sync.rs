@@ -27,7 +27,6 @@ struct Shared {
     clock: Clock,
     runtime: Handle,
     tier: Tier,
-    core_pace: Pace,
     budget: Arc<Budget>,
     background: Arc<NiceThreads>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
@@ -43,6 +42,7 @@ struct Shared {
 struct State {
     rate_limits: BTreeMap<CellId, u64>,
     priorities: Vec<(Span, i64)>,
+    core_cells: usize,
     connections: BTreeMap<CellId, Arc<Connection>>,
 }
 
@@ -62,7 +62,7 @@ pub(crate) struct Connection {
 
 impl Syncer {
     /// Starts syncing over the network's links, for the spans that it is later given.
-    pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options, core_cells: usize) -> Self {
+    pub fn start(network: &Network, storage: Storage, clock: Clock, options: &Options) -> Self {
         let (tier, turns) = (network.identity().tier, (options.threads / 2).max(2));
         // A sending turn may have two jobs. A field cell has few links, however many cores its machine has.
         let background_threads = options.threads.clamp(2, if tier == Tier::Core { 3 * turns } else { 4 });
@@ -72,7 +72,6 @@ impl Syncer {
             clock,
             runtime: Handle::current(),
             tier,
-            core_pace: Pace::among_core_cells(core_cells),
             budget: Budget::with_background((options.memory_bytes / MEMORY_DIVISOR) as usize, background.clone()),
             background,
             backlog_turns: [(); 2].map(|()| Semaphore::new(turns)),
@@ -102,6 +101,15 @@ impl Syncer {
                 connection.wake(Half::Send);
             }
             state.priorities = priorities;
+        }
+    }
+
+    /// Paces the links between core cells for a cluster with this many.
+    pub fn set_core_cells(&self, count: usize) {
+        let mut state = self.0.state.write();
+        if std::mem::replace(&mut state.core_cells, count) != count && self.0.tier == Tier::Core {
+            let to_cores = state.connections.values().filter(|connection| connection.socket.peer_tier() == Tier::Core);
+            to_cores.for_each(|connection| connection.link.set_pace(Pace::among_core_cells(count)));
         }
     }
 
@@ -209,7 +217,8 @@ impl Shared {
         if let Some(connection) = state.connections.get(peer).filter(|known| known.socket.id() == socket.id()) {
             return Some(connection.clone());
         }
-        let link = Link::new(peer, Config::between(self.tier, socket.peer_tier(), self.core_pace), &self.budget);
+        let config = Config::between(self.tier, socket.peer_tier(), Pace::among_core_cells(state.core_cells));
+        let link = Link::new(peer, config, &self.budget);
         link.set_priorities(&state.priorities);
         link.set_rate_limit(state.rate_limits.get(peer).copied());
         let connection =

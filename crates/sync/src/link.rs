@@ -16,7 +16,7 @@ use crate::send::{self, Sender};
 use crate::spans::Priorities;
 use crate::steadiness::Steadiness;
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
-use crate::{Budget, Config, Error, Status};
+use crate::{Budget, Config, Error, Pace, Status};
 
 /// One of a link's two ordered, reliable streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -155,6 +155,11 @@ impl Link {
     /// Limits the rate at which this end sends batches.
     pub fn set_rate_limit(&self, bytes_per_second: Option<u64>) {
         self.inbox.lock().for_sender.push(send::Event::RateLimit(bytes_per_second));
+    }
+
+    /// Sets the time between this end's windows from now on.
+    pub fn set_pace(&self, pace: Pace) {
+        self.inbox.lock().for_sender.push(send::Event::Pace(pace));
     }
 
     /// Sends all that is synced so far without waiting for its window to close, since somebody waits on it.

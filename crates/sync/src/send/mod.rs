@@ -35,7 +35,7 @@ use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
 use crate::spans::{Priorities, entries_within, overlay, within, without};
 use crate::wire::{FrameId, Malformed, Message, ToReceiver};
-use crate::{Config, Error, Lane, Path, Step, weight};
+use crate::{Config, Error, Lane, Pace, Path, Step, weight};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
@@ -51,6 +51,7 @@ pub(crate) enum Event {
     Spans(Spans),
     Priorities(Priorities),
     RateLimit(Option<u64>),
+    Pace(Pace),
     Hurry,
     Wanted(Spans),
     Stopped(Spans),
@@ -208,6 +209,7 @@ impl Sender {
                 self.sweep.replan();
             }
             Event::RateLimit(bytes_per_second) => self.outlet.bytes_per_second_max = bytes_per_second,
+            Event::Pace(pace) => Arc::make_mut(&mut self.config).pace = pace,
             Event::Hurry => self.timer.hurry(replica.synced()),
             Event::Wanted(spans) => {
                 spans.iter().for_each(|span| self.wanted_at.insert(span.clone(), now));

@@ -74,6 +74,22 @@ fn a_hot_key_costs_bytes_for_each_window() {
 }
 
 #[test]
+fn a_link_that_is_up_takes_a_new_pace() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.connect(0, 1);
+    let [few, many] = [3, 40].map(|core_cells| {
+        net.link(0, 1).set_pace(Pace::among_core_cells(core_cells));
+        let before = net.counters(0, 1).tail_frames_sent;
+        for tick in 0..400_u32 {
+            net.set(0, "hot", &tick.to_le_bytes());
+            net.tick();
+        }
+        net.counters(0, 1).tail_frames_sent - before
+    });
+    assert!(many * 2 < few, "{few} and {many} windows");
+}
+
+#[test]
 fn a_link_under_steady_writes_keeps_up_but_not_once_they_stop() {
     let mut net = Net::new(2, LONG_HISTORY);
     net.config.pace = Pace::FIELD;
