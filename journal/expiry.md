@@ -135,3 +135,8 @@ The same test then failed once in 10,000 histories, and once in 20,000. First, a
 its claims named, and had seen them only by way of a stub that a round removes. Second, the keeper judged a number by its
 own latest deadline, while a dark cell still had an earlier one that had missed the anchor. So the judging moved to a
 pass of its own before the last roll call, which hands that state to every replica.
+
+Comparing conflicts as well found a false one, once in 44,000: expiring some other write left a stub beside a live anchor.
+And the fault suite found a silent wrong answer: a cell that was retired for longer than the horizon set a deadline, the
+fold's anchor was outside it, and the expired increments came back. No deadline from inside the horizon can pass and
+leave a fold standing, so such a fold now gets a stub and shows as a conflict. 100,000 histories pass.

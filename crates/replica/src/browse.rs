@@ -7,7 +7,7 @@ use cellmesh_crdt::{Blob, Border, Now, Position, Unit};
 use itertools::Itertools;
 
 use crate::store::row::Content;
-use crate::store::{Table, row_key};
+use crate::store::{Table, meta, row_key};
 use crate::{Positions, Refusal, Replica, StorageError};
 
 /// A range with at most this many units is read to find its median. For a larger one the store's estimates will do.
@@ -68,6 +68,11 @@ impl Replica {
         let (mut row, mut apart) = (Vec::new(), Vec::new());
         self.cache.backing.codec.encode(&Content::Unit(unit), &mut row, &mut apart);
         unit.name.len() + row.len() + apart.iter().map(|(_, payload)| payload.len()).sum::<usize>()
+    }
+
+    /// The size of the stored knowledge, with its table of actors. That is all that is kept of an actor but its writes.
+    pub fn knowledge_bytes(&self) -> usize {
+        self.cache.backing.store.get(Table::Meta, meta::ROW_KEY).ok().flatten().map_or(0, |row| row.len())
     }
 
     /// How many keys commands have used since the start, whichever cell their clients were at.

@@ -1,10 +1,10 @@
-//! What ended actors and map changes leave behind. Field cells that hold everything restart again and again, while
-//! slots split and move, with writes between. The first field cell only watches.
+//! What ended actors and map changes leave behind. The last core cell, and field cells that hold everything, are killed
+//! again and again while slots split and move, with writes between. The first field cell only watches.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Tier, command};
+use cellmesh_harness::{Cluster, Command, ReplyExt, Tier, command};
 use futures_util::future::try_join_all;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
@@ -14,7 +14,7 @@ use crate::gauges::{Gauges, rises, spread};
 const KEYS: usize = 200;
 const WATCHER: &str = "field-1";
 /// Each cell raises its own entry over all that it serves within this time, and closes its spare links.
-const SETTLING: Duration = Duration::from_secs(15);
+const SETTLING: Duration = Duration::from_secs(70);
 const IDLING: Duration = Duration::from_secs(30);
 const LONE_WRITES: u32 = 20;
 /// Longer than a window, so that each write is a frame of its own.
@@ -22,9 +22,9 @@ const WRITE_GAP: Duration = Duration::from_millis(300);
 const TIMED_WRITES: u32 = 300;
 
 pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
-    let fields = cluster.names_in(Tier::Field);
-    let restarted = fields.get(1..).filter(|cells| !cells.is_empty());
-    let Some(restarted) = restarted else { anyhow::bail!("churn needs --field 2 or more") };
+    let last_core = cluster.names_in(Tier::Core).into_iter().skip(1).next_back();
+    let restarted = Vec::from_iter(cluster.names_in(Tier::Field).into_iter().skip(1).chain(last_core));
+    ensure!(restarted.len() > 1, "churn needs --field 2 or more");
     cluster.change_map("core-1", "MESH BALANCE OFF").await?;
     let mut rounds = 0;
     for cell in cluster.names() {
@@ -32,10 +32,10 @@ pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
         rounds += 1;
     }
     println!(
-        "restarts | map changes | s | B a frame | idle B/s, field | core | B to link again | ms of CPU a frame | MB"
+        "restarts and map changes | s | B a frame | idle B/s, field | core | B to link again | B to settle | ms of CPU a frame | B of knowledge | MB"
     );
     let (started, mut done) = (Instant::now(), 0);
-    for goal in [0, count / 10, count] {
+    for goal in [0, count] {
         let each = (goal - done).div_ceil(restarted.len());
         let restarts = restarted.iter().map(|cell| async move {
             for _ in 0..each {
@@ -55,7 +55,7 @@ pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
         tokio::try_join!(try_join_all(restarts), changes)?;
         rounds += each * restarted.len() + goal - done;
         done = goal;
-        print!("{goal} | {goal} | {:.0} | ", started.elapsed().as_secs_f64());
+        print!("{goal} | {:.0} | ", started.elapsed().as_secs_f64());
         report(cluster).await?;
     }
     for key in 0..KEYS {
@@ -67,12 +67,12 @@ pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
 
 /// It returns once another cell has the increments, so that the writer's actor is known there.
 async fn increment_all(cluster: &Cluster, cell: &str) -> Result<()> {
-    let mut client = cluster.connect(cell).await?;
-    let mut keys = Vec::from_iter(0..KEYS);
-    while !keys.is_empty() {
-        let commands = Vec::from_iter(keys.iter().map(|key| Command::from("INCR").with(format!("count:{key}"))));
+    let (mut client, token) = (cluster.connect(cell).await?, rand::random::<u64>());
+    let increment = |key| Command::from(format!("MESH ONCE {token}:{key} INCR count:{key}").as_str());
+    let mut commands = Vec::from_iter((0..KEYS).map(increment));
+    while !commands.is_empty() {
         let mut replies = client.pipeline(&commands).await?.into_iter();
-        keys.retain(|_| replies.next().is_some_and(|reply| cellmesh_harness::ReplyExt::error_code(&reply).is_some()));
+        commands.retain(|_| replies.next().is_some_and(|reply| reply.error_code().is_some()));
     }
     ensure!(client.show("WAIT 1 60000").await? != "0", "{cell} could not pass its writes on");
     Ok(())
@@ -108,6 +108,7 @@ async fn report(cluster: &Cluster) -> Result<()> {
     sleep(SETTLING).await;
 
     let calm = all().await?;
+    let settling = bytes(&calm[cores]) - linking;
     sleep(IDLING).await;
     let idle = all().await?;
     let idle_rates = Vec::from_iter(rises(&calm, &idle, bytes).iter().map(|rise| rise / IDLING.as_secs_f64()));
@@ -123,10 +124,10 @@ async fn report(cluster: &Cluster) -> Result<()> {
     }
     let cpu_ms =
         rises(&written, &all().await?, |cell| cell.cpu_seconds).iter().sum::<f64>() * 1e3 / f64::from(TIMED_WRITES);
-    let (core_idle, memory) = (
-        spread(idle_rates[..cores].to_vec()).0,
-        spread(idle[..cores].iter().map(|cell| cell.memory_bytes as f64 / 1e6)).0,
-    );
-    println!("{frame:.0} | {:.0} | {core_idle:.0} | {linking:.0} | {cpu_ms:.2} | {memory:.0}", idle_rates[cores]);
+    let most_at_a_core = |gauge: fn(&Gauges) -> u64| idle[..cores].iter().map(gauge).max().unwrap_or(0);
+    let (knowledge, memory) = (most_at_a_core(|cell| cell.knowledge_bytes), most_at_a_core(|cell| cell.memory_bytes));
+    let (field_idle, core_idle) = (idle_rates[cores], spread(idle_rates[..cores].to_vec()).0);
+    print!("{frame:.0} | {field_idle:.0} | {core_idle:.0} | {linking:.0} | {settling:.0} | ");
+    println!("{cpu_ms:.2} | {knowledge} | {}", memory / 1_000_000);
     Ok(())
 }

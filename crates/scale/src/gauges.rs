@@ -11,6 +11,8 @@ pub struct Gauges {
     pub link_bytes_received: u64,
     pub key_uses: u64,
     pub stored_bytes: u64,
+    #[serde(default)]
+    pub knowledge_bytes: u64,
     pub moving_slots: usize,
     pub map_version: u64,
     pub balancer: String,

@@ -11,7 +11,6 @@ use clap::Args;
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 
-const KEY: &str = "{stock}rice";
 /// One row of the report. The first has only the writes to other keys.
 const PERIOD: Duration = Duration::from_secs(5);
 const OTHER_WRITES_PER_SECOND: u32 = 5;
@@ -51,6 +50,7 @@ impl HotCounter {
         let wait = (UNIX_EPOCH + Duration::from_secs(self.start.unwrap_or(0))).duration_since(SystemTime::now());
         ensure!(wait.is_ok() || self.start.is_none(), "the start has passed");
         let start = Instant::now() + wait.unwrap_or(Duration::from_secs(2));
+        let key = &format!("{}rice:{}", Tag::Stock, self.start.unwrap_or(0));
         let per_second = u64::from(self.per_cell) * fields.len() as u64;
         let total = per_second * PERIOD.as_secs() * u64::from(self.periods);
 
@@ -59,7 +59,7 @@ impl HotCounter {
                 [cluster.connect(cell).await?, cluster.connect(cell).await?, cluster.connect(cell).await?];
             let own_key = format!("{}other", Tag::held_by(u16::try_from(index)?)[0]);
             let (hot_start, periods) = (start + PERIOD, self.periods);
-            let hot = tokio::spawn(increment(hot, KEY.to_owned(), hot_start, periods, self.per_cell, per_second));
+            let hot = tokio::spawn(increment(hot, key.clone(), hot_start, periods, self.per_cell, per_second));
             let other = tokio::spawn(increment(other, own_key, start, periods + 1, OTHER_WRITES_PER_SECOND, 0));
             let mut statuses = Vec::new();
             for period in 0..=periods + 1 {
@@ -68,7 +68,7 @@ impl HotCounter {
             }
             let (hot, other) = (hot.await??, other.await??);
             let end = hot_start + PERIOD * periods;
-            while status.show(Command::from("GET").with(KEY)).await? != total.to_string() {
+            while status.show(Command::from("GET").with(key)).await? != total.to_string() {
                 ensure!(end.elapsed() < PATIENCE, "{cell} never had the total of {total}");
                 sleep(POLL_GAP).await;
             }

@@ -124,11 +124,8 @@ impl Cache {
         self.bytes() / 2 > self.budget_bytes.load(Ordering::Relaxed)
     }
 
-    /// The pressure on a key that takes this much memory, while the cache is over its budget.
-    fn pressure(&self, key_bytes: usize) -> Pressure {
-        let budget = self.budget_bytes.load(Ordering::Relaxed);
-        let is_high = self.bytes() > budget + budget / 32 || key_bytes > budget / 4 * 3;
-        Pressure { second: self.second(), is_high }
+    fn pressure(&self) -> Pressure {
+        Pressure { second: self.second(), bytes: self.bytes(), budget_bytes: self.budget_bytes.load(Ordering::Relaxed) }
     }
 
     fn index(&self, position: Position) -> usize {

@@ -216,7 +216,12 @@ impl Overlay {
         // With every unit here no slot is kept for a removed one, so the store must not be read until its row is gone.
         let awaits_removals = self.rest.is_nothing() && self.written_in > stored;
         let little_to_gain = self.shed_at.0 == stored && self.slots.len() <= self.shed_at.1 + self.shed_at.1 / 4;
-        let is_due = !awaits_removals && (self.slots.is_shedding() || !little_to_gain) && !take(&mut self.was_scanned);
+        // A large key's stored units are ten times smaller in pages, so one more pass for those that were spared pays.
+        let recent = self.unwritten.len() + self.written.len();
+        let is_bloated = owner.is_large(self.slots.len().saturating_sub(recent) as u64);
+        let is_due = !awaits_removals
+            && (self.slots.is_shedding() || is_bloated || !little_to_gain)
+            && !take(&mut self.was_scanned);
         if is_due {
             probe!("a large key sheds units");
             let began_in = if self.slots.is_shedding() { self.shed_at.0 } else { stored };
@@ -226,8 +231,8 @@ impl Overlay {
             }
             self.shed_at = (began_in, self.slots.len());
         }
-        let pressure = Pressure { is_high: pressure.is_high && !self.slots.is_shedding(), ..pressure };
-        self.rest.shed(owner, pressure);
-        self.index.iter_mut().for_each(|index| index.shed(stored, pressure));
+        let is_pressed = pressure.is_high(self.slots.bytes, self.memory_bytes() - self.slots.bytes);
+        self.rest.shed(owner, pressure.second, is_pressed);
+        self.index.iter_mut().for_each(|index| index.shed(stored, pressure.second, is_pressed));
     }
 }

@@ -52,7 +52,7 @@ impl Page {
         let mut rest = &self.bytes[self.prefix_bytes..];
         std::iter::from_fn(move || {
             let start = self.bytes.len() - rest.len();
-            let (suffix, value) = take(&mut rest).ok()?;
+            let (suffix, value) = (take_bytes(&mut rest)?, take_bytes(&mut rest)?);
             Some(Row { suffix, value, at: start..self.bytes.len() - rest.len() })
         })
     }
@@ -157,13 +157,22 @@ fn shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
-/// How much the cache needs memory back when its hand comes to a key.
+/// The state of a cache that is over its budget, when its hand comes to a key.
 #[derive(Clone, Copy)]
 pub(crate) struct Pressure {
     /// The uptime of the latest command.
     pub second: u32,
-    /// Whether even pages in use must go: nothing else has given way, or this key crowds out the others.
-    pub is_high: bool,
+    pub bytes: usize,
+    pub budget_bytes: usize,
+}
+
+impl Pressure {
+    /// Whether even pages in use must go: nothing else has given way, or they crowd out all other keys. The key's own
+    /// slots are no reason, since they go once they are stored.
+    pub(super) fn is_high(self, slot_bytes: usize, page_bytes: usize) -> bool {
+        self.bytes.saturating_sub(slot_bytes) > self.budget_bytes + self.budget_bytes / 32
+            || page_bytes > self.budget_bytes - self.budget_bytes / 16
+    }
 }
 
 /// Whether a key's pages are used enough to be worth their memory.
@@ -179,12 +188,21 @@ impl Demand {
     const PATIENCE_SECONDS: usize = 16;
     const PAGES_PER_VISIT: usize = 16;
 
-    pub fn pages_to_drop(&mut self, pages: usize, pressure: Pressure) -> usize {
-        let since = self.since_second.replace(pressure.second).unwrap_or(pressure.second);
-        if let seconds @ 1.. = pressure.second.saturating_sub(since) as usize {
+    pub fn pages_to_drop(&mut self, pages: usize, second: u32, is_pressed: bool) -> usize {
+        let since = self.since_second.replace(second).unwrap_or(second);
+        if let seconds @ 1.. = second.saturating_sub(since) as usize {
             self.is_low = std::mem::take(&mut self.uses) * Self::PATIENCE_SECONDS < pages * seconds;
         }
         let wanted = if self.is_low { pages / 64 } else { 0 };
-        pages.min(wanted + Self::PAGES_PER_VISIT * usize::from(self.is_low || pressure.is_high))
+        pages.min(wanted + Self::PAGES_PER_VISIT * usize::from(self.is_low || is_pressed))
+    }
+}
+
+/// Takes a length and that many bytes. Nearly every length is one byte, and a lookup takes a hundred.
+#[inline]
+fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    match **rest {
+        [length @ ..0x80, ..] => rest.split_off(..=usize::from(length)).map(|taken| &taken[1..]),
+        _ => take(rest).ok(),
     }
 }

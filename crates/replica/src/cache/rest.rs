@@ -8,7 +8,7 @@ use hashbrown::HashTable;
 
 use super::owner::Owner;
 use super::packed::Packed;
-use super::page::{Demand, Page, Pressure};
+use super::page::{Demand, Page};
 use super::slots::{Slot, hash_name};
 use crate::StorageError;
 use crate::store::RowVisitor;
@@ -159,8 +159,8 @@ impl Rest {
     }
 
     /// Drops some packed rows, if they are little used or the pressure is high.
-    pub fn shed(&mut self, owner: &Owner, pressure: Pressure) {
-        let pages = self.demand.pages_to_drop(self.packed.page_count(), pressure);
+    pub fn shed(&mut self, owner: &Owner, second: u32, is_pressed: bool) {
+        let pages = self.demand.pages_to_drop(self.packed.page_count(), second, is_pressed);
         self.reads_until_packing = READS_DUE_MAX.min(self.reads_until_packing + pages * READS_PER_DROPPED_PAGE);
         for _ in 0..pages {
             self.packed.retreat().inspect(|page| page.for_each(|name, _| self.add_beyond(owner, name)));

@@ -214,7 +214,7 @@ impl Shard {
                 probe!("a key is evicted");
                 self.ledger.bytes -= bucket.remove().0.usage.charged_bytes;
             } else if entry.is_split() {
-                entry.shed(&cache.backing, stored, cache.pressure(entry.usage.charged_bytes));
+                entry.shed(&cache.backing, stored, cache.pressure());
                 self.ledger.account(entry);
             }
         }

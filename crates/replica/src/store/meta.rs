@@ -6,8 +6,9 @@ use super::actors::ActorTable;
 use super::{Rows, Table, put, take};
 use crate::{Lsn, StorageError};
 
-/// The version of everything in the store: this row, row keys and row values.
-const FORMAT_VERSION: u8 = 1;
+/// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
+/// indexes, so the rows of version 1 are read as they are.
+const FORMAT_VERSION: u8 = 2;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 
@@ -43,7 +44,7 @@ impl Meta {
 
     pub fn decode(mut value: &[u8]) -> Result<Self, StorageError> {
         let found = take(&mut value)?;
-        if found != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(StorageError::Format { what: "store", found, supported: FORMAT_VERSION });
         }
         let (lsn, actors, stretches): (Lsn, Vec<Actor>, Vec<Stretch>) = take(&mut value)?;

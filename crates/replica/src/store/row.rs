@@ -2,7 +2,7 @@
 //!
 //! A head row holds a small key whole, or else the number of units that the key is split into.
 
-use cellmesh_crdt::{Blob, Dot, Part, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Dot, Part, Unit, Version};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,6 +12,9 @@ use crate::StorageError;
 
 const WHOLE: u8 = 0;
 const SPLIT: u8 = 1;
+/// In place of a part's number of versions: it has one, with no time, whose actor was cut out of the part's name at the
+/// offset that follows. Counters name their runs so, and runs are most of all metadata.
+const NAMED_BY_ACTOR: usize = 0;
 
 pub(crate) type Units = SmallVec<[Unit; 1]>;
 
@@ -66,6 +69,12 @@ fn fingerprint(unit: &[u8], part: &[u8], dot: Dot) -> u64 {
     xxh3_64_with_seed(&dot.sequence.to_le_bytes(), names)
 }
 
+/// Where a part's name has the actor of its one version, if that has no time.
+fn actor_in_name(part: &Part) -> Option<usize> {
+    let [Version { dot, time_ms: 0, .. }] = part.versions[..] else { return None };
+    part.name.windows(size_of::<Actor>()).rposition(|window| window == dot.actor.0.to_be_bytes())
+}
+
 /// What a row is to hold.
 pub(crate) enum Content<'a> {
     Nothing,
@@ -117,11 +126,22 @@ impl RowCodec {
     fn encode_parts(&self, unit: &Unit, value: &mut Vec<u8>, apart: &mut Vec<(u64, Blob)>) {
         put(value, &unit.parts.len());
         for part in &unit.parts {
-            put(value, &(&part.name, part.versions.len()));
+            let actor_at = actor_in_name(part);
+            match actor_at {
+                Some(at) => {
+                    put(value, &(part.name.len() - size_of::<Actor>()));
+                    value.extend(part.name[..at].iter().chain(&part.name[at + size_of::<Actor>()..]));
+                    put(value, &(NAMED_BY_ACTOR, at));
+                }
+                None => put(value, &(&part.name, part.versions.len())),
+            }
             for Version { dot, time_ms, payload } in &part.versions {
                 let is_apart = payload.len() >= self.payload_apart_bytes_min;
                 let size = payload.len() << 1 | usize::from(is_apart);
-                put(value, &(self.actors.index(dot.actor), dot.sequence, time_ms, size));
+                match (self.actors.index(dot.actor), actor_at) {
+                    (actor, Some(_)) => put(value, &(actor, dot.sequence, size)),
+                    (actor, None) => put(value, &(actor, dot.sequence, time_ms, size)),
+                }
                 if is_apart {
                     apart.push((fingerprint(&unit.name, &part.name, *dot), payload.clone()));
                 } else {
@@ -167,8 +187,19 @@ impl RowCodec {
         let mut unit = Unit::named(name);
         for part_index in 0..take(value)? {
             let mut part = Part { name: take(value)?, versions: SmallVec::new() };
-            for version in 0..take(value)? {
-                let (actor, sequence, time_ms, size): (usize, u64, u64, usize) = take(value)?;
+            let versions: usize = take(value)?;
+            let actor_at: Option<usize> = (versions == NAMED_BY_ACTOR).then(|| take(value)).transpose()?;
+            for version in 0..versions.max(1) {
+                let (actor, sequence): (usize, u64) = take(value)?;
+                let dot = Dot { actor: self.actors.actor(actor)?, sequence };
+                let (time_ms, size): (u64, usize) = if actor_at.is_some() { (0, take(value)?) } else { take(value)? };
+                if let Some(at) = actor_at {
+                    let (start, end) = part.name.split_at_checked(at).ok_or_else(|| damaged("a name is cut short"))?;
+                    let mut name = SmallVec::<[u8; 64]>::from_slice(start);
+                    name.extend_from_slice(&dot.actor.0.to_be_bytes());
+                    name.extend_from_slice(end);
+                    part.name = Blob::new(&name);
+                }
                 let bytes = size >> 1;
                 let payload = if size & 1 == 1 {
                     let (ordinal, unit) = (decoded.apart.len(), decoded.units.len());
@@ -177,11 +208,7 @@ impl RowCodec {
                 } else {
                     value.split_off(..bytes).ok_or_else(|| damaged("a row is cut short"))?.into()
                 };
-                part.versions.push(Version {
-                    dot: Dot { actor: self.actors.actor(actor)?, sequence },
-                    time_ms,
-                    payload,
-                });
+                part.versions.push(Version { dot, time_ms, payload });
             }
             unit.parts.push(part);
         }

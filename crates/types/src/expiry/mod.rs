@@ -214,10 +214,10 @@ fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {
 }
 
 fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
-    let has_deadline_passed = expiry.has_deadline_passed(clock_ms);
     if unit_name == EXPIRY_UNIT {
+        let has_deadline_passed = expiry.has_deadline_passed(clock_ms);
         return expiry.spent_parts(clock_ms, has_deadline_passed).for_each(|part| key.remove(EXPIRY_UNIT, part));
     }
     removal::remove_plain_versions(key, unit_name, |dot| expiry.has_ended(dot, clock_ms));
-    number::expire(key, unit_name, |dot| expiry.has_ended(dot, clock_ms), has_deadline_passed);
+    number::expire(key, unit_name, expiry, clock_ms);
 }

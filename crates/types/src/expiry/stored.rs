@@ -208,11 +208,11 @@ impl Expiry {
         }
     }
 
-    pub(super) fn has_deadline_passed(&self, clock_ms: u64) -> bool {
+    pub(crate) fn has_deadline_passed(&self, clock_ms: u64) -> bool {
         self.deadline_ms().is_some_and(|deadline_ms| has_passed(deadline_ms, clock_ms))
     }
 
-    pub(super) fn has_ended(&self, dot: Dot, clock_ms: u64) -> bool {
+    pub(crate) fn has_ended(&self, dot: Dot, clock_ms: u64) -> bool {
         let has_passed = |claim: &Claim| claim.own_end_ms().is_some_and(|end_ms| has_passed(end_ms, clock_ms));
         (self.has_deadline_passed(clock_ms) && self.covers(dot))
             || self.claims.iter().any(|claim| claim.has(dot) && has_passed(claim))

@@ -74,7 +74,7 @@ impl Edits {
         let covered = node.covered.iter().filter_map(Value::decode);
         let hidden_names = match node.step() {
             Some(Step::Original { origin, .. }) => origin.to_vec(),
-            Some(Step::Field(_)) => covered.flat_map(|value| *value.name).collect(),
+            Some(Step::Field(_)) => covered.flat_map(|value| value.name).collect(),
             Some(Step::Added { .. }) | None => Vec::new(),
         };
         self.planned.push((node.place.clone(), Edit::Remove { hidden_names }));

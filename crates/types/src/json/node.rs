@@ -35,7 +35,7 @@ pub struct Node<'a> {
     /// Whether its parent is such an object.
     pub is_parent_implied: bool,
     /// The name of the text that it is part of.
-    origin: &'a Name,
+    origin: Name,
     /// That text and the concurrent ones that lost to it.
     sources: &'a [Version],
     /// The texts further up that would show something here, were it not for an edit or a later text.
@@ -70,13 +70,13 @@ impl<'a> Node<'a> {
             order: 0,
             is_implied: false,
             is_parent_implied: parent.is_some_and(|parent| parent.is_implied),
-            origin: parent.map_or(&[0; _], |parent| parent.origin),
+            origin: parent.map_or([0; _], |parent| parent.origin),
             sources,
             covered: if inherited.is_some() || sources.len() > 1 { sources } else { &[] },
             own,
             below,
         };
-        let mut text = inherited.filter(|_| !own.hides(node.origin));
+        let mut text = inherited.filter(|_| !own.hides(&node.origin));
         // Only a write to the array can make an element, so an edit never brings back one that was removed.
         let is_element = matches!(node.step(), Some(Step::Original { .. } | Step::Added { .. }));
         if is_element && text.is_none() && own.added.is_empty() || node.depth > DEPTH_MAX {

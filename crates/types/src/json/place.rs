@@ -32,7 +32,7 @@ pub enum Step<'a> {
     /// An object's member, by the stored spelling of its key.
     Field(&'a [u8]),
     /// An element that came with its array's text. An edit under it can never land in another text.
-    Original { index: u32, origin: &'a Name },
+    Original { index: u32, origin: Name },
     /// An element that was added to an array, before the original one with index `gap`.
     Added { gap: u32, rank: &'a [u8] },
 }
@@ -50,7 +50,7 @@ impl<'a> Step<'a> {
                 let number = u32::from_be_bytes(*number);
                 if let Some(rest) = rest.strip_prefix(&[ORIGINAL]) {
                     let (origin, rest) = rest.split_first_chunk()?;
-                    (Self::Original { index: number, origin }, rest)
+                    (Self::Original { index: number, origin: *origin }, rest)
                 } else {
                     let levels = rest.iter().step_by(LEVEL_BYTES).position(|&byte| byte == END)?;
                     let (rank, rest) = rest.split_at(levels * LEVEL_BYTES);
@@ -75,7 +75,7 @@ impl<'a> Step<'a> {
 
     /// The place that this step leads to.
     pub fn from(self, parent: &[u8]) -> Place {
-        let pieces: [&[u8]; 4] = match self {
+        let pieces: [&[u8]; 4] = match &self {
             Self::Field(key) => [&[FIELD], key, &[END], &[]],
             Self::Original { index, origin } => [&[ELEMENT], &index.to_be_bytes(), &[ORIGINAL], origin],
             Self::Added { gap, rank } => [&[ELEMENT], &gap.to_be_bytes(), rank, &[END]],

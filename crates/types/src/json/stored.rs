@@ -9,7 +9,7 @@ use super::counts::Counts;
 use super::place::{END, Name, Place, Step, extended};
 use super::text::Shape;
 use crate::number::{self, Amount, Item};
-use crate::payload::parts_under;
+use crate::payload::{self, parts_under};
 use crate::value;
 
 /// What a part says of its place. Increments are kept by [`crate::number`].
@@ -35,25 +35,38 @@ impl Role {
     }
 }
 
-/// An assigned value: its order as a varint, its text, and then the text's name if there can be anything inside it.
+/// Comes before the count of a text's name. No JSON starts with it.
+const NAMED: u8 = 1;
+
+/// An assigned value: its order as a varint, the text's name if there can be anything inside it, and the text.
+///
+/// A name starts with the actor that wrote it, so only its count is stored. Release 0.1 put all of it after the text.
 #[derive(Clone, Copy, Debug)]
 pub struct Value<'a> {
     pub order: u64,
     pub text: &'a [u8],
-    pub name: &'a Name,
+    pub name: Name,
 }
 
 impl<'a> Value<'a> {
     pub fn encode(order: u64, text: &[u8], fresh_name: impl FnOnce() -> Name) -> Blob {
-        let mut header = [0; 10];
-        let header: &[u8] = postcard::to_slice(&order, &mut header).expect("a varint takes at most ten bytes");
-        let name = Shape::of(text).is_container().then(fresh_name);
-        [header, text, name.as_ref().map_or(&[], |name| name)].concat().into()
+        let header = match Shape::of(text).is_container() {
+            true => payload::encode(&(order, NAMED, u128::from_be_bytes(fresh_name()) as u64)),
+            false => payload::encode(&order),
+        };
+        Blob::fused(&header, text)
     }
 
     pub fn decode(version: &'a Version) -> Option<Self> {
         let (order, rest) = postcard::take_from_bytes(&version.payload).ok()?;
-        let (text, name) = if Shape::of(rest).is_container() { rest.split_last_chunk()? } else { (rest, &[0; _]) };
+        let (text, name) = match rest {
+            [NAMED, rest @ ..] => {
+                let (count, text): (u64, _) = postcard::take_from_bytes(rest).ok()?;
+                (text, (u128::from(version.dot.actor.0) << u64::BITS | u128::from(count)).to_be_bytes())
+            }
+            _ if Shape::of(rest).is_container() => rest.split_last_chunk().map(|(text, name)| (text, *name))?,
+            _ => (rest, [0; _]),
+        };
         Some(Self { order, text, name })
     }
 

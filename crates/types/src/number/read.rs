@@ -88,6 +88,11 @@ impl<'a> Number<'a> {
         self.anchors.iter().filter(|anchor| self.counted_folds().any(|fold| fold.anchor == anchor.version.dot))
     }
 
+    /// The closing of the fold that rests on an anchor.
+    pub(super) fn closing_over(&self, anchor: &Item) -> Option<&Closing> {
+        self.closing_of(self.folds.iter().find(|fold| fold.anchor == anchor.version.dot)?)
+    }
+
     fn is_late(&self, fold: &Fold) -> bool {
         self.missed(fold.round, fold.item.version.dot).next().is_some()
     }

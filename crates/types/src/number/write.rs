@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Actor, Blob, Dot, Key, Part, Unit, Version, probe};
+use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Version, probe};
 use smallvec::SmallVec;
 
-use super::Amount;
-use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts};
+use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, places};
+use super::{Amount, Number};
 use crate::entry::Entry;
+use crate::expiry::Expiry;
 use crate::payload::Buffer;
 
 /// Adds to the number at one place.
@@ -47,19 +48,40 @@ pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8
     edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
 }
 
-/// Takes away the runs that have expired, and the marked stretch of those that went on.
+/// Takes away the runs that have expired by this time, and the marked stretch of those that went on.
 ///
 /// A mark is due with the key's deadlines, or when its own write ends: its deadline may have been removed ahead of it.
-pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], has_ended: impl Fn(Dot) -> bool, are_marks_due: bool) {
+pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
+    let (has_ended, are_marks_due) = (|dot| expiry.has_ended(dot, clock_ms), expiry.has_deadline_passed(clock_ms));
+    let closings = key.closings();
     edit(key, unit_name, |unit, actor| {
-        let anchors = Item::all(number_parts(unit)).filter(|item| item.role == Role::Anchor);
-        let ended_anchors = anchors.filter(|anchor| anchor.ends_with().any(&has_ended));
-        let ended_anchors: BTreeSet<Dot> = ended_anchors.map(|anchor| anchor.version.dot).collect();
-        let ends = |item: &Item| match Fold::decode(*item) {
-            Some(fold) => ended_anchors.contains(&fold.anchor),
-            None => (item.role == Role::Mark && are_marks_due) || item.ends_with().any(&has_ended),
+        let numbers = Vec::from_iter(places(unit).into_iter().map(|place| Number::read(unit, place, &closings)));
+        let mut ended_anchors = BTreeSet::new();
+        for number in &numbers {
+            let ends = |anchor: &&Item| {
+                // A deadline from an old disk may have seen one run of a fold and not the others.
+                let saw_deadlines = |closing: &Closing| expiry.is_set_within(|dot| closing.known.has(dot));
+                has_ended(anchor.version.dot)
+                    || (anchor.ends_with().any(has_ended) && number.closing_over(anchor).is_none_or(saw_deadlines))
+            };
+            ended_anchors.extend(number.anchors.iter().filter(ends).map(|anchor| anchor.version.dot));
+        }
+        let ends = |item: &Item| match item.role {
+            Role::Fold => Fold::decode(*item).is_some_and(|fold| ended_anchors.contains(&fold.anchor)),
+            Role::Stub => false,
+            Role::Anchor => ended_anchors.contains(&item.version.dot),
+            role => (role == Role::Mark && are_marks_due) || has_ended(item.version.dot),
         };
         let mut edits = Edits::ending(unit, actor, ends);
+        // While an anchor stays, so does all that its fold takes in, and a stub would put that fold in doubt.
+        for anchor in numbers.iter().flat_map(|number| &number.anchors).filter(|anchor| !ends(anchor)) {
+            edits.puts.remove(&Role::Stub.part_name(anchor.place, b""));
+        }
+        // But only a deadline from an old disk can pass and leave a fold standing.
+        for fold in numbers.iter().flat_map(Number::counted_folds).filter(|fold| are_marks_due && !ends(&fold.item)) {
+            probe!("a fold outlived a deadline");
+            edits.puts.insert(Role::Stub.part_name(fold.item.place, b""), Blob::default());
+        }
         for run in runs(unit).filter(|run| !ends(&run.item)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
             let due = run.all(Role::Mark, unit).filter(|mark| ends(&mark.item) && mark.seen_sequence > seen_by_cut);

@@ -116,7 +116,7 @@ proptest! {
     #[test]
     fn rounds_change_no_answer_under_any_deadlines(steps in vec(step(), 0..150)) {
         let (mut plain, mut folded, mut round) = (cells::<3>(), cells::<3>(), Round::default());
-        let answers = |cell: &mut Cell| [cell.run("GET k"), cell.run("PTTL k")];
+        let answers = |cell: &mut Cell| [cell.run("GET k"), cell.run("PTTL k"), cell.conflicts("k").len().to_string()];
         for step in &steps {
             take(step, &mut plain, &mut round, false);
             take(step, &mut folded, &mut round, true);
@@ -134,4 +134,21 @@ fn a_cell_that_has_only_an_earlier_deadline_takes_what_it_would_without_the_roun
         take(step, &mut cells, &mut round, true);
     }
     assert_eq!(cells[0].run("GET k"), "1");
+}
+
+#[test]
+fn a_fold_that_outlives_a_deadline_from_an_old_disk_is_a_conflict() {
+    for life in ["a: GET k", "a: EXPIRE k 500"] {
+        let mut cells = play(&format!("a: INCR k; {life}; merge; b: INCRBY k 10"));
+        let mut old_disk = Cell::new(Actor(9));
+        old_disk.hear(&cells[0]);
+        let mut round = Round::default();
+        (0..STEPS).for_each(|_| take(&Step::Round, &mut cells, &mut round, true));
+        old_disk.run("EXPIRE k 10");
+        let keeper = &mut cells[0];
+        keeper.hear(&old_disk);
+        keeper.clock_ms += 11_000;
+        assert_eq!((keeper.run("GET k"), keeper.conflicts("k")), ("11".to_owned(), vec!["=11".to_owned()]));
+        assert_eq!((keeper.run("INCR k"), keeper.conflicts("k")), ("12".to_owned(), vec!["=11".to_owned()]));
+    }
 }

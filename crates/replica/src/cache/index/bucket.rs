@@ -10,7 +10,7 @@ use super::ENTRY_ROW;
 use crate::StorageError;
 
 /// About how much memory a change takes beside its entry.
-pub(super) const CHANGE_BYTES: usize = 64;
+const CHANGE_BYTES: usize = 64;
 
 struct Change {
     entry: Blob,

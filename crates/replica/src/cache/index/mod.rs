@@ -6,12 +6,14 @@
 mod bucket;
 mod order;
 
-use cellmesh_crdt::{Derive, Derived, TALLIES, Unit};
+use cellmesh_crdt::{Blob, Derive, Derived, TALLIES, Unit};
+use hashbrown::{HashTable, hash_table};
+use smallvec::SmallVec;
 
 pub(crate) use self::order::Order;
 use super::Epoch;
 use super::owner::Owner;
-use super::page::Pressure;
+use super::slots::hash_name;
 use crate::StorageError;
 use crate::store::{Batch, Table, put, take};
 
@@ -20,39 +22,72 @@ const TALLIES_ROW: u8 = 0;
 const BUCKET_ROW: u8 = 1;
 const ENTRY_ROW: u8 = 2;
 
+/// A unit whose entries have changed since the order last heard of it.
+struct Moved {
+    hash: u64,
+    name: Blob,
+    before: SmallVec<[Blob; 2]>,
+    after: SmallVec<[Blob; 2]>,
+}
+
+/// About how much memory a [`Moved`] takes. Like a batch's, it counts towards what is unwritten and not towards the cache.
+const MOVED_BYTES: usize = 192;
+
 pub(crate) struct StoredIndex {
     derive: Derive,
     pub tallies: [usize; TALLIES],
     /// Read when it is first needed.
     order: Option<Order>,
+    /// The order hears of these when it is read or written. So a unit that changes often costs it one change, and many
+    /// changes go in sorted.
+    moved: Vec<Moved>,
+    /// Indexes into `moved`.
+    moved_by_name: HashTable<usize>,
     /// Until the store has this epoch, it may have rows of an earlier index instead.
     built_in: Epoch,
 }
 
 impl StoredIndex {
+    fn new(derive: Derive, tallies: [usize; TALLIES], built_in: Epoch) -> Box<Self> {
+        Box::new(Self { derive, tallies, order: None, moved: Vec::new(), moved_by_name: HashTable::new(), built_in })
+    }
+
     pub(super) fn load(owner: &Owner) -> Result<Option<Box<Self>>, StorageError> {
         let Some(derive) = owner.backing.large_keys.derive else { return Ok(None) };
         let row = owner.backing.store.get(Table::Items, &owner.index_row(TALLIES_ROW, &[]))?;
-        row.map(|row| Ok(Box::new(Self { derive, tallies: take(&mut &*row)?, order: None, built_in: 0 }))).transpose()
+        row.map(|row| Ok(Self::new(derive, take(&mut &*row)?, 0))).transpose()
     }
 
     /// The index of a key whose units give this.
     pub(super) fn of(owner: &Owner, derive: Derive, derived: Vec<Derived>, epoch: Epoch) -> Box<Self> {
-        let mut index = Self { derive, tallies: [0; TALLIES], order: None, built_in: epoch };
+        let mut index = Self::new(derive, [0; TALLIES], epoch);
         derived.iter().for_each(|unit| index.count(0, unit.tallies));
         index.order = Some(Order::of(owner, derived.into_iter().flat_map(|unit| unit.entries).collect()));
-        Box::new(index)
+        index
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
         size_of::<Self>() + self.order.as_ref().map_or(0, |order| order.bytes)
     }
 
+    /// The entries as they are now.
     pub(super) fn order(&mut self, owner: &Owner) -> Result<&mut Order, StorageError> {
-        match &mut self.order {
-            Some(order) => Ok(order),
-            unread => Ok(unread.insert(Order::load(owner)?)),
+        let order = match &mut self.order {
+            Some(order) => order,
+            unread => unread.insert(Order::load(owner)?),
+        };
+        if !self.moved.is_empty() {
+            let mut changes = Vec::with_capacity(self.moved.len() * 2);
+            for Moved { before, after, .. } in std::mem::take(&mut self.moved) {
+                changes
+                    .extend(before.iter().filter(|entry| !after.contains(entry)).map(|entry| (entry.clone(), false)));
+                changes.extend(after.into_iter().filter(|entry| !before.contains(entry)).map(|entry| (entry, true)));
+            }
+            self.moved_by_name = HashTable::new();
+            changes.sort_unstable_by(|(left, _), (right, _)| (**left).cmp(right));
+            changes.iter().for_each(|(entry, is_there)| order.set(owner, entry, *is_there));
         }
+        Ok(order)
     }
 
     /// Changes a unit, and the index with it.
@@ -67,12 +102,20 @@ impl StoredIndex {
         let result = change(unit);
         let after = (self.derive)(unit);
         self.count(before.tallies, after.tallies);
-        for (these, others, is_there) in
-            [(&before.entries, &after.entries, false), (&after.entries, &before.entries, true)]
-        {
-            for entry in these.iter().filter(|entry| !others.contains(entry)) {
-                *dirtied_bytes += bucket::CHANGE_BYTES + entry.len();
-                self.order(owner)?.set(owner, entry, is_there)?;
+        if before.entries == after.entries {
+            return Ok(result);
+        }
+        // A batch cannot fail, so the order is read now.
+        if self.order.is_none() {
+            self.order(owner)?;
+        }
+        let (hash, moved) = (hash_name(&unit.name, owner.backing.hash_seed), &mut self.moved);
+        match self.moved_by_name.entry(hash, |at| moved[*at].name == unit.name, |at| moved[*at].hash) {
+            hash_table::Entry::Occupied(at) => moved[*at.get()].after = after.entries,
+            hash_table::Entry::Vacant(vacant) => {
+                *dirtied_bytes += MOVED_BYTES;
+                vacant.insert(moved.len());
+                moved.push(Moved { hash, name: unit.name.clone(), before: before.entries, after: after.entries });
             }
         }
         Ok(result)
@@ -87,10 +130,12 @@ impl StoredIndex {
     /// Adds to the batch all that has changed since the last call.
     pub(super) fn write(&mut self, owner: &Owner, batch: &mut Batch) {
         batch.put(Table::Items, &owner.index_row(TALLIES_ROW, &[]), |value| put(value, &self.tallies));
-        self.order.iter_mut().for_each(|order| order.write(owner, batch));
+        if self.order.is_some() {
+            self.order(owner).expect("the order has been read").write(owner, batch);
+        }
     }
 
-    pub(super) fn shed(&mut self, stored: Epoch, pressure: Pressure) {
-        self.order.iter_mut().filter(|_| self.built_in <= stored).for_each(|order| order.shed(pressure));
+    pub(super) fn shed(&mut self, stored: Epoch, second: u32, is_pressed: bool) {
+        self.order.iter_mut().filter(|_| self.built_in <= stored).for_each(|order| order.shed(second, is_pressed));
     }
 }

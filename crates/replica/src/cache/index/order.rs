@@ -7,7 +7,7 @@ use std::ops::{ControlFlow, Range};
 use cellmesh_crdt::{Blob, probe};
 
 use super::super::owner::Owner;
-use super::super::page::{Demand, Page, Pressure};
+use super::super::page::{Demand, Page};
 use super::bucket::Bucket;
 use super::{BUCKET_ROW, ENTRY_ROW};
 use crate::StorageError;
@@ -131,7 +131,7 @@ impl Order {
     }
 
     /// Adds an entry that is not there, or removes one that is.
-    pub(super) fn set(&mut self, owner: &Owner, entry: &Blob, is_there: bool) -> Result<(), StorageError> {
+    pub(super) fn set(&mut self, owner: &Owner, entry: &Blob, is_there: bool) {
         let (at, is_noted) = (self.locate(entry), !self.is_new);
         let count = self.with(at, |bucket, count| {
             bucket.set(entry, is_there, is_noted);
@@ -139,12 +139,13 @@ impl Order {
             *count
         });
         if count > self.entries_max {
-            self.page(owner, at)?;
-            self.split(at);
+            // If the bucket cannot be read it stays too large, and the next command that needs it meets the error.
+            if self.page(owner, at).is_ok() {
+                self.split(at);
+            }
         } else if !is_there && count <= self.entries_max / 8 {
             self.join_neighbour(entry);
         }
-        Ok(())
     }
 
     fn split(&mut self, at: At) {
@@ -248,8 +249,8 @@ impl Order {
     }
 
     /// Drops some buckets' entries, if they are little used or the pressure is high.
-    pub(super) fn shed(&mut self, pressure: Pressure) {
-        let kept = self.pages - self.demand.pages_to_drop(self.pages, pressure);
+    pub(super) fn shed(&mut self, second: u32, is_pressed: bool) {
+        let kept = self.pages - self.demand.pages_to_drop(self.pages, second, is_pressed);
         while self.pages > kept {
             self.hand = (self.hand + 1) % self.sections.len();
             for index in 0..self.sections[self.hand].buckets.len() {
