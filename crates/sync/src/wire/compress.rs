@@ -3,7 +3,7 @@
 //! A stream takes a few megabytes at each end. It opens with the first batch that is worth it, and an idle link
 //! closes it.
 
-use std::io::Write;
+use std::io::{self, Write};
 
 use serde::{Deserialize, Serialize};
 use zstd::stream::raw::{self, Operation};
@@ -20,6 +20,10 @@ const WORTH_A_STREAM_BYTES: usize = 400;
 /// A column from this size on gets a zstd block, and so entropy tables, of its own.
 const WORTH_A_BLOCK_BYTES: usize = 200;
 
+/// At a light effort, a batch from this size on is packed alone. That costs 2% more bytes, but saves time, and the
+/// memory of a stream for each link in a storm.
+const ALONE_BYTES: usize = 128 << 10;
+
 /// No batch unpacks to more. Only one that holds a huge unit comes near.
 const UNPACKED_BYTES_MAX: usize = 2 << 30;
 
@@ -32,11 +36,15 @@ pub(crate) enum Packing {
     Opening,
     /// As more of the open stream.
     Continuing,
+    /// By themselves. Any stream stays open.
+    Alone,
 }
+
+type Stream = zstd::Encoder<'static, Vec<u8>>;
 
 #[derive(Default)]
 pub(crate) struct Compressor {
-    stream: Option<(Effort, zstd::Encoder<'static, Vec<u8>>)>,
+    stream: Option<(Effort, Stream)>,
 }
 
 impl Compressor {
@@ -54,32 +62,48 @@ impl Compressor {
         self.try_pack(columns, effort.into()).expect("compressing in memory fails only when memory does")
     }
 
-    fn try_pack(&mut self, columns: &[Column], effort: Effort) -> std::io::Result<(Packing, Vec<u8>)> {
-        let small = columns.iter().map(|column| column.0.len()).sum::<usize>() < WORTH_A_STREAM_BYTES;
+    fn try_pack(&mut self, columns: &[Column], effort: Effort) -> io::Result<(Packing, Vec<u8>)> {
+        let bytes: usize = columns.iter().map(|column| column.0.len()).sum();
+        if effort <= Effort::Light && bytes >= ALONE_BYTES {
+            self.stream.take_if(|(open_effort, _)| *open_effort != effort);
+            let mut alone = open(effort, Vec::with_capacity(bytes))?;
+            alone.window_log(WINDOW_LOG)?;
+            alone.set_pledged_src_size(Some(bytes as u64))?;
+            write_columns(&mut alone, columns)?;
+            return Ok((Packing::Alone, alone.finish()?));
+        }
+        let small = bytes < WORTH_A_STREAM_BYTES;
         let (packing, stream) = match &mut self.stream {
             Some((open_effort, stream)) if small || *open_effort == effort => (Packing::Continuing, stream),
             None if small => {
                 return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect()));
             }
-            slot => {
-                let mut stream = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
-                stream.window_log(WINDOW_LOG)?;
-                effort.parameters().iter().try_for_each(|parameter| stream.set_parameter(*parameter))?;
-                (Packing::Opening, &mut slot.insert((effort, stream)).1)
-            }
+            slot => (Packing::Opening, &mut slot.insert((effort, open(effort, Vec::new())?)).1),
         };
-        let mut block_bytes = 0;
-        for Column(bytes) in columns {
-            if bytes.len() >= WORTH_A_BLOCK_BYTES || block_bytes >= WORTH_A_BLOCK_BYTES {
-                stream.flush()?;
-                block_bytes = 0;
-            }
-            stream.write_all(bytes)?;
-            block_bytes += bytes.len();
-        }
+        write_columns(stream, columns)?;
         stream.flush()?;
         Ok((packing, std::mem::take(stream.get_mut())))
     }
+}
+
+fn open(effort: Effort, out: Vec<u8>) -> io::Result<Stream> {
+    let mut stream = zstd::Encoder::new(out, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    stream.window_log(WINDOW_LOG)?;
+    effort.parameters().iter().try_for_each(|parameter| stream.set_parameter(*parameter))?;
+    Ok(stream)
+}
+
+fn write_columns(stream: &mut Stream, columns: &[Column]) -> io::Result<()> {
+    let mut block_bytes = 0;
+    for Column(bytes) in columns {
+        if bytes.len() >= WORTH_A_BLOCK_BYTES || block_bytes >= WORTH_A_BLOCK_BYTES {
+            stream.flush()?;
+            block_bytes = 0;
+        }
+        stream.write_all(bytes)?;
+        block_bytes += bytes.len();
+    }
+    Ok(())
 }
 
 #[derive(Default)]
@@ -90,25 +114,29 @@ pub(crate) struct Decompressor {
 impl Decompressor {
     pub fn unpack(&mut self, packing: Packing, packed: &[u8]) -> Result<Vec<u8>, Malformed> {
         let damaged = |_| Malformed("a batch does not decompress");
+        let open = || {
+            let mut stream = raw::Decoder::new()?;
+            stream.set_parameter(raw::DParameter::WindowLogMax(WINDOW_LOG)).map(|()| stream)
+        };
         let stream = match packing {
             Packing::Plain => {
                 self.stream = None;
                 return Ok(packed.to_vec());
             }
-            Packing::Opening => {
-                let stream = self.stream.insert(raw::Decoder::new().map_err(damaged)?);
-                stream.set_parameter(raw::DParameter::WindowLogMax(WINDOW_LOG)).map_err(damaged)?;
-                stream
-            }
+            Packing::Opening => self.stream.insert(open().map_err(damaged)?),
+            Packing::Alone => &mut open().map_err(damaged)?,
             Packing::Continuing => self.stream.as_mut().ok_or(Malformed("a batch continues no stream"))?,
         };
-        let (mut input, mut unpacked) = (raw::InBuffer::around(packed), Vec::new());
+        // With room for all of a batch that stands alone, zstd needs no window beside it.
+        let told_bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0);
+        let room_bytes = (told_bytes.min(1 << WINDOW_LOG << 1) as usize).max(4 * packed.len()) + 1;
+        let (mut input, mut unpacked) = (raw::InBuffer::around(packed), Vec::with_capacity(room_bytes));
         // A full buffer may hide more output, even when all the input is read.
         while input.pos() < packed.len() || unpacked.len() == unpacked.capacity() {
             if unpacked.len() >= UNPACKED_BYTES_MAX {
                 return Err(Malformed("a batch is too large"));
             }
-            unpacked.reserve(4 * packed.len() + 1);
+            unpacked.reserve(1);
             let filled = unpacked.len();
             stream.run(&mut input, &mut raw::OutBuffer::around_pos(&mut unpacked, filled)).map_err(damaged)?;
         }

@@ -72,11 +72,13 @@ struct Writer<'a> {
 
 /// The columns for the keys of a batch's frames.
 pub(crate) fn encode(frames: &[&[KeyDelta]], actors: &mut Actors, memory: &mut Memory) -> [Column; COLUMNS] {
+    let parts = || frames.iter().copied().flatten().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
+    let versions = || parts().flat_map(|part| &part.versions);
     let mut out = Writer::default();
+    out.long_payloads.0.reserve(versions().map(|version| version.payload.len()).sum());
     frames.iter().for_each(|keys| out.put_keys(keys, actors, memory));
     // An actor's clock runs with its dots, so in order of dot the times differ little.
-    let parts = frames.iter().copied().flatten().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
-    let timed = parts.flat_map(|part| &part.versions).filter(|version| version.time_ms != 0);
+    let timed = versions().filter(|version| version.time_ms != 0);
     let (mut stamps, mut times) = (Vec::from_iter(timed.map(|it| (it.dot, it.time_ms))), Column::default());
     stamps.sort_by_key(|(dot, _)| *dot);
     for (_, time_ms) in stamps {

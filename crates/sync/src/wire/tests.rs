@@ -143,3 +143,17 @@ fn a_field_costs_less_than_its_dot() {
     // The dots alone have 2.4 bytes of entropy each.
     assert!(bytes < KEYS * 9 / 2, "{bytes} bytes");
 }
+
+#[test]
+fn a_large_batch_at_a_light_effort_stands_alone() {
+    let text = |bytes: usize| Vec::from_iter((0..).flat_map(|number: u32| number.to_string().into_bytes()).take(bytes));
+    let (mut compressor, mut decompressor) = (Compressor::default(), Decompressor::default());
+    let batches =
+        [(1000, Effort::Light), (300_000, Effort::Light), (1000, Effort::Light), (5_000_000, Effort::Lightest)];
+    let packings = batches.map(|(bytes, effort)| {
+        let (packing, packed) = compressor.pack(&[Column(text(300)), Column(text(bytes))], effort);
+        assert!(decompressor.unpack(packing, &packed) == Ok([text(300), text(bytes)].concat()));
+        packing
+    });
+    assert_eq!(packings, [Packing::Opening, Packing::Alone, Packing::Continuing, Packing::Alone]);
+}
