@@ -77,9 +77,9 @@ impl Background for NiceThreads {
         });
     }
 
-    fn has_spare_time(&self) -> bool {
+    fn slowdown(&self) -> f32 {
         let (ran, took) = *self.recent.lock();
-        2 * took <= 3 * ran
+        if ran.is_zero() { 1.0 } else { took.div_duration_f32(ran) }
     }
 }
 

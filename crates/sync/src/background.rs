@@ -8,8 +8,8 @@ pub trait Background: Send + Sync {
     /// Calls `job` on one of them and `meanwhile` on this thread, once each, and returns when both have.
     fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut());
 
-    /// Whether recent jobs hardly waited for a processor, so that more work would cost nobody anything.
-    fn has_spare_time(&self) -> bool;
+    /// How many times as long as they ran recent jobs took, with their waits for a processor.
+    fn slowdown(&self) -> f32;
 }
 
 /// For a driver with no threads to spare.
@@ -21,8 +21,8 @@ impl Background for Inline {
         meanwhile();
     }
 
-    fn has_spare_time(&self) -> bool {
-        true
+    fn slowdown(&self) -> f32 {
+        1.0
     }
 }
 

@@ -58,8 +58,8 @@ impl Share {
         if is_heavy { self.budget.background.clone() } else { Arc::new(Inline) }
     }
 
-    pub fn has_spare_time(&self) -> bool {
-        self.budget.background.has_spare_time()
+    pub fn slowdown(&self) -> f32 {
+        self.budget.background.slowdown()
     }
 
     pub fn is_busy(&self) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! While the link is full, each byte saved shortens the merge, so the effort rises as far as half a core can keep up
 //! with, if the cell has time to spare. Once the link has room, a processor at one of its ends is behind, and it falls.
+//! So it does when the cell is starved of processor time.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
@@ -23,6 +24,9 @@ const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(60);
 /// A link that has had no backlog for this long forgets the last.
 const CALM_AFTER: Duration = Duration::from_secs(10);
+/// Up to this slowdown the cell has time to spare. From the second on, even a full link's effort starves other links.
+const SLOWDOWN_SPARE: f32 = 1.5;
+const SLOWDOWN_STARVED: f32 = 3.0;
 /// The strongest effort takes this much more memory than the others.
 const STRONGEST_BYTES: usize = 4 << 20;
 
@@ -62,15 +66,16 @@ struct Period {
 /// What the cell can spend on a backlog.
 #[derive(Clone, Copy)]
 pub(super) struct Means {
-    /// Whether its heavy work hardly waits for a processor.
-    pub has_spare_time: bool,
+    /// By what factor its heavy work is slowed by waiting for processors.
+    pub slowdown: f32,
     /// The memory that this half of the link may use.
     pub bytes: usize,
 }
 
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
-        let (effort, hold, held_until) = (Effort::Usual, HOLD_MIN, Duration::ZERO);
+        let effort = if bytes_are_dear { Effort::Usual } else { Effort::Light };
+        let (hold, held_until) = (HOLD_MIN, Duration::ZERO);
         Self { bytes_are_dear, effort, period: None, unseen_bytes: None, last_period: None, hold, held_until }
     }
 
@@ -95,6 +100,10 @@ impl Level {
             self.effort = if backlog.is_some() { self.effort } else { self.effort.max(Effort::Light) };
             return;
         };
+        if means.slowdown >= SLOWDOWN_STARVED {
+            self.effort = self.effort.min(Effort::Light);
+            self.held_until = self.held_until.max(now + self.hold);
+        }
         period.bytes += wire_bytes;
         period.batches += 1;
         self.unseen_bytes = Some(wire_bytes);
@@ -115,7 +124,7 @@ impl Level {
     fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
-        let may_rise = means.has_spare_time && now >= self.held_until;
+        let may_rise = means.slowdown <= SLOWDOWN_SPARE && now >= self.held_until;
         let rising = if may_rise { strongest_for(rate * growth) } else { self.effort.max(Effort::Light) };
         let affordable = if means.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
         rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(affordable)
@@ -143,7 +152,7 @@ mod tests {
     use super::*;
 
     const STEP: Duration = Duration::from_millis(10);
-    const AMPLE: Means = Means { has_spare_time: true, bytes: usize::MAX };
+    const AMPLE: Means = Means { slowdown: 1.0, bytes: usize::MAX };
 
     /// The effort after each phase of (seconds, bytes a second, whether the link is full), on a link that may be billed.
     fn efforts<const N: usize>(means: Means, phases: [(usize, usize, bool); N]) -> [Effort; N] {
@@ -172,6 +181,7 @@ mod tests {
         let phases = [(1, 250_000, true), (2, 100_000, false), (1, 250_000, true), (9, 250_000, true)];
         assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
         assert_eq!(efforts(AMPLE, [(1, 40_000_000, false)]), [Effort::Lightest]);
-        assert_eq!(efforts(Means { has_spare_time: false, ..AMPLE }, [(1, 250_000, true)]), [Effort::Usual]);
+        assert_eq!(efforts(Means { slowdown: 2.0, ..AMPLE }, [(1, 250_000, true)]), [Effort::Usual]);
+        assert_eq!(efforts(Means { slowdown: 9.0, ..AMPLE }, [(1, 250_000, true)]), [Effort::Light]);
     }
 }

@@ -412,7 +412,7 @@ impl Sender {
         let pack = || packer.pack(&{ parcels }, effort);
         let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
         self.outlet.packer = packer;
-        let means = || Means { has_spare_time: self.share.has_spare_time(), bytes: self.share.bytes(&self.config) };
+        let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
         self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_sweep { 0 } else { message.len() });
         self.peer.lock().note_packed(message.len());
