@@ -64,9 +64,9 @@ async fn count_through_rounds(field_count: usize, pause: Duration, folds: usize)
             for has_folded in [false, true] {
                 let sample = || async {
                     let bytes = metadata_bytes(cluster, "core-1", COUNTER).await?;
-                    // A run takes more than 18 bytes, and a fold leaves one for each writer.
+                    // A run takes more than 11 bytes, and a fold leaves one for each writer.
                     ensure!(
-                        if has_folded { bytes * 4 < most * 3 + 240 } else { bytes > writers * 36 },
+                        if has_folded { bytes * 4 < most * 3 + 150 } else { bytes > writers * 22 },
                         "it has {bytes}"
                     );
                     Ok(bytes)
@@ -171,11 +171,11 @@ async fn a_stale_replica_with_the_shares_from_before_a_fold_changes_no_total() -
         cluster.run(&cell, command!["INCRBY", COUNTER, 10]).await?;
     }
     cluster.wait_for_reply("field-1", command!["GET", COUNTER], "40").await?;
-    assert!(metadata_bytes(&cluster, "field-1", COUNTER).await? > 64);
+    assert!(metadata_bytes(&cluster, "field-1", COUNTER).await? > 48);
     let stale = cluster.back_up("field-1").await?;
     cluster.relay.heal();
     cluster.wait_for_reply_everywhere(command!["GET", COUNTER], "50").await?;
-    wait_for_metadata(&cluster, COUNTER, 64).await?;
+    wait_for_metadata(&cluster, COUNTER, 48).await?;
 
     cluster.restore("field-1", &stale).await?;
     cluster.wait_until_caught_up().await?;
