@@ -1,7 +1,7 @@
 //! Passes the map on. Each end of a link knows the other's version, and sends a diff when it is ahead.
 //!
 //! A field cell can be stolen, so a map is taken from one only under the core's seal. A core cell asks one only when
-//! it has lost its disk, since the field cells may then have the last maps that are left.
+//! its disk may be empty or old, since the field cells may then have the last maps that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +26,8 @@ const REQUESTS_MAX: usize = 1 << 17;
 #[derive(Default)]
 pub(crate) struct Gossip {
     next_push_at: Duration,
+    /// Whether an operator has asked this cell for a change, which taking a field cell's map could undo.
+    pub has_operator_spoken: bool,
     /// A version that a core cell has told of and that has not come, and since when.
     missing: Option<(Version, Duration)>,
     /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
@@ -128,17 +130,19 @@ impl Mesh {
     }
 
     pub(crate) fn takes_maps_from(&self, cell: &CellId) -> bool {
-        self.peers[cell].tier == Tier::Core || self.notebook.seal.is_some() || self.has_lost_map()
+        self.peers[cell].tier == Tier::Core || self.notebook.seal.is_some() || self.may_have_lost_map()
     }
 
-    fn has_lost_map(&self) -> bool {
-        self.is_core() && self.own_map().is_none()
+    fn may_have_lost_map(&self) -> bool {
+        let is_starting =
+            self.now.uptime < self.started_at + self.config.core_catch_up && !self.gossip.has_operator_spoken;
+        self.is_core() && (is_starting || self.own_map().is_none())
     }
 
-    /// A core cell that has lost its map asks for the latest in reach. A field cell whose map has no seal asks for that.
+    /// A core cell that may have lost its map asks for the latest in reach. A field cell whose map has no seal asks for that.
     pub(crate) fn ask_for_lost_map(&mut self) {
         let lacks_seal = !self.is_core() && self.map().is_some() && self.notebook.seal.is_none();
-        if !lacks_seal && !self.has_lost_map() {
+        if !lacks_seal && !self.may_have_lost_map() {
             return;
         }
         let sources = self.peers.iter().filter(|(cell, _)| self.takes_maps_from(cell));
@@ -156,9 +160,9 @@ impl Mesh {
         }
     }
 
-    /// On a core cell whose disk the map does not name yet: the linked cells that have said that they have no later map.
+    /// Until the map names this disk: the linked cells that have said that they have no later map.
     pub fn canvassed(&self) -> BTreeSet<CellId> {
-        if !self.has_lost_map() {
+        if self.own_map().is_some() {
             return BTreeSet::new();
         }
         let has_no_later = |peer: &Peer| peer.disk.is_some() && peer.version() <= self.notebook.version();

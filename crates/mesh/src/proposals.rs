@@ -95,6 +95,7 @@ impl Mesh {
     /// version, this cell's map has reached it.
     pub fn propose(&mut self, change: Change, now: Now) -> Ticket {
         self.set_time(now);
+        self.gossip.has_operator_spoken = true;
         let change = Change::Once { token: self.random(), change: Box::new(change) };
         self.open_proposal(change, Origin::Caller)
     }

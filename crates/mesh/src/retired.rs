@@ -14,8 +14,8 @@ use crate::Mesh;
 pub(crate) struct Retired {
     /// The retired core cells that may have a link now.
     pub hearing: BTreeSet<CellId>,
-    /// When each may have its next one, if ever in this run.
-    again_at: BTreeMap<CellId, Option<Duration>>,
+    /// When each may have its next one.
+    again_at: BTreeMap<CellId, Duration>,
 }
 
 impl Mesh {
@@ -27,7 +27,7 @@ impl Mesh {
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
     pub(crate) fn review_retired(&mut self) {
         let Some(map) = self.map().cloned() else { return };
-        // While the only voter runs, no other cell can come by a later map. So it asks at once, and only once.
+        // While the only voter runs, no other cell can come by a later map. So it asks at once, and then seldom.
         let is_only_voter = map.voters() == [self.name().clone()];
         let patience = if is_only_voter { Duration::ZERO } else { self.config.reach_patience };
         let period = self.config.hearing_period;
@@ -43,15 +43,15 @@ impl Mesh {
                     continue;
                 }
                 if heard.contains(name) || has_nothing_new {
-                    let is_final = has_nothing_new && is_only_voter;
-                    self.retired.again_at.insert(name.clone(), (!is_final).then_some(self.now.uptime + period));
+                    let pause =
+                        if is_only_voter { period.max((self.now.uptime - self.started_at) * 2) } else { period };
+                    self.retired.again_at.insert(name.clone(), self.now.uptime + pause);
                 }
                 probe!("mesh: closed a link to a retired cell");
                 self.close(name, "it is retired".into());
             }
-            let again_at = self.retired.again_at.get(name).copied().unwrap_or(Some(Duration::ZERO));
-            let due =
-                self.tree.cut_off_at.zip(again_at).map(|(cut_off_at, again_at)| again_at.max(cut_off_at + patience));
+            let again_at = self.retired.again_at.get(name).copied().unwrap_or_default();
+            let due = self.tree.cut_off_at.map(|cut_off_at| again_at.max(cut_off_at + patience));
             if cell.is_core() && name != self.name() && due.is_some_and(|due| self.has_passed(due)) {
                 self.retired.hearing.insert(name.clone());
             }

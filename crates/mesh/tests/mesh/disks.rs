@@ -222,6 +222,19 @@ fn a_field_cell_follows_voters_that_forgot_a_part_of_the_map_history() {
 }
 
 #[test]
+fn a_restored_voter_gets_a_lost_hold_back_from_the_field_cell_and_the_writes_made_under_it() {
+    let mut world = World::new(1, 1, &[field("ship", &[])]);
+    let (backup, map) = (world.backup("c0"), world.map.clone());
+    world.propose("c0", Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+    world.settle();
+    assert!(world.write("ship", KEY));
+    world.map = map;
+    world.start_on("c0", backup);
+    world.settle();
+    assert!(world.known_writes("c0", KEY) == 1 && world.serves("ship", KEY));
+}
+
+#[test]
 fn voters_that_are_all_empty_take_a_field_cells_map_and_answer_only_what_every_holder_has_refilled() {
     for cores in [&["c0"][..], &["c0", "c1", "c2"]] {
         let mut world = World::new(cores.len(), 3, &[field("ship", &["{east}"]), field("truck", &[])]);

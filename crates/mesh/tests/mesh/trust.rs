@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Position, Tier};
 use cellmesh_map::{CellSpec, Change, Stretch};
 use cellmesh_mesh::Proof;
+use cellmesh_replica::Note;
 use cellmesh_replica::memory::MemoryDisk;
 
 use crate::world::{World, field};
@@ -24,6 +25,21 @@ fn a_neighbour_takes_no_map_that_the_core_did_not_seal() {
     world.run_for(A_WHILE);
     assert_eq!(world.view("ship").map.as_deref(), Some(&world.map));
     assert_eq!(world.known_writes("truck", "{west}stock"), 0);
+}
+
+#[test]
+fn a_field_cell_whose_map_was_saved_with_no_seal_gets_one_and_can_pass_the_map_on() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    let replica = world.cell("ship").replica.clone();
+    replica.put_notes(vec![Note { name: "mesh/map-seal".into(), value: None }]).unwrap();
+    replica.settle().unwrap();
+    world.restart("ship");
+    world.run_for(A_WHILE);
+    let lost_map = std::mem::replace(&mut world.map, world.first_map.clone());
+    world.is_formed = false;
+    world.restart("ship");
+    world.start_on("c0", MemoryDisk::default());
+    world.run_until(|world| world.map == lost_map);
 }
 
 #[test]
