@@ -26,13 +26,20 @@ the same lane, and the receiver logs them first. So a home that has a write has 
 and a cell needs no state that says "I may have forgotten": it looks for a receipt whenever it has no reply. A cluster that
 uses no tokens pays one check of an empty index for each batch.
 
-Receipts flow towards homes and between neighbours. A core cell sends a field cell only the receipts of that cell's own
-clients, unless it is the only home, in which case its holders are all that could refill it.
+Holders were the hard part. The first version sent a field cell only the receipts of its own clients, to keep hot keys
+cheap. It passed 1,500 seeds and then failed 84 of 30,000: a holder also relays writes from one home to another, and
+refills lost homes, and the home that gets a write that way is never sent its receipt.
+
+| a holder is sent | verdict |
+| --- | --- |
+| only its own | doubles a retry after one cut and one wipe |
+| all | exact, but 20,000 tokens a second on a shared key are 5 Mbit/s on every ship's link, ahead of its data |
+| those that some home has not confirmed | exact and cheap, but a home hears confirmations only from its neighbours in the tree |
+| all, up to a twentieth of the link, and then only its own (chosen) | exact until tokens outrun the link |
 
 A receipt has no reply, so the retry gets `UNCERTAIN` and not the first answer. Replies can be megabytes.
 
 ## What is left
 
 The retry can run at a replica that does not have the first write yet. To rule that out, a cell would have to hear from
-every replica before each new token, which is the second option above. A write that reaches a home by courier, or by way
-of a holder that had it from another home, arrives without its receipt.
+every replica before each new token, which is the second option above.

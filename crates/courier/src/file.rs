@@ -1,4 +1,4 @@
-//! The bytes of a courier file: a plain label, then chunks that are each compressed and sealed, then an end mark.
+//! The bytes of a courier file: a plain label, then records that are each compressed and sealed, then an end mark.
 //!
 //! The file's key is derived from the field cell's courier key and the whole label, which has a random salt. A record's
 //! nonce is its number. So no record can be changed, reordered or moved to another file, and neither can the label.
@@ -6,6 +6,7 @@
 use std::io::{Read, Write};
 
 use cellmesh_crdt::CellId;
+use cellmesh_replica::Receipt;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Salt};
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,17 @@ impl Label {
     }
 }
 
+/// What follows the label.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record<C = Chunk> {
+    /// The end mark.
+    End,
+    /// Data.
+    Chunk(C),
+    /// Those of writes in the chunks that follow.
+    Receipts(Vec<Receipt>),
+}
+
 struct Seal {
     key: LessSafeKey,
     records: u64,
@@ -85,17 +97,22 @@ impl<W: Write> Writer<W> {
 
     /// Adds a chunk.
     pub fn write(&mut self, chunk: &Chunk) -> Result<(), Error> {
-        self.write_sealed(Some(chunk))
+        self.write_sealed(&Record::Chunk(chunk))
+    }
+
+    /// Adds receipts, which must come before the chunks that have their writes.
+    pub fn write_receipts(&mut self, receipts: Vec<Receipt>) -> Result<(), Error> {
+        self.write_sealed(&Record::Receipts(receipts))
     }
 
     /// Writes the end mark, and gives the output back.
     pub fn finish(mut self) -> Result<W, Error> {
-        self.write_sealed(None)?;
+        self.write_sealed(&Record::End)?;
         Ok(self.output)
     }
 
-    fn write_sealed(&mut self, chunk: Option<&Chunk>) -> Result<(), Error> {
-        let plain = postcard::to_stdvec(&chunk).expect("a chunk always encodes");
+    fn write_sealed(&mut self, record: &Record<&Chunk>) -> Result<(), Error> {
+        let plain = postcard::to_stdvec(record).expect("a record always encodes");
         let mut record = zstd::bulk::compress(&plain, COMPRESSION_LEVEL)?;
         let nonce = self.seal.next_nonce();
         self.seal.key.seal_in_place_append_tag(nonce, Aad::empty(), &mut record).map_err(|_| Error::Malformed)?;
@@ -103,7 +120,7 @@ impl<W: Write> Writer<W> {
     }
 }
 
-/// Reads the chunks that follow a [`Label`].
+/// Reads the records that follow a [`Label`].
 pub struct Reader<R> {
     input: R,
     seal: Seal,
@@ -115,16 +132,16 @@ impl<R: Read> Reader<R> {
         Self { input, seal: Seal::new(courier_key, label) }
     }
 
-    /// The next chunk, or none at the end mark.
-    pub fn read(&mut self) -> Result<Option<Chunk>, Error> {
+    /// The next record. The last is [`Record::End`].
+    pub fn read(&mut self) -> Result<Record, Error> {
         let mut record = read_record(&mut self.input, RECORD_BYTES_MAX)?;
         let nonce = self.seal.next_nonce();
         let packed = self.seal.key.open_in_place(nonce, Aad::empty(), &mut record).map_err(|_| Error::Damaged)?;
         let mut plain = Vec::new();
         let unpacked = zstd::Decoder::with_buffer(&*packed)?.take(RECORD_BYTES_MAX.into()).read_to_end(&mut plain);
-        match unpacked.ok().and_then(|_| postcard::from_bytes::<Option<Chunk>>(&plain).ok()) {
-            Some(chunk) if chunk.as_ref().is_none_or(Chunk::is_well_formed) => Ok(chunk),
-            _ => Err(Error::Malformed),
+        match unpacked.ok().and_then(|_| postcard::from_bytes::<Record>(&plain).ok()) {
+            Some(Record::Chunk(chunk)) if !chunk.is_well_formed() => Err(Error::Malformed),
+            record => record.ok_or(Error::Malformed),
         }
     }
 }

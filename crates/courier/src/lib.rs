@@ -10,7 +10,7 @@ mod file;
 
 pub use chunk::{Chunk, Limits, chunks};
 pub use difference::frames;
-pub use file::{Label, Reader, Writer};
+pub use file::{Label, Reader, Record, Writer};
 
 /// Why a file could not be written or read to its end. The chunks before the failure are good.
 #[derive(Debug, thiserror::Error)]

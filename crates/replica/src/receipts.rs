@@ -178,6 +178,20 @@ impl Replica {
         Ok(page.into_iter().map(|(dot, Saved { position, token, .. })| Receipt { dot, position, token }).collect())
     }
 
+    /// All the receipts that the knowledge covers, a page at a time.
+    pub fn receipts_in<'a>(&'a self, known: &'a Knowledge) -> impl Iterator<Item = Result<Vec<Receipt>, Refusal>> + 'a {
+        const PAGE_RECEIPTS: usize = 16_384;
+        let mut unread = self.receipt_stretches(&Knowledge::default(), known, None);
+        std::iter::from_fn(move || {
+            let (after, last) = unread.pop()?;
+            Some(self.receipts_after(after, PAGE_RECEIPTS).map(|mut page| {
+                unread.extend(page.last().map(|receipt| (receipt.dot, last)).filter(|(dot, _)| dot.sequence < last));
+                page.retain(|receipt| receipt.is_in(known));
+                page
+            }))
+        })
+    }
+
     fn saved_receipts(&self, from: Dot, is_of_actor: bool, count_max: usize) -> Result<Vec<(Dot, Saved)>, Refusal> {
         let from = name_of(from);
         let prefix = &from[..BY_DOT.len() + if is_of_actor { size_of::<u64>() } else { 0 }];

@@ -75,7 +75,9 @@ impl World {
         };
         let (base, upto) = (record.before.clone(), record.after.clone());
         let closings = sender.replica.closings_between(&record.span, &base, &upto);
-        if receiver.replica.add_closings(&closings).is_err() {
+        let known = vec![(record.span.clone(), upto.clone())].into();
+        let receipts = sender.replica.receipts_in(&known).try_for_each(|page| receiver.replica.add_receipts(&page?));
+        if receipts.is_err() || receiver.replica.add_closings(&closings).is_err() {
             return;
         }
         let frame = Frame { span: record.span.clone(), base, upto, swept, keys: record.keys.clone() };

@@ -236,7 +236,8 @@ impl Link {
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
         let pending_changed =
             events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(_)));
-        let step = escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, now.uptime)?;
+        let step =
+            escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
     }
 
@@ -253,7 +254,7 @@ impl Link {
             Half::Send => {
                 let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
                 let step = if escort.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
-                step.map(|step| escort.escort(step, replica, &self.peer, now.uptime)).transpose()
+                step.map(|step| escort.escort(step, replica, &self.peer, path, now.uptime)).transpose()
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         }

@@ -14,11 +14,22 @@ use crate::{Config, Error, Lane, Path, Step};
 /// Receipts have no credit, so a backlog of them waits for the lane instead.
 const QUEUED_BYTES_MAX: usize = 256 << 10;
 const QUEUE_POLL: Duration = Duration::from_millis(20);
+/// What a receipt takes on the wire.
+const RECEIPT_BYTES: f64 = 32.0;
+/// A field cell is sent the receipts of other cells' clients up to this share of its link, and this many at once. A hot
+/// key with tokens would otherwise cost every holder's link bytes for each increment.
+const LINK_SHARE: f64 = 0.05;
+const ALLOWANCE_MAX: f64 = 4096.0;
+/// The rate that is assumed for a link that has carried too little to tell.
+const BYTES_PER_SECOND_MIN: u64 = 32 << 10;
 
 /// Holds a sender's batches back until their receipts have left.
 pub(crate) struct Escort {
-    /// A field cell needs only the receipts of its own clients, unless it may have to refill this cell.
+    /// The peer, if it is a holder. It needs its own clients' receipts, and the others only in case a home is lost.
     holder: Option<Taker>,
+    /// How many of the others it may still be sent, as of when.
+    allowance: (f64, Duration),
+    /// The holder, while it is out of that allowance.
     only_of: Option<Taker>,
     page_receipts: usize,
     /// The peer has been sent the receipts of all this.
@@ -33,7 +44,16 @@ impl Escort {
     pub fn new(peer: &CellId, config: &Config) -> Self {
         let (only_of, told, goal, unread, held) = Default::default();
         let holder = config.is_to_holder.then(|| Taker::of(peer));
-        Self { holder, only_of, page_receipts: config.receipts_per_read, told, goal, unread, held }
+        Self {
+            holder,
+            allowance: (ALLOWANCE_MAX, Duration::ZERO),
+            only_of,
+            page_receipts: config.receipts_per_read,
+            told,
+            goal,
+            unread,
+            held,
+        }
     }
 
     /// While it is, the sender must not be polled.
@@ -47,6 +67,7 @@ impl Escort {
         mut step: Step,
         replica: &Replica,
         peer: &Mutex<Peer>,
+        path: Path,
         uptime: Duration,
     ) -> Result<Step, Error> {
         let is_bulk = |message: &(Lane, Bytes)| message.0 == Lane::Bulk;
@@ -58,7 +79,10 @@ impl Escort {
         self.goal = Vec::from_iter(peer.wanted.iter().flat_map(|span| known.pieces(span))).into();
         self.told.join(&peer.confirmed);
         drop(peer);
-        self.only_of = self.holder.filter(|_| !replica.is_only_home());
+        let (left, since) = self.allowance;
+        let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES;
+        self.allowance = ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(ALLOWANCE_MAX), uptime);
+        self.only_of = self.spared_holder(replica);
         self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
         self.held = step.messages.extract_if(.., |message| is_bulk(message)).collect();
         self.send_page(&mut step, replica)?;
@@ -90,14 +114,24 @@ impl Escort {
             self.unread.extend(rest.map(|receipt| (receipt.dot, last)));
             receipts.extend(page.into_iter().filter(|receipt| self.is_due(receipt)));
         }
+        self.allowance.0 -= receipts.iter().filter(|receipt| Some(receipt.taker()) != self.holder).count() as f64;
         if !receipts.is_empty() {
             step.send(Lane::Bulk, &Message::Receipts(receipts));
+        }
+        if self.is_holding() && self.only_of != self.spared_holder(replica) {
+            self.only_of = self.spared_holder(replica);
+            self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
         }
         if !self.is_holding() {
             self.told.join(&std::mem::take(&mut self.goal));
             step.messages.append(&mut self.held);
         }
         Ok(())
+    }
+
+    /// The holders of an only home are all that could give its receipts back, so they are never spared.
+    fn spared_holder(&self, replica: &Replica) -> Option<Taker> {
+        self.holder.filter(|_| self.allowance.0 < 1.0 && !replica.is_only_home())
     }
 
     fn is_due(&self, receipt: &Receipt) -> bool {

@@ -83,6 +83,24 @@ async fn courier(cluster: &Cluster, cell: &str, arguments: &[&str]) -> Result<St
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_token_whose_write_went_by_courier_is_not_applied_again_on_a_new_disk() -> Result<()> {
+    let (cluster, drive) = (start(1, 1).await?, tempfile::tempdir()?);
+    let file = text(drive.path().join("home"));
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "MESH ONCE order-1 INCR stock").await?;
+    courier(&cluster, "field-1", &["pack", &file]).await?;
+    courier(&cluster, "core-1", &["unpack", &file]).await?;
+    cluster.kill("field-1").await?;
+    cluster.wipe("field-1")?;
+    cluster.relay.heal();
+    cluster.serve("field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    let reply = cluster.connect("field-1").await?.show("MESH ONCE order-1 INCR stock").await?;
+    assert!(reply.starts_with("UNCERTAIN"), "{reply}");
+    cluster.wait_for_reply_everywhere("GET stock", "1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_again() -> Result<()> {
     let cluster = Cluster::start(plan(2, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
     let drive = tempfile::tempdir()?;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cellmesh_courier::{Error, Label, Limits, Reader, Writer, chunks, frames};
+use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames};
 use cellmesh_crdt::{Actor, Frame, Now, Position, RING, Spans};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, Config, Replica, Source, Verdict};
@@ -51,7 +51,7 @@ impl Cell {
         self.0.settle().unwrap();
         let label = Label::read(&mut file)?;
         let (mut reader, snapshot, mut merged) = (Reader::new(file, KEY, &label), self.0.snapshot(&RING)?, Vec::new());
-        while let Some(chunk) = reader.read()? {
+        while let Record::Chunk(chunk) = reader.read()? {
             self.0.add_closings(&chunk.closings(&chunk.span))?;
             for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
                 meanwhile();

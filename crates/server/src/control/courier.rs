@@ -5,8 +5,8 @@ use std::io::Seek;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_courier::{Label, Limits, Reader, Writer, chunks, frames};
-use cellmesh_crdt::{CellId, Frame, RING, Spans, Tier};
+use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks, frames};
+use cellmesh_crdt::{Border, CellId, Frame, RING, Spans, Tier};
 use cellmesh_map::{Cell, Map};
 use cellmesh_replica::{Lsn, Refusal, Snapshot, Source, Verdict};
 use itertools::Itertools;
@@ -77,6 +77,10 @@ impl Control {
         let kept = errand.map.held_by(&errand.me);
         errand.left_out = spans.iter().flat_map(|span| kept.gaps(span)).collect();
         let mut writer = Writer::new(file, &errand.courier_key, &errand.label)?;
+        let known = Vec::from_iter(spans.iter().flat_map(|span| errand.snapshot.knowledge().pieces(span))).into();
+        for receipts in self.storage.replica().receipts_in(&known) {
+            writer.write_receipts(receipts?)?;
+        }
         for chunk in chunks(self.storage.replica(), &errand.snapshot, &spans, Limits::default()) {
             let chunk = chunk?;
             writer.write(&chunk)?;
@@ -104,7 +108,16 @@ impl Control {
         // The link to the writer then knows not to send these changes back.
         let source = cellmesh_sync::source_of(&errand.label.writer);
         let mut reader = Reader::new(file, &errand.courier_key, &errand.label);
-        while let Some(chunk) = reader.read()? {
+        loop {
+            let chunk = match reader.read()? {
+                Record::End => return Ok(()),
+                Record::Chunk(chunk) => chunk,
+                Record::Receipts(mut receipts) => {
+                    receipts.retain(|receipt| granted.contains(&Border::before(receipt.position)));
+                    self.storage.replica().add_receipts(&receipts)?;
+                    continue;
+                }
+            };
             let spans: Spans = granted.intersection(&[chunk.span.clone()].into_iter().collect()).collect();
             for range in errand.map.ranges_over(&spans) {
                 for span in spans.intersection(&[range.span()].into_iter().collect()) {
@@ -124,7 +137,6 @@ impl Control {
             }
             channel.report(&Report::Progress { bytes: file.stream_position()? })?;
         }
-        Ok(())
     }
 
     /// Returns none if the cell does not keep the frame's range, or no longer does.
