@@ -33,6 +33,13 @@ impl StoreConfig {
         (self.memory_bytes / 5).clamp(MIB, 128 * MIB)
     }
 
+    /// The size of the first level of items while payloads fill the memtables, and while items do.
+    ///
+    /// Every few flushes rewrite that whole level, so it should be about as large as what they add to it.
+    pub(crate) fn first_level_bytes(&self) -> [u64; 2] {
+        [self.memtable_bytes().max(4 * MIB), (4 * self.memtable_bytes()).max(32 * MIB)].map(|bytes| bytes as u64)
+    }
+
     /// The options of the database and of its tables.
     pub(crate) fn options(&self) -> (Options, Vec<ColumnFamilyDescriptor>) {
         // Memtables take their room from the block cache, which has it all while little is written.
@@ -104,11 +111,9 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
     let memtable_bytes = if table == Table::Meta { config.memtable_bytes() / 4 } else { config.memtable_bytes() };
     options.set_write_buffer_size(memtable_bytes);
     options.set_arena_block_size(256 * KIB);
-    // Every few flushes rewrite the whole level below them, so it must not be much larger than they are. They are
-    // small when payloads fill the memtables.
-    let level_bytes = config.memtable_bytes().max(4 * MIB) as u64;
-    options.set_max_bytes_for_level_base(level_bytes);
-    options.set_target_file_size_base(level_bytes.min(64 * MIB as u64));
+    let [small_level_bytes, large_level_bytes] = config.first_level_bytes();
+    options.set_max_bytes_for_level_base(large_level_bytes);
+    options.set_target_file_size_base((large_level_bytes / 4).min(64 * MIB as u64));
     // Files that are mostly removals are compacted soon, so that their space comes back.
     options.add_compact_on_deletion_collector_factory(4096, 2048, 0.3);
     match table {
@@ -125,7 +130,7 @@ fn table_options(config: &StoreConfig, cache: &Cache, table: Table) -> Options {
             options.set_blob_gc_force_threshold(0.3);
             // The sorted files hold only keys here. Small ones make each compaction move few blobs.
             options.set_target_file_size_base(MIB as u64);
-            options.set_max_bytes_for_level_base(level_bytes / 4);
+            options.set_max_bytes_for_level_base(small_level_bytes / 4);
             options.set_compression_per_level(&[DBCompressionType::None]);
             // Nothing looks here for a row that is absent, so more files cost little.
             options.set_level_zero_file_num_compaction_trigger(8);

@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::{Batch, Change, RowVisitor, Rows, StorageError, Store, Table};
@@ -26,6 +26,10 @@ pub(crate) struct RocksStore {
     read_options: ReadOptions,
     waits: Arc<Waits>,
     collects_blobs: AtomicBool,
+    first_level_bytes: [u64; 2],
+    has_small_first_level: AtomicBool,
+    /// What went to each table since the last flush.
+    written_bytes: [AtomicUsize; Table::ALL.len()],
     /// The ranges that were emptied in bulk and not yet compacted.
     cleared: Mutex<Vec<(Table, Range<Vec<u8>>)>>,
 }
@@ -75,7 +79,7 @@ impl RocksStore {
     pub fn open(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
         let (options, tables) = config.options();
         let database = DB::open_cf_descriptors(&options, folder, tables);
-        Ok(Self::over(database.map_err(storage_error)?))
+        Ok(Self::over(database.map_err(storage_error)?, config))
     }
 
     /// Opens a damaged store, to read what still can be.
@@ -83,15 +87,18 @@ impl RocksStore {
         let (mut options, tables) = config.options();
         options.set_paranoid_checks(false);
         let database = DB::open_cf_descriptors_read_only(&options, folder, tables, false);
-        Ok(Self::over(database.map_err(|error| StorageError::Damaged(error.into_string()))?))
+        Ok(Self::over(database.map_err(|error| StorageError::Damaged(error.into_string()))?, config))
     }
 
-    fn over(database: DB) -> Self {
+    fn over(database: DB, config: &StoreConfig) -> Self {
         Self {
             database: Arc::new(database),
             read_options: ReadOptions::default(),
             waits: Arc::new(Waits::new()),
             collects_blobs: AtomicBool::new(false),
+            first_level_bytes: config.first_level_bytes(),
+            has_small_first_level: AtomicBool::new(false),
+            written_bytes: Default::default(),
             cleared: Mutex::default(),
         }
     }
@@ -145,6 +152,19 @@ impl RocksStore {
         self.database.set_options_cf(family(&self.database, Table::Payloads), &option).map_err(storage_error)
     }
 
+    fn steer_first_level(&self) -> Result<(), StorageError> {
+        let [items, payloads] =
+            [Table::Items, Table::Payloads].map(|table| self.written_bytes[table as usize].swap(0, Ordering::Relaxed));
+        let is_small = payloads > 4 * items;
+        if items == 0 || self.has_small_first_level.swap(is_small, Ordering::Relaxed) == is_small {
+            return Ok(());
+        }
+        let bytes = self.first_level_bytes[usize::from(!is_small)].to_string();
+        self.database
+            .set_options_cf(family(&self.database, Table::Items), &[("max_bytes_for_level_base", &bytes)])
+            .map_err(storage_error)
+    }
+
     fn property(&self, table: Table, name: impl rocksdb::CStrLike) -> u64 {
         self.database.property_int_value_cf(family(&self.database, table), name).ok().flatten().unwrap_or(0)
     }
@@ -174,8 +194,12 @@ impl Store for RocksStore {
         let mut changes: Vec<_> = batch.changes().map(|change| (prefix(&change), change)).collect();
         changes.sort_unstable_by_key(|(prefix, change)| (*prefix, change.key));
 
-        let bytes = changes.iter().map(|(_, change)| change.key.len() + change.value.map_or(0, <[u8]>::len) + 12);
-        let mut rows = WriteBatch::with_capacity_bytes(bytes.sum());
+        let mut bytes = [0; Table::ALL.len()];
+        for (_, Change { table, key, value }) in &changes {
+            bytes[*table as usize] += key.len() + value.map_or(0, <[u8]>::len) + 12;
+        }
+        self.written_bytes.iter().zip(bytes).for_each(|(total, bytes)| _ = total.fetch_add(bytes, Ordering::Relaxed));
+        let mut rows = WriteBatch::with_capacity_bytes(bytes.iter().sum());
         for (table, keys) in &batch.cleared {
             self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..])?;
         }
@@ -194,6 +218,7 @@ impl Store for RocksStore {
     fn flush(&self) -> Result<(), StorageError> {
         let families = Table::ALL.map(|table| family(&self.database, table));
         self.database.flush_cfs_opt(&families, &FlushOptions::default()).map_err(storage_error)?;
+        self.steer_first_level()?;
         self.steer_blob_collection()
     }
 

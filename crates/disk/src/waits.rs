@@ -5,18 +5,16 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// A read that takes less holds its thread no longer than a large command does.
-const SLOW_READ: Duration = Duration::from_micros(100);
+const SLOW_READ_US: u64 = 100;
 const LOOK_GAP_US: u64 = 10_000;
-/// Each wait makes the store count as bound by the disk for this many times as long, up to the limit.
-const BOUND_PER_WAIT: u64 = 40;
 const BOUND_US_MAX: u64 = 2_000_000;
 
 pub(crate) struct Waits {
     started: Instant,
-    /// How long the slow reads since the last look took.
+    /// For how long the reads since the last look make the store count as bound by the disk.
     slow_us: AtomicU64,
     next_look_us: AtomicU64,
     read_bytes: AtomicU64,
@@ -37,11 +35,15 @@ impl Waits {
 
     pub fn time<R>(&self, read: impl FnOnce() -> R) -> R {
         let (started, result) = (Instant::now(), read());
-        let took = started.elapsed();
-        if took >= SLOW_READ {
-            self.slow_us.fetch_add(took.as_micros() as u64, Relaxed);
-        }
+        self.count(started.elapsed().as_micros() as u64);
         result
+    }
+
+    /// The harm grows with the square: a longer wait holds up more requests, and each for longer.
+    fn count(&self, took_us: u64) {
+        if took_us >= SLOW_READ_US {
+            self.slow_us.fetch_add(took_us.min(BOUND_US_MAX).pow(2) / SLOW_READ_US, Relaxed);
+        }
     }
 
     pub fn is_disk_bound(&self) -> bool {
@@ -54,7 +56,7 @@ impl Waits {
             let (slow_us, bytes) = (self.slow_us.swap(0, Relaxed), read_bytes());
             // A read is also slow when its thread loses the processor, and more threads would only make that worse.
             if self.read_bytes.fetch_max(bytes, Relaxed) < bytes && slow_us > 0 {
-                let until_us = self.bound_until_us.load(Relaxed).max(now_us) + slow_us * BOUND_PER_WAIT;
+                let until_us = self.bound_until_us.load(Relaxed).max(now_us) + slow_us;
                 self.bound_until_us.store(until_us.min(now_us + BOUND_US_MAX), Relaxed);
             }
         }
@@ -69,12 +71,12 @@ mod tests {
     #[test]
     fn only_slow_reads_from_the_disk_count_and_only_for_a_while() {
         let waits = Waits::new();
-        let look = |ms: u64, slow_us, read_bytes| {
-            waits.slow_us.store(slow_us, Relaxed);
+        let look = |ms: u64, took_us, read_bytes| {
+            waits.count(took_us);
             waits.is_bound_at(ms * 1000, || read_bytes)
         };
-        assert_eq!([look(0, 5000, 0), look(10, 0, 4096), look(20, 5000, 8192)], [false, false, true]);
-        assert_eq!([look(200, 0, 8192), look(230, 0, 8192)], [true, false]);
+        assert_eq!([look(0, 5000, 0), look(10, 99, 4096), look(20, 5000, 8192)], [false, false, true]);
+        assert_eq!([look(260, 0, 8192), look(280, 0, 8192)], [true, false]);
         assert_eq!([look(300, 9_000_000, 9000), look(2400, 0, 9000)], [true, false]);
     }
 }
