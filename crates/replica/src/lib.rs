@@ -51,7 +51,7 @@ pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
-pub use loading::{Loading, Readers};
+pub use loading::{Loading, Readers, Wanted};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};
 pub use receipts::{Receipt, Taker, Token};

@@ -6,9 +6,7 @@ use std::task::Waker;
 
 use cellmesh_crdt::{Blob, Position};
 
-use crate::store::row::Head;
-use crate::store::{Rows, Table, row_key};
-use crate::{Replica, StorageError};
+use crate::{Replica, Rows};
 
 /// The threads that wait for the store's disk. A disk does many reads at once in the time of one.
 pub trait Readers: Send + Sync {
@@ -23,6 +21,15 @@ pub trait Readers: Send + Sync {
 
     /// Calls `read` with each index below `count`, many at once, and returns when all are done.
     fn for_each(&self, count: usize, read: &(dyn Fn(usize) + Sync));
+}
+
+/// A key that a command will open.
+#[derive(Debug)]
+pub struct Wanted {
+    /// Its name.
+    pub key: Blob,
+    /// The units that the command is likely to look at, which a large key does not bring along.
+    pub units: Vec<Blob>,
 }
 
 /// Keys on their way into the cache. They may be evicted again before they are used, which only costs time.
@@ -46,40 +53,22 @@ impl Replica {
     }
 
     /// Starts to read those of the keys that a command would wait for the disk for, if there are any.
-    ///
-    /// Of a large key it reads only the head, since only the command knows which units it needs.
-    pub fn load(self: &Arc<Self>, keys: Vec<Blob>, waker: &Waker) -> Option<Arc<Loading>> {
-        let placed = keys.into_iter().map(|key| (Position::of(&key), key));
-        let cold: Vec<_> = placed.filter(|(position, key)| !self.is_in_memory(*position, key)).collect();
+    pub fn load(self: &Arc<Self>, wanted: Vec<Wanted>, waker: &Waker) -> Option<Arc<Loading>> {
+        let placed = wanted.into_iter().map(|wanted| (Position::of(&wanted.key), wanted));
+        let cold: Vec<_> = placed
+            .filter(|(position, Wanted { key, units })| !self.cache.is_in_memory(*position, key, units.iter()))
+            .collect();
         let loading =
             (!cold.is_empty()).then(|| Arc::new(Loading { left: cold.len().into(), waker: waker.clone() }))?;
-        for (position, key) in cold {
+        for (position, Wanted { key, units }) in cold {
             let (replica, loading) = (self.clone(), loading.clone());
             self.cache.backing.readers.spawn(Box::new(move || {
-                replica.cache.preload(position, &key);
+                replica.cache.preload(position, &key, units.iter());
                 if loading.left.fetch_sub(1, Ordering::AcqRel) == 1 {
                     loading.waker.wake_by_ref();
                 }
             }));
         }
         Some(loading)
-    }
-
-    /// Whether opening the key needs no disk.
-    pub(crate) fn is_in_memory(&self, position: Position, key: &[u8]) -> bool {
-        let (cache, mut shard) = (&self.cache, self.cache.lock(position));
-        if shard.has(position, key) {
-            return true;
-        }
-        let (rows, row) = (cache.backing.readers.in_memory(), row_key::head(position, key));
-        let mut read = |stored| -> Result<(), StorageError> {
-            match rows.get(Table::Items, &row)?.map(|value| cache.backing.codec.decode_head(&value)).transpose()? {
-                Some(Head::Whole(decoded)) => decoded.complete(rows, &row).map(drop),
-                Some(Head::Split { .. }) => Ok(()),
-                // Finding that out is most of what a new key costs, so it is kept.
-                None => shard.open(cache, position, key, Some(stored)).map(|(entry, ledger)| ledger.account(entry)),
-            }
-        };
-        read(cache.stored_epoch()).is_ok()
     }
 }

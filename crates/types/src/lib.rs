@@ -18,6 +18,7 @@ mod index;
 mod inspect;
 mod json;
 mod kind;
+mod likely_units;
 mod memory_key;
 mod number;
 mod payload;

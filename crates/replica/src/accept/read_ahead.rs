@@ -40,10 +40,12 @@ impl Merge<'_> {
     /// One read after the other would hold a link to a few thousand keys a second.
     fn load_together<'a>(&self, deltas: impl Iterator<Item = &'a KeyDelta>) {
         let cache = &self.replica.cache;
-        let cold: Vec<_> = deltas.filter(|delta| !self.replica.is_in_memory(delta.position, &delta.key)).collect();
+        let names = |delta: &'a KeyDelta| delta.units.iter().map(|unit| &unit.name);
+        let cold: Vec<_> =
+            deltas.filter(|delta| !cache.is_in_memory(delta.position, &delta.key, names(delta))).collect();
         let shares: Vec<_> = cold.chunks(KEYS_PER_READER).collect();
         cache.backing.readers.for_each(shares.len(), &|index| {
-            shares[index].iter().for_each(|delta| cache.preload(delta.position, &delta.key));
+            shares[index].iter().for_each(|delta| cache.preload(delta.position, &delta.key, names(delta)));
         });
     }
 

@@ -127,6 +127,12 @@ impl Entry {
         matches!(self.body, Body::Split(_))
     }
 
+    /// Whether [`Entry::unit`] would ask the store.
+    pub fn needs_store(&self, backing: &Backing, name: &[u8]) -> bool {
+        let owner = Owner { backing, position: self.position, key: &self.key };
+        matches!(&self.body, Body::Split(overlay) if overlay.needs_store(&owner, name))
+    }
+
     /// The unit with this name, unless it has no parts.
     pub fn unit(&mut self, backing: &Backing, name: &[u8]) -> Result<Option<&Unit>, StorageError> {
         match &mut self.body {

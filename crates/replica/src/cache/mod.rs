@@ -11,6 +11,7 @@ mod overlay;
 mod owner;
 mod packed;
 mod page;
+mod preload;
 mod rest;
 pub(crate) mod shard;
 mod slots;
@@ -138,20 +139,6 @@ impl Cache {
         LockedShard {
             cache: EvictOnDrop(self),
             shard: spin_for(shard, COMMAND_LOCK_TRIES).unwrap_or_else(|| shard.lock()),
-        }
-    }
-
-    /// Reads a key into the cache with no lock held meanwhile. A failure is left for whoever opens the key to find.
-    pub fn preload(&self, position: Position, key: &[u8]) {
-        let stored = self.stored_epoch();
-        let mut entry = Box::new(Entry::absent(position, key));
-        if entry.load(&self.backing).is_err() {
-            return;
-        }
-        let mut shard = self.lock(position);
-        // A key that has changed meanwhile is still here, or else a later epoch has been stored.
-        if self.stored_epoch() == stored && !shard.has(position, key) && !shard.ledger.layout.hides(position, stored) {
-            shard.put_back(entry);
         }
     }
 

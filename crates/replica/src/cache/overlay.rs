@@ -80,6 +80,11 @@ impl Overlay {
         Ok(self.last_found.insert(found).live())
     }
 
+    /// Whether looking at this unit would ask the store.
+    pub fn needs_store(&self, owner: &Owner, name: &[u8]) -> bool {
+        self.slots.get(name).is_none() && self.rest.needs_store(owner, name)
+    }
+
     pub fn cached_unit(&mut self, name: &[u8]) -> Option<&mut Unit> {
         self.slots.get_mut(name).map(|slot| &mut slot.unit)
     }

@@ -137,8 +137,10 @@ impl Shard {
         Some((self.entries.find(hash(position), |entry| entry.position == position)?.key.clone(), uses))
     }
 
-    pub fn has(&self, position: Position, key: &[u8]) -> bool {
-        self.entries.find(hash(position), |entry| entry.position == position && *entry.key == *key).is_some()
+    pub fn find(&self, position: Position, key: &[u8]) -> Option<&Entry> {
+        self.entries
+            .find(hash(position), |entry| entry.position == position && *entry.key == *key)
+            .map(|entry| &**entry)
     }
 
     /// A key, ready to be changed, and the ledger to account for it in.

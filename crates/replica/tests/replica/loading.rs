@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use cellmesh_crdt::{Position, RING};
-use cellmesh_replica::{Access, Replica};
+use cellmesh_replica::{Access, Replica, Wanted};
 
 use crate::support::{Cell, NOW, frame_of};
 
@@ -15,7 +15,10 @@ fn after_loading(meanwhile: impl FnOnce(&Replica) + Send + 'static) -> Option<Ve
     cell.trim_log().expect("the log is trimmed");
     cell.crash(0, 2);
     let replica = Arc::new(cell.replica);
-    let (loading, own) = (replica.load(vec!["k".into()], Waker::noop()).expect("the key is cold"), replica.clone());
+    let (loading, own) = (
+        replica.load(vec![Wanted { key: "k".into(), units: Vec::new() }], Waker::noop()).expect("the key is cold"),
+        replica.clone(),
+    );
     cell.disk.after_next_read(move || meanwhile(&own));
     assert_eq!((loading.is_done(), cell.disk.hold_reads(), loading.is_done()), (false, 1, true));
     let read = replica.execute(&[b"k"], Access::Read, NOW, |keys, _| {

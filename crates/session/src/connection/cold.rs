@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::Position;
 use cellmesh_replica::Loading;
 use cellmesh_resp::RequestParser;
 use cellmesh_types::Command;
 
 use super::Session;
+use crate::work::wanted;
 
 /// How many commands of a pipeline have their keys read at once.
 const COMMANDS_MAX: usize = 128;
@@ -37,8 +38,9 @@ impl Cold {
             let Ok(Some(request)) = parser.parse(&input[self.seen_bytes..]) else { break };
             self.seen_bytes += request.length;
             let command = request.args.first().and_then(|name| Command::find(name));
-            let named = command.and_then(|command| session.admit(command, &request.args).ok()).unwrap_or_default();
-            keys.extend(named.into_iter().filter(|key| session.table.is_local(Position::of(key))).map(Blob::new));
+            let admitted = command.filter(|command| session.admit(command, &request.args).is_ok());
+            let named = admitted.into_iter().flat_map(|command| wanted(command, &request.args));
+            keys.extend(named.filter(|wanted| session.table.is_local(Position::of(&wanted.key))));
         }
         session.service.executor.replica.load(keys, waker)
     }

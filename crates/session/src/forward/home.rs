@@ -192,7 +192,7 @@ impl Home {
     fn awaits_disk(&mut self, waker: &Waker) -> bool {
         if self.loading.1 == 0 {
             let next = self.asks.iter().take(self.service.config.answers_per_message_max);
-            let keys = |ask: &Ask| if let Ask::Run { work, .. } = ask { work.keys() } else { Vec::new() };
+            let keys = |ask: &Ask| if let Ask::Run { work, .. } = ask { work.wanted() } else { Vec::new() };
             self.loading =
                 (self.service.executor.replica.load(next.clone().flat_map(keys).collect(), waker), next.len());
         }

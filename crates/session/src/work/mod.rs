@@ -6,7 +6,8 @@ mod tokens;
 
 use cellmesh_crdt::{Blob, Knowledge, Position};
 use cellmesh_map::Stretch;
-use cellmesh_resp::{RequestLimits, RequestParser, write_request};
+use cellmesh_replica::Wanted;
+use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
@@ -75,17 +76,29 @@ impl Work {
 
     /// The keys that it names.
     pub fn keys(&self) -> Vec<Blob> {
-        let of_request = |request: &Blob| {
-            let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
-            Some(Vec::from_iter(Command::find(args.first()?)?.keys(&args).into_iter().map(Blob::from)))
-        };
-        let of_step = |step: &Step| if let Step::Command(request) = step { of_request(request) } else { None };
         match self {
-            Self::Command(request) | Self::Read(request, _) => of_request(request).unwrap_or_default(),
-            Self::Script(script) => script.steps.iter().filter_map(of_step).flatten().collect(),
             Self::Copy(key, _) | Self::Conflicts(key, _) => vec![key.clone()],
-            _ => Vec::new(),
+            _ => self.commands().flat_map(|(command, args)| command.keys(&args)).map(Blob::from).collect(),
         }
+    }
+
+    /// What its data commands will need from the store.
+    pub fn wanted(&self) -> Vec<Wanted> {
+        self.commands().flat_map(|(command, args)| wanted(command, &args)).collect()
+    }
+
+    fn commands(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
+        let (request, steps) = match self {
+            Self::Command(request) | Self::Read(request, _) => (Some(request), &[][..]),
+            Self::Script(script) => (None, &script.steps[..]),
+            _ => (None, &[][..]),
+        };
+        let of_steps =
+            steps.iter().filter_map(|step| if let Step::Command(request) = step { Some(request) } else { None });
+        request.into_iter().chain(of_steps).filter_map(|request| {
+            let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
+            Some((Command::find(args.first()?)?, args))
+        })
     }
 
     /// What it reads that a backlog may hold something newer for.
@@ -114,4 +127,10 @@ impl Step {
         let (Self::Command(bytes) | Self::Answered(bytes)) = self;
         bytes.len()
     }
+}
+
+/// What a data command will need from the store.
+pub(crate) fn wanted(command: &Command, args: &[&[u8]]) -> Vec<Wanted> {
+    let mut units = command.likely_units(args);
+    command.keys(args).into_iter().map(|key| Wanted { key: key.into(), units: std::mem::take(&mut units) }).collect()
 }

@@ -39,3 +39,20 @@ fn a_home_reads_the_keys_of_forwarded_requests_together() {
     assert_eq!(homes.iter().map(|home| world.cells[home].disk.hold_reads()).sum::<usize>(), 2);
     assert_eq!(world.receive(client, 2), "2; 2");
 }
+
+#[test]
+fn a_member_of_a_large_key_is_read_first_too() {
+    let mut world = World::new();
+    let fields: Vec<_> = (0..100).map(|index| format!("f{index} {index}")).collect();
+    world.run_at(FIELD, &format!("HSET {{own}}h {}", fields.join(" ")));
+    world.cells[FIELD].replica.trim_log().unwrap();
+    world.restart(FIELD);
+    assert_eq!(world.run_at(FIELD, "HGET {own}h f1"), "1");
+    let (disk, waiting) = (world.cells[FIELD].disk.clone(), world.connect(FIELD));
+    disk.hold_reads();
+
+    world.send(waiting, "HGET {own}h f2");
+    world.pass(STEP * 10);
+    assert_eq!((world.run_at(FIELD, "HGET {own}h f1"), world.take(waiting)), ("1".into(), String::new()));
+    assert_eq!((disk.hold_reads(), world.receive(waiting, 1)), (1, "2".into()));
+}
