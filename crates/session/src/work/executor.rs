@@ -1,16 +1,15 @@
 //! Runs work on this cell's replica, for whoever is entitled to it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::ops::Deref;
 use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, hash_tag};
 use cellmesh_map::Status;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Access, Executed, Lsn, Refusal, Replica};
+use cellmesh_replica::{Access, Executed, Lsn, Refusal};
 use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
-use cellmesh_sync::ReadAhead;
 use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
 use itertools::Itertools;
 use serde::Serialize;
@@ -18,25 +17,27 @@ use serde_json::json;
 use smallvec::{SmallVec, smallvec};
 
 use super::{Script, Step, Tokens, Work};
+use crate::Setup;
 use crate::access::User;
 use crate::commands::Builtin;
 use crate::forward::{Failure, Job, Outcome, Table};
-use crate::{Config, Host, Setup, Users};
 
 /// The parts of a cell that work needs.
 pub(crate) struct Executor {
-    pub cell: CellId,
-    pub tier: Tier,
-    pub config: Config,
-    pub replica: Arc<Replica>,
-    pub ahead: Arc<ReadAhead>,
-    pub users: Users,
-    pub host: Arc<dyn Host>,
+    setup: Setup,
     pub tokens: Tokens,
     pub view: ArcSwap<View>,
     pub table: ArcSwap<Table>,
     /// The id of the newest session.
     pub last_session: AtomicU64,
+}
+
+impl Deref for Executor {
+    type Target = Setup;
+
+    fn deref(&self) -> &Setup {
+        &self.setup
+    }
 }
 
 /// The cell that asks for work.
@@ -107,22 +108,10 @@ struct Call<'a> {
 }
 
 impl Executor {
-    pub fn new(Setup { cell, tier, config, replica, ahead, users, host }: Setup) -> Result<Self, Refusal> {
-        let (view, table) = (ArcSwap::from_pointee(View::empty(cell.clone())), ArcSwap::from_pointee(Table::empty()));
-        let tokens = Tokens::open(replica.clone(), config.token_life)?;
-        Ok(Self {
-            cell,
-            tier,
-            config,
-            replica,
-            ahead,
-            users,
-            host,
-            tokens,
-            view,
-            table,
-            last_session: AtomicU64::new(0),
-        })
+    pub fn new(setup: Setup) -> Result<Self, Refusal> {
+        let view = ArcSwap::from_pointee(View::empty(setup.cell.clone()));
+        let tokens = Tokens::open(setup.replica.clone(), setup.config.token_life)?;
+        Ok(Self { setup, tokens, view, table: ArcSwap::from_pointee(Table::empty()), last_session: AtomicU64::new(0) })
     }
 
     pub fn is_field(&self) -> bool {
