@@ -77,8 +77,8 @@ def main() -> int:
             cell = stack.enter_context(subprocess.Popen(serve, stdout=subprocess.DEVNULL))
             stack.callback(cell.kill)
 
-        drill += ["--link-mbit", str(shape.rate / 1e6), "--cut", f"touch {folder}/cut"]
-        drill += ["--restore", f"sleep {DARK_SECONDS_MIN}; rm {folder}/cut"]
+        drill += ["--link-mbit", str(shape.rate / 1e6), "--round-trip", f"{shape.round_trip * 1000:.0f}ms"]
+        drill += ["--cut", f"touch {folder}/cut", "--restore", f"sleep {DARK_SECONDS_MIN}; rm {folder}/cut"]
         return subprocess.call(["ip", "netns", "exec", core, *drill, *drill_options])
 
 

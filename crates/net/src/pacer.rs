@@ -20,21 +20,23 @@ pub(crate) const ACK_BYTES: u64 = 8 * 1024;
 const WINDOW_BYTES_MIN: u64 = 32 * 1024;
 const WINDOW_BYTES_MAX: u64 = 64 * 1024 * 1024;
 /// One round trip of data fills the link; the rest lets the rate grow.
-const WINDOW_ROUND_TRIPS: f64 = 1.25;
-/// The same while this direction shows no queue, so that a new link is soon full.
-const WINDOW_ROUND_TRIPS_UNQUEUED: f64 = 2.5;
+const WINDOW_ROUND_TRIPS: f64 = 1.2;
+/// The same until this direction shows a lasting queue, so that a new link is soon full.
+const WINDOW_ROUND_TRIPS_PROBING: f64 = 2.5;
 /// A wait of this share of the round trip counts as a queue.
-const QUEUE_SHARE_MIN: f64 = 0.125;
+const QUEUE_SHARE_MIN: f64 = 0.0625;
+/// A busy link that shows none for this many round trips has become faster.
+const UNQUEUED_ROUND_TRIPS_MAX: u32 = 4;
 /// A queue on the way back is forgotten by this share in each round trip.
 const RETURN_QUEUE_DECAY: f64 = 0.25;
 /// While TCP repairs a loss the receiver reads nothing, and then a lot at once. The window has room for this many such
-/// bursts, so it is wide on a lossy link and narrow on a clean one.
+/// bursts of a round trip or more, so it is wide on a lossy link and narrow on a clean one.
 const WINDOW_BURSTS: u64 = 2;
 const WINDOW_BURSTS_ROUND_TRIPS_MAX: f64 = 3.0;
 /// Covers the time that a busy receiver takes to be scheduled.
 const WINDOW_SLACK: Duration = Duration::from_millis(30);
 /// A bulk piece holds the link for about this long, so that an urgent one never waits much longer.
-const PIECE_TIME: Duration = Duration::from_millis(50);
+const PIECE_TIME: Duration = Duration::from_millis(20);
 const PIECE_BYTES_MIN: usize = 2048;
 const PEAK_MEMORY: Duration = Duration::from_secs(10);
 /// Under load every sample of the round trip includes the queue that the window causes, so an estimate that followed
@@ -68,8 +70,10 @@ pub(crate) struct Pacer {
     started_at: Instant,
     /// The least seconds that bytes took to the peer since then, off by the difference between the two clocks.
     outward_seconds_min: f64,
-    /// What the last flight took beyond that.
-    outward_queue: Duration,
+    /// When a flight last met no queue on its way out.
+    unqueued_at: Instant,
+    /// When the link last showed a lasting queue or had too little to do, unless it is being probed for more.
+    settled_at: Option<Instant>,
     /// What acknowledgements have lately waited on their way back, and when that was last measured.
     return_queue: (Duration, Instant),
     flights: VecDeque<Flight>,
@@ -89,7 +93,8 @@ impl Pacer {
             round_trip,
             started_at: now,
             outward_seconds_min: f64::INFINITY,
-            outward_queue: Duration::ZERO,
+            unqueued_at: now,
+            settled_at: None,
             return_queue: (Duration::ZERO, now),
             flights: VecDeque::new(),
             drain_bytes: None,
@@ -123,15 +128,20 @@ impl Pacer {
         let landed = self.flights.partition_point(|flight| flight.end_bytes <= self.acked_bytes);
         let Some(flight) = self.flights.drain(..landed).next_back() else { return };
         let took = now.duration_since(flight.sent_at).saturating_sub(ack.delay).max(Duration::from_micros(1));
-        self.sample_rate(now, &flight, took);
+        // Only a link that has enough to do can show that it has become slower or faster.
+        let busy = self.acked_bytes - flight.acked_bytes_then >= self.window_bytes() / 2;
+        self.sample_rate(now, &flight, took, busy);
         self.sample_round_trip(now, &flight, took);
-        self.sample_queues(now, ack.received_at.as_secs_f64() - (flight.sent_at - self.started_at).as_secs_f64(), took);
+        self.sample_queues(
+            now,
+            ack.received_at.as_secs_f64() - (flight.sent_at - self.started_at).as_secs_f64(),
+            took,
+            busy,
+        );
     }
 
-    fn sample_rate(&mut self, now: Instant, flight: &Flight, took: Duration) {
+    fn sample_rate(&mut self, now: Instant, flight: &Flight, took: Duration, busy: bool) {
         let delivered_bytes = self.acked_bytes - flight.acked_bytes_then;
-        // Only a link that has enough to do can show that it has become slower.
-        let busy = delivered_bytes >= self.window_bytes() / 2;
         if busy && now.duration_since(self.period_start) >= PEAK_MEMORY {
             (self.peaks, self.period_start) = ([self.peaks[1], Peaks::default()], now);
         }
@@ -156,14 +166,23 @@ impl Pacer {
         }
     }
 
-    fn sample_queues(&mut self, now: Instant, outward_seconds: f64, took: Duration) {
+    fn sample_queues(&mut self, now: Instant, outward_seconds: f64, took: Duration, busy: bool) {
         self.outward_seconds_min = self.outward_seconds_min.min(outward_seconds);
         let queues = took.saturating_sub(self.round_trip);
-        self.outward_queue =
+        let outward_queue =
             Duration::from_secs_f64((outward_seconds - self.outward_seconds_min).min(queues.as_secs_f64()));
+        if outward_queue <= self.round_trip.mul_f64(QUEUE_SHARE_MIN).max(WINDOW_SLACK / 2) {
+            self.unqueued_at = now;
+        }
+        // A growing window makes queues too, but they are gone within a round trip.
+        self.settled_at = match self.settled_at {
+            _ if now - self.unqueued_at > self.round_trip && busy => Some(now),
+            Some(_) if !busy => Some(now),
+            at => at.filter(|at| now - *at < took * UNQUEUED_ROUND_TRIPS_MAX),
+        };
         let (earlier, measured_at) = self.return_queue;
         let kept = (1.0 - RETURN_QUEUE_DECAY).powf((now - measured_at).div_duration_f64(took));
-        self.return_queue = (queues.saturating_sub(self.outward_queue).max(earlier.mul_f64(kept)), now);
+        self.return_queue = (queues.saturating_sub(outward_queue).max(earlier.mul_f64(kept)), now);
     }
 
     /// The size of the next bulk piece, after `batched_bytes` more were sent. Zero while none may go.
@@ -186,10 +205,10 @@ impl Pacer {
 
     fn window_bytes(&self) -> u64 {
         let round_trip = self.round_trip + self.return_queue.0;
-        let is_queued = self.outward_queue > self.round_trip.mul_f64(QUEUE_SHARE_MIN);
-        let round_trips = if is_queued { WINDOW_ROUND_TRIPS } else { WINDOW_ROUND_TRIPS_UNQUEUED };
+        let round_trips = if self.settled_at.is_some() { WINDOW_ROUND_TRIPS } else { WINDOW_ROUND_TRIPS_PROBING };
         let steady = self.bytes_in(round_trip.mul_f64(round_trips) + WINDOW_SLACK);
-        let bursts = WINDOW_BURSTS * self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
+        let burst_bytes = self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
+        let bursts = if burst_bytes >= self.bytes_in(self.round_trip) { WINDOW_BURSTS * burst_bytes } else { 0 };
         let bursts_max = self.bytes_in(self.round_trip.mul_f64(WINDOW_BURSTS_ROUND_TRIPS_MAX));
         (steady + bursts.min(bursts_max)).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
@@ -250,5 +269,11 @@ mod tests {
     fn a_queue_on_the_way_back_does_not_throttle_this_direction() {
         let (used, _) = fill_link(ROUND_TRIP, ROUND_TRIP, 50);
         assert!(used > 0.85, "{used}");
+    }
+
+    #[test]
+    fn a_new_link_is_full_after_a_few_round_trips() {
+        let (used, _) = fill_link(ROUND_TRIP, Duration::ZERO, 10);
+        assert!(used > 0.75, "{used}");
     }
 }

@@ -63,7 +63,7 @@ impl Socket {
 
     /// Whether TCP runs all the way to the peer. A relay or satellite proxy acknowledges much sooner than the peer can.
     pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {
-        Ok(TcpInfo::of(&self.stream)?.smoothed_round_trip * 2 >= round_trip)
+        Ok(TcpInfo::of(&self.stream)?.least_round_trip * 2 >= round_trip)
     }
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.

@@ -16,7 +16,6 @@ mod option {
 
 pub(crate) struct TcpInfo {
     pub(crate) segment_bytes: u32,
-    pub(crate) smoothed_round_trip: Duration,
     pub(crate) least_round_trip: Duration,
     /// The segments that have reached the peer, in order or not. It wraps around.
     pub(crate) delivered_segments: u32,
@@ -27,7 +26,6 @@ impl TcpInfo {
         let words = nix::sys::socket::getsockopt(stream, option::TcpInfo)?;
         Ok(Self {
             segment_bytes: words[4],
-            smoothed_round_trip: Duration::from_micros(words[17].into()),
             least_round_trip: Duration::from_micros(words[37].into()),
             delivered_segments: words[48],
         })

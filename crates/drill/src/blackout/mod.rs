@@ -33,6 +33,7 @@ use crate::mix::Mix;
 use crate::oracle::Oracle;
 
 const TICK: Duration = Duration::from_millis(100);
+const QUIET_TIME: Duration = Duration::from_millis(500);
 
 /// Runs the drill on a fresh cluster of `program`. A wrong answer is in the report; an error means that it could not go on.
 pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
@@ -155,6 +156,9 @@ impl Drill {
         let mut seeding = self.start_seeding().finish().await?;
         seeding[0].wrong.absorb(self.check_everything(self.options.patience).await?.wrong);
         self.oracle.note_settled();
+        // Reads count as calm only once the cells have heard that this first backlog is over.
+        self.cluster.wait_until_caught_up().await?;
+        sleep(QUIET_TIME + 2 * self.options.round_trip).await;
         Ok(seeding)
     }
 

@@ -72,7 +72,7 @@ impl fmt::Display for ReadingAhead {
         let Self { fetched_reads, reads_checked, reads_behind, last_behind_seconds, .. } = self;
         let cost = ByteSize(self.fetch_bytes).display().si();
         write!(formatter, "{fetched_reads} fetches for {cost}; {reads_behind} of {reads_checked} reads were behind, ")?;
-        write!(formatter, "none after {last_behind_seconds:.1} s")
+        write!(formatter, "none after {last_behind_seconds:.1} s; the cells counted {} as stale", self.stale_reads)
     }
 }
 
