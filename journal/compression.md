@@ -36,6 +36,35 @@ sixty such links. Level 1 costs only 1% on these documents, so a link that is no
 merge from 106 to 195 MB/s on a busy machine. The level goes by bytes that really left: the network's measured rate is its
 best burst, and a shaper that lets a burst through would have had a billed link sent nearly uncompressed.
 
+## Harder on slow links
+
+That table stopped too early, and asked the wrong question: on a full link a saved byte is saved time, and a 2 Mbit/s link
+needs only 1 MB/s of text. It is the one way to end before the floor. Ratios, and MB/s on one busy core, with the `zstd`
+program and a window of 1 MB:
+
+| settings | the drill's documents | other JSON, with ids and dates | source code |
+| --- | --- | --- | --- |
+| level 3 | 3.73, 260 | 3.85, 128 | 4.29, 229 |
+| level 5 | 3.63, 72 | | 4.65, 102 |
+| level 9 | 3.92, 42 | | 4.98, 34 |
+| greedy, matches from 6 bytes (*firm*) | 4.00, 88 | 3.97, 101 | 4.63, 105 |
+| lazy2, matches from 6 bytes (*strong*) | 4.19, 35 | 4.18, 44 | 4.91, 51 |
+| btlazy2 | 4.39, 13 | 4.34, 6 | 5.08, 13 |
+| btopt, tables of 4.5 MB (*strongest*) | 4.65, 3.5 | 4.55, 3.4 | 5.44, 5.6 |
+| level 19 | 4.73, 2.2 | | 5.58, 2.7 |
+
+Level 5 is worse than level 3 on digits, because it takes short matches. The three named rows are used, each up to the link
+rate at which it takes about half a core. Link bytes went from 1.04 to 0.93 times the floor's at 14 Mbit/s, and from 1.07 to
+0.86 at 2 Mbit/s.
+
+Two things went wrong.
+
+- **A slow compressor looked like a full link.** "Full" meant that bytes were queued when a batch was begun, and the batch
+  just made always was. A link that chose the strongest effort while it had a small share of its line then kept it, at a
+  fifth of the line's rate: 35 s against a floor of 18 s. Now only bytes older than the last batch count.
+- **Falling whenever the cell's work waited for a processor gave the gain away**, since a home with six links and two threads
+  always waits: 0.97 times the floor's bytes at 14 Mbit/s, against 0.93. A short wait now only keeps the effort from rising.
+
 ## Small items
 
 Dots and times are not in the floor, and for a counter they are as large as the data. Keys go in byte order so that they

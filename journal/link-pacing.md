@@ -42,3 +42,27 @@ The runs above send bulk one way. With bulk both ways on a lossy link, the progr
 stream while that repairs a loss, and the window held up a direction that had lost nothing. Where TCP runs all the way to
 the peer it already keeps the queue short, so the window now applies only if TCP's own round trip is less than half of
 ours. On the one-way runs that changed nothing for the worse: the median at 2 Mbit/s fell from 1.4 to 1.2 s.
+
+## The way back has a queue too
+
+Behind the relay, a returning cell's download ran at 40 to 70% for as long as its upload lasted. The download's
+acknowledgements waited in the upload's queue, the window was sized for the bare round trip, and so the measured rate and the
+window shrank together. A round trip cannot say which direction queued. Acknowledgements now carry the receiver's clock,
+whose offset cancels against the least delay seen, and the window has room for the queue on the way back.
+
+| the drill at 14 Mbit/s, download in seconds 2 to 8 | share of the line |
+| --- | --- |
+| before | 59 to 74% |
+| after | 89 to 99% |
+
+Knowing its own queue, the window can also grow fast until there is one, and then stay small.
+
+| window after the start | full after, at 600 ms | field reads' p99 at 14 Mbit/s |
+| --- | --- | --- |
+| 1.25 round trips, but 2.5 at any sample with no queue | 4 s | 1.0 s |
+| 1.1, from the first queue on | 9 s, since a growing window makes queues itself | 0.77 s |
+| 1.2, once a queue has lasted a round trip (chosen) | 4 s | 0.81 s |
+
+Two measurements had been wrong all along. The rate was 2.6 times the line's on lossy links, because a repair releases several
+round trips of data at once; it is now bounded by the rate of sending. And a relay passed for an end-to-end link whenever
+delayed acknowledgements raised TCP's smoothed round trip, so no window applied; the least round trip decides now.

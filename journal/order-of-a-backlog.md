@@ -10,6 +10,16 @@ Ranking ranges by how many field cells hold them changed nothing: 18.7 s, and 16
 bytes showed why. A field cell has a link to each of its homes, and they split its one line evenly, so the order has to hold
 across links. With a link yielding to a more urgent one, a floor of 16.4 s took 20.0 s.
 
+On a 600 ms link the handover then cost 4 s of an idle line, since the next connection began in slow start. A link now stops
+holding the others back four round trips before its estimated end.
+
+## A cell changed home in mid-merge
+
+Runs with the same bytes differed by up to 15 s, and homes' frames were rejected by the hundred. A trace of each link's
+starts showed cells going back to their preferred home halfway through. They may when no link has a backlog of over a second,
+and the estimate dipped below that: the rate was overestimated (`link-pacing.md`), and a download that waits for other cells'
+uploads is at times really empty. The cell now waits until there has been no backlog for 5 s.
+
 ## Admission
 
 The plan was to let a home serve a few sweeps at a time. But the links are the bottleneck, not the home, and a link that

@@ -19,7 +19,7 @@ stream, so they stalled with it, and the window stopped a direction that had los
 
 One plain BBR connection with bulk both ways carried about 200 kB/s of the 250 on this link, which alone is 1.25 times the
 floor. Three round trips to connect, slow start on the way up and again on the way down, and the wait for the first
-uploads add about 10 s. Getting further needs a transport of our own with a known line rate, which was not tried.
+uploads add about 10 s. `steering-bbr.md` and `compression.md` say how it later got further.
 
 ## A fast link with a large backlog
 
