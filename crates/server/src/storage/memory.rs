@@ -15,6 +15,8 @@ const HUGE_PAGES_CACHE_BYTES: usize = 8 * MIB;
 const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 * MIB;
 const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
+/// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
+const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
 /// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
 const CACHE_SHARE_MIN: f64 = 0.25;
 const CACHE_SHARE_FALL: f64 = 1.0;
@@ -30,6 +32,9 @@ pub(super) struct Governor {
     looked_at: Instant,
     resident_bytes: usize,
     patience: Duration,
+    gave_back_at: Instant,
+    /// Whether the process was near its budget even after that.
+    is_over: bool,
     cache_share: f64,
     has_huge_pages: bool,
 }
@@ -46,6 +51,8 @@ impl Governor {
             looked_at: Instant::now(),
             resident_bytes: 0,
             patience: LOOK_GAP,
+            gave_back_at: Instant::now(),
+            is_over: false,
             cache_share: 1.0,
             has_huge_pages: false,
         }
@@ -62,16 +69,11 @@ impl Governor {
         if gap < LOOK_GAP {
             return;
         }
-        // What one batch of the store may take between two looks is kept free.
-        let limit_bytes = self.budget_bytes - (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB).min(self.budget_bytes);
         let earlier_bytes = std::mem::replace(&mut self.resident_bytes, resident_bytes());
         let has_grown = self.resident_bytes > earlier_bytes + MIB / 4;
         self.patience = if has_grown { LOOK_GAP } else { (self.patience * 2).min(LOOK_GAP_MAX) };
-        let is_over = self.resident_bytes > limit_bytes && {
-            mimalloc::collect(true);
-            resident_bytes() > limit_bytes - limit_bytes / 16
-        };
-        let rate = if is_over { -CACHE_SHARE_FALL } else { CACHE_SHARE_RISE };
+        self.give_back_pages();
+        let rate = if self.is_over { -CACHE_SHARE_FALL } else { CACHE_SHARE_RISE };
         let share = (self.cache_share + rate * gap.as_secs_f64().min(0.1)).clamp(CACHE_SHARE_MIN, 1.0);
         if std::mem::replace(&mut self.cache_share, share) != share {
             replica.set_cache_share(share);
@@ -83,5 +85,18 @@ impl Governor {
             allow_huge_pages(wants_huge_pages);
         }
         self.looked_at = Instant::now();
+    }
+
+    fn give_back_pages(&mut self) {
+        // What a batch of the store may take between two looks is kept free.
+        let margin_bytes = (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB);
+        let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes);
+        if free_bytes >= margin_bytes {
+            self.is_over = false;
+        } else if free_bytes < margin_bytes / 2 || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {
+            mimalloc::collect(true);
+            self.gave_back_at = Instant::now();
+            self.is_over = resident_bytes() + margin_bytes / 4 * 5 > self.budget_bytes;
+        }
     }
 }
