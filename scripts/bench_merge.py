@@ -247,29 +247,6 @@ def compare_write_costs(arguments: argparse.Namespace) -> dict[str, Any]:
     }
 
 
-def spread_hot_counter(arguments: argparse.Namespace) -> dict[str, Any]:
-    """Every field cell increments one counter 100 times a second."""
-    ships = {f"ship-{index}": ["{stock}"] for index in range(arguments.count or 200)}
-    request, ticks = b"*2\r\n" + bulk(b"INCR") + bulk(b"{stock}rice"), 1000
-    with LocalCluster(core=["a", "b", "c"], field=ships, memory="128MiB") as cluster, contextlib.ExitStack() as stack:
-        clients = [cluster.connect(ship) for ship in ships]
-        sockets = [stack.enter_context(socket.create_connection(("127.0.0.1", cluster.ports[it]))) for it in ships]
-        before, started = [status(client) for client in clients], time.monotonic()
-        for tick in range(ticks):
-            time.sleep(max(0, started + tick / 100 - time.monotonic()))
-            for connection in sockets:
-                connection.sendall(request)
-        stopped, after = time.monotonic(), [status(client) for client in clients]
-        total = str(ticks * len(ships))
-        wait_until("the exact total", lambda: all(client.get("{stock}rice") == total for client in clients))
-        seen = time.monotonic()
-    result = {"seconds": round(stopped - started, 1), "seen_everywhere_seconds": round(seen - stopped, 1)}
-    for field in ("link_bytes_sent", "link_bytes_received"):
-        most = max(new[field] - old[field] for old, new in zip(before, after, strict=True))
-        result[f"most_{field.removeprefix('link_bytes_')}_kbit_per_second"] = round(most / 125 / (stopped - started))
-    return result
-
-
 def main() -> None:
     cases = {
         "documents": merge_documents,
@@ -277,11 +254,10 @@ def main() -> None:
         "clients": merge_beside_clients,
         "storm": merge_storm,
         "writes": compare_write_costs,
-        "hot": spread_hot_counter,
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
-    parser.add_argument("--count", type=int, help="how many keys, writes a second, or field cells in the hot case")
+    parser.add_argument("--count", type=int, help="how many keys, or writes a second in the writes case")
     parser.add_argument("--memory", default="1GiB", help="for each cell")
     parser.add_argument("--varied-bytes", type=int, default=DOCUMENT_BYTES, help="less makes documents compress more")
     parser.add_argument("--link-mbit", type=int, default=50, help="each ship's rate in the clients case")
