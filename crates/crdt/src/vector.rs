@@ -1,9 +1,9 @@
 //! Actors, dots and version vectors.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::sync::Arc;
 
-use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -99,7 +99,17 @@ impl Vector {
 
     /// Whether this vector has every dot of the other.
     pub fn covers(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0) || self.pairs(other).all(|(_, mine, theirs)| mine >= theirs)
+        match self.0.len().cmp(&other.0.len()) {
+            Ordering::Less => false,
+            // Then they must have the same actors. This is the common case, and a vector may have a thousand.
+            Ordering::Equal => {
+                let is_covered =
+                    |(mine, theirs): (&Dot, &Dot)| mine.actor == theirs.actor && mine.sequence >= theirs.sequence;
+                Arc::ptr_eq(&self.0, &other.0) || self.0.iter().zip(other.0.iter()).all(is_covered)
+            }
+            Ordering::Greater if other.0.len() == 1 => self.has(other.0[0]),
+            Ordering::Greater => self.pairs(other).all(|(_, mine, theirs)| mine >= theirs),
+        }
     }
 
     /// The dots that either has.
@@ -123,22 +133,40 @@ impl Vector {
     /// This vector, raised to cover one more dot.
     #[must_use]
     pub fn with(&self, dot: Dot) -> Self {
-        self.join(&Self::from_iter([dot]))
+        match self.0.binary_search_by_key(&dot.actor, |mine| mine.actor) {
+            Ok(index) if self.0[index].sequence < dot.sequence => {
+                let mut dots = Arc::<[Dot]>::from(&*self.0);
+                Arc::make_mut(&mut dots)[index] = dot;
+                Self(dots)
+            }
+            _ => self.join(&Self::from_iter([dot])),
+        }
     }
 
     /// Every actor of either vector in order, with its entry here and in the other.
     pub fn pairs<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Actor, u64, u64)> + 'a {
-        self.0.iter().merge_join_by(other.0.iter(), |mine, theirs| mine.actor.cmp(&theirs.actor)).map(|pair| match pair
-        {
-            EitherOrBoth::Both(mine, theirs) => (mine.actor, mine.sequence, theirs.sequence),
-            EitherOrBoth::Left(mine) => (mine.actor, mine.sequence, 0),
-            EitherOrBoth::Right(theirs) => (theirs.actor, 0, theirs.sequence),
+        let (mut mine, mut theirs) = (&*self.0, &*other.0);
+        std::iter::from_fn(move || {
+            let actor = match (mine.first(), theirs.first()) {
+                (Some(mine), Some(theirs)) => mine.actor.min(theirs.actor),
+                (mine, theirs) => mine.or(theirs)?.actor,
+            };
+            let take = |dots: &mut &[Dot]| match **dots {
+                [first, ref rest @ ..] if first.actor == actor => {
+                    *dots = rest;
+                    first.sequence
+                }
+                _ => 0,
+            };
+            Some((actor, take(&mut mine), take(&mut theirs)))
         })
     }
 
-    fn combine(&self, other: &Self, pick: fn(u64, u64) -> u64) -> Self {
-        let dots = self.pairs(other).map(|(actor, mine, theirs)| Dot { actor, sequence: pick(mine, theirs) });
-        Self(dots.filter(|dot| dot.sequence > 0).collect())
+    fn combine(&self, other: &Self, pick: impl Fn(u64, u64) -> u64) -> Self {
+        let mut dots = Vec::with_capacity(self.0.len().max(other.0.len()));
+        let picked = self.pairs(other).map(|(actor, mine, theirs)| Dot { actor, sequence: pick(mine, theirs) });
+        dots.extend(picked.filter(|dot| dot.sequence > 0));
+        Self(dots.into())
     }
 }
 

@@ -83,7 +83,8 @@ pub(crate) fn scan_prefix(key: &mut dyn Key, prefix: &[u8], mut visit: impl FnMu
     let mut flow = ControlFlow::Continue(());
     // Comparing with an empty slice is slow in `memcmp`, and no unit comes before the expiry's.
     key.scan(if prefix.is_empty() { EXPIRY_UNIT } else { prefix }, &mut |unit| {
-        if !prefix.is_empty() && !(*unit.name).starts_with(prefix) {
+        // Most prefixes are one byte, for which a call of `memcmp` costs most.
+        if unit.name.len() < prefix.len() || prefix.iter().zip(unit.name.iter()).any(|(wanted, byte)| wanted != byte) {
             return ControlFlow::Break(());
         }
         flow = visit(unit);

@@ -7,7 +7,7 @@ mod bucket;
 mod order;
 
 use cellmesh_crdt::{Blob, Derive, Derived, TALLIES, Unit};
-use hashbrown::{HashTable, hash_table};
+use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 pub(crate) use self::order::Order;
@@ -27,7 +27,7 @@ struct Moved {
     hash: u64,
     name: Blob,
     before: SmallVec<[Blob; 2]>,
-    after: SmallVec<[Blob; 2]>,
+    after: Derived,
 }
 
 /// About how much memory a [`Moved`] takes. Like a batch's, it counts towards what is unwritten and not towards the cache.
@@ -78,7 +78,7 @@ impl StoredIndex {
         };
         if !self.moved.is_empty() {
             let mut changes = Vec::with_capacity(self.moved.len() * 2);
-            for Moved { before, after, .. } in std::mem::take(&mut self.moved) {
+            for Moved { before, after: Derived { entries: after, .. }, .. } in std::mem::take(&mut self.moved) {
                 changes
                     .extend(before.iter().filter(|entry| !after.contains(entry)).map(|entry| (entry.clone(), false)));
                 changes.extend(after.into_iter().filter(|entry| !before.contains(entry)).map(|entry| (entry, true)));
@@ -98,25 +98,27 @@ impl StoredIndex {
         dirtied_bytes: &mut usize,
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
+        let hash = || hash_name(&unit.name, owner.backing.hash_seed);
+        let is_it = |at: &usize| self.moved[*at].name == unit.name;
+        if let Some(&at) = self.moved.first().and_then(|_| self.moved_by_name.find(hash(), is_it)) {
+            let result = change(unit);
+            let before = std::mem::replace(&mut self.moved[at].after, (self.derive)(unit));
+            self.count(before.tallies, self.moved[at].after.tallies);
+            return Ok(result);
+        }
         let before = (self.derive)(unit);
         let result = change(unit);
         let after = (self.derive)(unit);
         self.count(before.tallies, after.tallies);
-        if before.entries == after.entries {
-            return Ok(result);
-        }
-        // A batch cannot fail, so the order is read now.
-        if self.order.is_none() {
-            self.order(owner)?;
-        }
-        let (hash, moved) = (hash_name(&unit.name, owner.backing.hash_seed), &mut self.moved);
-        match self.moved_by_name.entry(hash, |at| moved[*at].name == unit.name, |at| moved[*at].hash) {
-            hash_table::Entry::Occupied(at) => moved[*at.get()].after = after.entries,
-            hash_table::Entry::Vacant(vacant) => {
-                *dirtied_bytes += MOVED_BYTES;
-                vacant.insert(moved.len());
-                moved.push(Moved { hash, name: unit.name.clone(), before: before.entries, after: after.entries });
+        if before.entries != after.entries {
+            // A batch cannot fail, so the order is read now.
+            if self.order.is_none() {
+                self.order(owner)?;
             }
+            *dirtied_bytes += MOVED_BYTES;
+            let hash = hash_name(&unit.name, owner.backing.hash_seed);
+            self.moved_by_name.insert_unique(hash, self.moved.len(), |at| self.moved[*at].hash);
+            self.moved.push(Moved { hash, name: unit.name.clone(), before: before.entries, after });
         }
         Ok(result)
     }
