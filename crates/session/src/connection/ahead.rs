@@ -1,5 +1,6 @@
 //! Reads of keys that a backlog may hold something newer for: `MESH READS`.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::task::{Poll, Waker};
 use std::time::Duration;
@@ -58,11 +59,11 @@ impl Reads {
     }
 
     /// Fetches the keys where a backlog may hold something newer.
-    pub fn poll(&self, service: &Service, waker: &Waker, now: Now) -> Poll<Freshness> {
+    pub fn poll(&self, service: &Service, since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
         if self.mode == ReadMode::Local {
             return Poll::Ready(Freshness::Current);
         }
-        match service.executor.ahead.poll_current(&self.names(), waker, now) {
+        match service.executor.ahead.poll_current_as_of(&self.names(), since, waker, now) {
             Poll::Pending if self.is_beside_write => Poll::Ready(Freshness::Stale),
             poll => poll,
         }
@@ -77,11 +78,26 @@ pub(crate) struct Ahead {
     /// The connection's waker, kept only while the cell reads ahead.
     pub waker: Option<Waker>,
     /// Whether the last command waits for a fetch.
-    pub is_waiting: bool,
-    /// Since when it has waited. Each of its keys has a limit too, but they may go out of date in turn.
-    waits_since: Option<Duration>,
-    /// How many bytes of input, from the next command on, have had their fetches started.
-    pub fetched_bytes: usize,
+    is_waiting: bool,
+    /// Where the input of this turn starts among all the connection's bytes, and where its next command does.
+    input_start: u64,
+    command_start: u64,
+    /// Where each command ends that has had its fetches started, and when that was.
+    started: VecDeque<(u64, Duration)>,
+}
+
+impl Ahead {
+    /// The next command starts this far into the turn's input.
+    #[inline]
+    pub(super) fn move_to(&mut self, offset: usize) {
+        self.command_start = self.input_start + offset as u64;
+    }
+
+    /// Since when the next command has waited, by itself or behind others.
+    fn waits_since(&mut self) -> Option<Duration> {
+        while self.started.pop_front_if(|(end, _)| *end <= self.command_start).is_some() {}
+        self.started.front().map(|(_, since)| *since)
+    }
 }
 
 impl Session {
@@ -89,34 +105,44 @@ impl Session {
     #[inline]
     pub fn read_ahead(&mut self, keys: &[&[u8]], is_beside_write: bool, now: Now) -> Option<Next> {
         self.ahead.is_seen |= self.ahead.mode != ReadMode::Local;
-        let since = self.ahead.waits_since.take().unwrap_or(now.uptime);
         self.ahead.waker.as_ref()?;
-        match self.fetch(keys, now) {
+        let since = self.ahead.waits_since().unwrap_or(now.uptime);
+        match self.fetch(keys, since, now) {
             Poll::Ready(Freshness::Current) => None,
-            Poll::Pending if !is_beside_write && now.uptime < since + self.service.executor.ahead.wait_max() => {
-                (self.ahead.is_waiting, self.ahead.waits_since) = (true, Some(since));
+            Poll::Pending if !is_beside_write => {
+                self.ahead.is_waiting = true;
                 Some(Next::Later)
             }
             _ => self.ahead.mode.answer_stale(&self.service).err().map(|error| Reply::error(error).into()),
         }
     }
 
-    fn fetch(&self, keys: &[&[u8]], now: Now) -> Poll<Freshness> {
+    fn fetch(&self, keys: &[&[u8]], since: Duration, now: Now) -> Poll<Freshness> {
         let Some(waker) = self.ahead.waker.as_ref().filter(|_| self.ahead.mode != ReadMode::Local) else {
             return Poll::Ready(Freshness::Current);
         };
         let held = keys.iter().copied().filter(|key| self.table.is_local(Position::of(key))).collect_vec();
-        self.service.executor.ahead.poll_current(&held, waker, now)
+        self.service.executor.ahead.poll_current_as_of(&held, since, waker, now)
     }
 
-    /// Starts the fetches of the reads in a pipeline whose first command waits, so that they share its round trip.
-    pub(super) fn fetch_for_pipeline(&mut self, input: &[u8], now: Now) {
-        let mut parser = RequestParser::new(self.request_limits());
-        while let Some(Ok(Some(request))) = input.get(self.ahead.fetched_bytes..).map(|rest| parser.parse(rest)) {
-            self.ahead.fetched_bytes += request.length;
+    /// Ends a turn that ran `used` bytes. If the next command waits, the reads behind it start to share its round trip.
+    pub(super) fn fetch_for_pipeline(&mut self, used: usize, rest: &[u8], now: Now) {
+        self.ahead.move_to(used);
+        self.ahead.input_start = self.ahead.command_start;
+        if self.ahead.waits_since().is_none() {
+            self.ahead.started = VecDeque::new();
+        }
+        if !std::mem::take(&mut self.ahead.is_waiting) {
+            return;
+        }
+        let (start, mut parser) = (self.ahead.input_start, RequestParser::new(self.request_limits()));
+        let mut end = self.ahead.started.back().map_or(start, |(end, _)| *end);
+        while let Some(Ok(Some(request))) = rest.get((end - start) as usize..).map(|rest| parser.parse(rest)) {
+            end += request.length as u64;
+            self.ahead.started.push_back((end, now.uptime));
             let read = request.args.first().and_then(|name| Command::find(name)).filter(|command| !command.is_write);
             if let Some(Ok(keys)) = read.map(|command| self.admit(command, &request.args)) {
-                let _ = self.fetch(&keys, now);
+                let _ = self.fetch(&keys, now.uptime, now);
             }
         }
     }

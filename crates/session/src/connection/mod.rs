@@ -115,6 +115,7 @@ impl Connection {
                 continue;
             }
             self.parser.limits = self.session.request_limits();
+            self.session.ahead.move_to(used);
             match self.parser.parse(&input[used..]) {
                 Ok(Some(_)) if is_disk_bound && self.cold.must_wait(&self.session, input, used, waker) => break,
                 Ok(Some(request)) if self.session.run(&request.args, waker, now) => used += request.length,
@@ -129,10 +130,7 @@ impl Connection {
             count += 1;
         }
         self.cold.end_turn(used);
-        self.session.ahead.fetched_bytes = self.session.ahead.fetched_bytes.saturating_sub(used);
-        if std::mem::take(&mut self.session.ahead.is_waiting) {
-            self.session.fetch_for_pipeline(&input[used..], now);
-        }
+        self.session.fetch_for_pipeline(used, &input[used..], now);
         if count > 0 {
             self.session.service.counts.commands.fetch_add(count as u64, Ordering::Relaxed);
         }

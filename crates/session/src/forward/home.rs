@@ -35,6 +35,8 @@ pub struct Home {
     deferred: VecDeque<Ask<'static>>,
     /// The keys of those that were deferred or found still waiting in this poll.
     deferred_keys: BTreeSet<Blob>,
+    /// When each of them was first deferred, by its number.
+    deferred_since: BTreeMap<u64, Duration>,
     /// The read from the disk that the next asks wait for, and how many of them it is for.
     loading: (Option<Arc<Loading>>, usize),
     logins: BTreeMap<u16, Option<Arc<User>>>,
@@ -100,6 +102,7 @@ impl Home {
             asks,
             deferred,
             deferred_keys,
+            deferred_since: BTreeMap::new(),
             loading: (None, 0),
             logins,
             refused_epochs,
@@ -130,6 +133,9 @@ impl Home {
         let mut batch = Batch { message, ..Batch::default() };
         let is_disk_bound = !self.asks.is_empty() && self.service.executor.replica.is_disk_bound();
         self.deferred_keys.clear();
+        if self.deferred.is_empty() {
+            self.deferred_since.clear();
+        }
         self.loading.1 += self.deferred.len();
         self.deferred.drain(..).rev().for_each(|ask| self.asks.push_front(ask));
         while self.outgoing_bytes < config.output_bytes_max * 4
@@ -202,14 +208,16 @@ impl Home {
     /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,
     /// or it could be told that a write which is only waiting never came.
     fn must_defer(&mut self, ask: &Ask, waker: &Waker, now: Now) -> bool {
-        let Ask::Run { work, .. } = ask else { return false };
+        let Ask::Run { number, work, .. } = ask else { return false };
         if !self.service.executor.ahead.is_active() && self.deferred.is_empty() {
             return false;
         }
         let keys = work.keys();
-        let waits = work.reads().poll(&self.service, waker, now).is_pending()
+        let since = self.deferred_since.get(number).copied().unwrap_or(now.uptime);
+        let waits = work.reads().poll(&self.service, since, waker, now).is_pending()
             || keys.iter().any(|key| self.deferred_keys.contains(key))
             || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
+        self.deferred_since.extend(waits.then_some((*number, since)));
         self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
         waits
     }
@@ -287,8 +295,9 @@ impl Home {
             return Ok(None);
         }
         let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
+        let since = self.deferred_since.remove(&number).unwrap_or(now.uptime);
         if let Some(reads) = (!keys.is_empty()).then(|| work.reads())
-            && reads.poll(&self.service, Waker::noop(), now) != Poll::Ready(Freshness::Current)
+            && reads.poll(&self.service, since, Waker::noop(), now) != Poll::Ready(Freshness::Current)
         {
             reads.mode.answer_stale(&self.service).map_err(str::to_owned)?;
         }

@@ -41,7 +41,7 @@ pub(super) struct Herald {
     passed_on: Spans,
     /// What the peer must confirm before its spans stop being pending.
     owed: Knowledge,
-    /// What this cell knew during a backlog, with the time at which it is overdue.
+    /// What this cell knew while the peer lacked some of it, with the time at which it is overdue.
     falling_due: VecDeque<(Duration, Arc<Knowledge>)>,
 }
 
@@ -95,9 +95,11 @@ impl Herald {
 
     fn owe_overdue(&mut self, outlook: &Outlook, known: Arc<Knowledge>, now: Duration) {
         let due_at = now + outlook.lag_max;
-        if !outlook.has_backlog {
-            self.falling_due.clear();
-        } else if self.falling_due.back().is_none_or(|(last, _)| *last + outlook.lag_max / SAMPLES_PER_LAG <= due_at) {
+        let is_time =
+            self.falling_due.back().is_none_or(|(last, _)| *last + outlook.lag_max / SAMPLES_PER_LAG <= due_at);
+        // Frames that were all sent may still wait long, on a stalled link or at a slow peer.
+        let lacks_any = || self.shared.iter().any(|span| !outlook.confirmed.covers_all(&known.within(span)));
+        if is_time && (outlook.has_backlog || lacks_any()) {
             self.falling_due.push_back((due_at, known));
         }
         while let Some((_, overdue)) = self.falling_due.pop_front_if(|(due_at, _)| *due_at <= now) {

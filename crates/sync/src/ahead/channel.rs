@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
@@ -36,12 +37,20 @@ const LINK_BYTES_PER_TOUCHED_MARK: u64 = 128;
 /// The marks of keys that were just written, or none if they are not known.
 pub(super) type Marks = Option<BTreeSet<Mark>>;
 
+/// [`Touched`], unpacked.
+pub(super) struct Touch {
+    pub hops: u8,
+    pub is_old: bool,
+    pub marks: Marks,
+}
+
 /// A peer's fetch that waits for this cell's own.
 struct Request {
     key: Blob,
     base: Vector,
-    digests: [Option<u64>; 2],
+    digest: u64,
     hops: u8,
+    since: Duration,
 }
 
 #[derive(Default)]
@@ -53,8 +62,8 @@ pub(super) struct Channel {
     /// Whether the peer has had answers, so that it must hear of later writes.
     pub is_followed: bool,
     requests: Vec<Request>,
-    /// The digests that were sent with each fetch under way.
-    offered: BTreeMap<Blob, [Option<u64>; 2]>,
+    /// The keys of this cell's fetches under way.
+    asked: BTreeSet<Blob>,
     news: News,
     keys: Vec<(Note, Frame)>,
 }
@@ -67,8 +76,8 @@ pub(super) struct Turn<'a> {
     pub has_read: bool,
     /// For each link that has made an announcement.
     pub renewed: BTreeMap<u64, Pending>,
-    /// Each with its link and its hops.
-    pub touched: Vec<(u64, u8, Marks)>,
+    /// Each with the link that it came from.
+    pub touched: Vec<(u64, Touch)>,
 }
 
 impl Channel {
@@ -99,13 +108,13 @@ impl Channel {
             };
             self.news.signals.extend(answer.map(|answer| (slot, answer)));
         }
-        for Touched { hops, marks } in news.touched {
+        for Touched { hops, is_old, marks } in news.touched {
             let (marks, mut table) = (marks.as_ref().map(PackedMarks::unpack), ahead.table.lock());
             match &marks {
-                Some(marks) => table.touch(link, marks, now),
+                Some(marks) => table.touch(link, marks, (!is_old).then_some(now)),
                 None => table.sources.get_mut(&link).into_iter().for_each(|source| source.touch_all(now)),
             }
-            turn.touched.extend((hops < HOPS_MAX).then(|| (link, hops + 1, marks)));
+            turn.touched.extend((hops < HOPS_MAX).then(|| (link, Touch { hops: hops + 1, is_old, marks })));
         }
         Ok(())
     }
@@ -119,24 +128,25 @@ impl Channel {
         turn: &mut Turn,
     ) -> Result<(), Malformed> {
         let (key, is_shared) = (fetched.delta().key.clone(), shared.gaps(&fetched.frame.span).next().is_none());
-        if let Note::Ask { digests, hops } = note {
+        if let Note::Ask { digest, hops } = note {
             if self.requests.len() > turn.ahead.config.fetches_max {
                 return Err(Malformed("the peer has too many fetches under way"));
             } else if is_shared && hops <= HOPS_MAX {
-                let digests = digests.map(|digest| digest.map(u64::from_le_bytes));
-                self.requests.push(Request { key, base: fetched.frame.base, digests, hops });
+                let digest = u64::from_le_bytes(digest);
+                self.requests.push(Request { key, base: fetched.frame.base, digest, hops, since: turn.now.uptime });
             } else {
                 self.keys.push((Note::Refused, bare(key, Vector::default())));
             }
             return Ok(());
         }
-        let offered = self.offered.remove(&key).ok_or(Malformed("a fetch was answered but never asked"))?;
-        let (lag, digest) = match note {
-            Note::Same { digest, lag } => (lag, offered.get(usize::from(digest)).copied().flatten()),
-            Note::State(lag) if is_shared && turn.absorb(&fetched) => (lag, Some(fetched.digest())),
-            _ => (Lag::Unknown, None),
+        self.asked.take(&key).ok_or(Malformed("a fetch was answered but never asked"))?;
+        let lag = match note {
+            Note::Same(lag) => lag,
+            Note::State(lag) if is_shared && turn.absorb(&fetched) => lag,
+            _ => Lag::Unknown,
         };
-        turn.ahead.table.lock().answer(link, &key, lag, digest, turn.now.uptime);
+        let Frame { base, upto, .. } = &fetched.frame;
+        turn.ahead.table.lock().answer(link, &key, lag, overlay::beyond(upto, base), turn.now.uptime);
         Ok(())
     }
 
@@ -149,7 +159,7 @@ impl Channel {
     }
 
     /// Tells a peer that has had answers which of its pending keys were just written.
-    pub fn touch(&mut self, hops: u8, marks: &Marks, path: Path) {
+    pub fn touch(&mut self, &Touch { hops, is_old, ref marks }: &Touch, path: Path) {
         if !self.is_followed || self.herald.announced().is_empty() {
             return;
         }
@@ -158,17 +168,16 @@ impl Channel {
         let marks_max = TOUCHED_MARKS_FREE.max((path.bytes_per_second / LINK_BYTES_PER_TOUCHED_MARK) as usize);
         if marks.as_ref().is_none_or(|marks| !marks.is_empty()) {
             let marks = marks.filter(|marks| marks.len() <= marks_max).as_ref().map(PackedMarks::of);
-            self.news.touched.push(Touched { hops, marks });
+            self.news.touched.push(Touched { hops, is_old, marks });
         }
     }
 
-    pub fn ask(&mut self, Ask { link, key, hops, their_digest }: &Ask, turn: &mut Turn) {
+    pub fn ask(&mut self, Ask { link, key, hops }: &Ask, turn: &mut Turn) {
         let Some(mine) = turn.look(key) else {
-            return turn.ahead.table.lock().answer(*link, key, Lag::Unknown, None, turn.now.uptime);
+            return turn.ahead.table.lock().answer(*link, key, Lag::Unknown, Vector::default(), turn.now.uptime);
         };
-        let digests = [Some(mine.digest()), their_digest.filter(|digest| *digest != mine.digest())];
-        let note = Note::Ask { digests: digests.map(|digest| digest.map(u64::to_le_bytes)), hops: *hops };
-        self.offered.insert(key.clone(), digests);
+        let note = Note::Ask { digest: mine.digest().to_le_bytes(), hops: *hops };
+        self.asked.insert(key.clone());
         self.keys.push((note, bare(key.clone(), mine.frame.upto)));
     }
 
@@ -177,17 +186,16 @@ impl Channel {
         let config = &turn.ahead.config;
         let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
         let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
-        self.requests.retain(|Request { key, base, digests, hops }| {
+        self.requests.retain(|Request { key, base, digest, hops, since }| {
             let (lag_max, renewed_after) = (config.relayed_for, config.relayed_for / 2);
-            let demand = Demand { from: Some(id), hops: hops + 1, lag_max, renewed_after, waker: None };
+            let demand = Demand { from: Some(id), hops: hops + 1, since: *since, lag_max, renewed_after, waker: None };
             let Poll::Ready(lag) = turn.ahead.table.lock().require(key, &demand, turn.now.uptime) else {
                 probe!("sync: a fetch was passed on");
                 return true;
             };
             let answer = turn.look(key).and_then(|mine| {
-                let same = digests.iter().position(|digest| *digest == Some(mine.digest()));
-                if let Some(digest) = same.or(base.covers(&mine.frame.upto).then_some(digests.len())) {
-                    return Some((Note::Same { digest: digest as u8, lag }, bare(key.clone(), base.clone())));
+                if *digest == mine.digest() || base.covers(&mine.frame.upto) {
+                    return Some((Note::Same(lag), Frame { upto: mine.frame.upto, ..bare(key.clone(), base.clone()) }));
                 }
                 let frame = mine.for_peer(base.clone());
                 room_bytes = room_bytes.checked_sub(wire_bytes(&frame))?;

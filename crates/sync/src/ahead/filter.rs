@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position, Span, Spans};
+use cellmesh_crdt::{Border, Knowledge, Position, Span, Spans, Vector};
 
 use super::Lag;
 use super::mark::Mark;
@@ -18,6 +18,8 @@ pub(super) struct Filter {
     opened: Spans,
     /// The part of that in which the removals have been found too.
     complete: Spans,
+    /// What the peer knew when it made its pages.
+    upto: Knowledge,
     marks: BTreeSet<Mark>,
     /// When the marks came that are only for a write of the last few seconds.
     recent: BTreeMap<Mark, Duration>,
@@ -57,7 +59,8 @@ impl Filter {
     }
 
     /// Takes the marks that the peer found in a span.
-    pub fn open(&mut self, span: Span, marks: &BTreeSet<Mark>) {
+    pub fn open(&mut self, span: Span, upto: &Vector, marks: &BTreeSet<Mark>) {
+        self.upto.set(span.clone(), upto.clone());
         self.opened.insert(span);
         self.add_old(marks.iter().copied());
     }
@@ -75,11 +78,20 @@ impl Filter {
         }
     }
 
-    /// Takes the mark of a key that was just written.
-    pub fn touch(&mut self, mark: Mark, now: Duration) {
-        if self.opened.overlaps(&mark.span()) && self.marks.insert(mark) {
-            self.recent.insert(mark, now);
+    /// Takes the mark of a key that was written at this time, or at any.
+    pub fn touch(&mut self, mark: Mark, at: Option<Duration>) {
+        match at {
+            _ if !self.opened.overlaps(&mark.span()) => (),
+            Some(at) => self.recent.extend(self.marks.insert(mark).then_some((mark, at))),
+            None => self.add_old([mark].into_iter()),
         }
+    }
+
+    /// What the peer knew when it surveyed the key, unless the filter has long held it for pending.
+    pub fn cleared_as_of(&self, position: Position, key: &[u8]) -> Option<Vector> {
+        let mark = Mark::of(position, key);
+        let is_cleared = !self.marks.contains(&mark) || self.recent.contains_key(&mark);
+        is_cleared.then(|| self.upto.at(&Border::before(position)))
     }
 
     /// Stops telling the marks from before this time from those of the backlog.
@@ -90,6 +102,7 @@ impl Filter {
     pub fn forget(&mut self, span: &Span) {
         self.opened.remove(span.clone());
         self.complete.remove(span.clone());
+        self.upto.set(span.clone(), Vector::default());
         let unused = Vec::from_iter(self.marks_in(span).filter(|mark| !self.opened.overlaps(&mark.span())));
         for mark in unused {
             self.marks.remove(&mark);

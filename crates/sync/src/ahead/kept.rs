@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cellmesh_crdt::{Blob, Knowledge, Unit, Vector};
 use cellmesh_replica::{Note, Refusal, Replica};
 
-use super::overlay::Fetched;
+use super::overlay::{Fetched, beyond};
 
 const NOTE_PREFIX: &[u8] = b"ahead/";
 
@@ -61,7 +61,7 @@ impl Kept {
         let (delta, known) = (fetched.delta(), known.least(&fetched.frame.span));
         let value = postcard::to_stdvec(&(self.upto(), &delta.units[..])).expect("a key is plain data");
         replica.put_notes(vec![Note { name: note_name(&delta.key), value: Some(value.into()) }])?;
-        Ok(Self::OnDisk(Arc::new(self.upto().dots().iter().copied().filter(|dot| !known.has(*dot)).collect())))
+        Ok(Self::OnDisk(Arc::new(beyond(self.upto(), &known))))
     }
 }
 

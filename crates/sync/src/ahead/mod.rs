@@ -202,19 +202,20 @@ impl ReadAhead {
 
     /// Fetches these keys where a backlog may hold something newer. While that takes time, the waker is kept.
     pub fn poll_current(&self, keys: &[&[u8]], waker: &Waker, now: Now) -> Poll<Freshness> {
+        self.poll_current_as_of(keys, now.uptime, waker, now)
+    }
+
+    /// The same for a read that has waited since this uptime, from which its limits count.
+    pub fn poll_current_as_of(&self, keys: &[&[u8]], since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
         if !self.watches(keys) {
             return Poll::Ready(Freshness::Current);
         }
         let AheadConfig { trusted_for: lag_max, recheck_after: renewed_after, .. } = self.config;
-        let demand = Demand { from: None, hops: 0, lag_max, renewed_after, waker: Some(waker) };
+        let demand =
+            Demand { from: None, hops: 0, since: since.min(now.uptime), lag_max, renewed_after, waker: Some(waker) };
         let mut table = self.table.lock();
         let lag = table::worst(keys.iter().map(|key| table.require(key, &demand, now.uptime)));
         lag.map(|lag| if lag == Lag::Unknown { Freshness::Stale } else { Freshness::Current })
-    }
-
-    /// How long a read may wait for all its fetches.
-    pub fn wait_max(&self) -> Duration {
-        self.config.wait_max
     }
 
     /// Whether a backlog may hold keys in this span, which only their names could fetch.
@@ -303,7 +304,7 @@ impl ReadAhead {
         let Some((kept, fetched)) = self.fetched(key)? else { return Ok(false) };
         probe!("sync: a key that was read ahead was merged");
         // A cell that has stopped serving the key still takes frames for it, and hands them on when it leaves.
-        let frame = match self.replica.execute(&[key], Access::Browse, now, |locked, _| fetched.beyond(locked[0])) {
+        let frame = match self.replica.execute(&[key], Access::Browse, now, |locked, _| fetched.changes_to(locked[0])) {
             Err(Refusal::NotServed) => fetched.frame.clone(),
             executed => executed?.value,
         };

@@ -80,7 +80,7 @@ impl Fetched {
     }
 
     /// A frame with just the items in which the key may differ, so that the others are not passed on to every peer.
-    pub fn beyond(&self, local: &mut dyn Key) -> Frame {
+    pub fn changes_to(&self, local: &mut dyn Key) -> Frame {
         let Frame { span, upto, .. } = &self.frame;
         let (base, mut units) = (local.seen().meet(upto), BTreeMap::new());
         units.extend(self.delta().units.iter().map(|unit| (unit.name.clone(), unit.clone())));
@@ -103,6 +103,11 @@ impl Fetched {
         let keys = Vec::from_iter((!delta.units.is_empty()).then_some(delta));
         Frame { span: span.clone(), base, upto: upto.clone(), swept: true, keys }
     }
+}
+
+/// The entries of a vector that another does not cover.
+pub(super) fn beyond(vector: &Vector, known: &Vector) -> Vector {
+    vector.dots().iter().copied().filter(|dot| !known.has(*dot)).collect()
 }
 
 /// All the versions of some units.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, Spans};
+use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector};
 use rangemap::RangeMap;
 
 use super::Lag;
@@ -44,8 +44,8 @@ pub(super) struct Check {
     pub asked_at: Option<Duration>,
     pub refused_at: Option<Duration>,
     pub answer: Option<Answer>,
-    /// The digest of the peer's last answer.
-    pub digest: Option<u64>,
+    /// What the peer knew of the key when it answered, beyond what this cell did.
+    pub upto: Vector,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +57,11 @@ pub(super) struct Answer {
 }
 
 impl Check {
+    /// What it takes beyond its own size.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self.upto.dots())
+    }
+
     /// Whether no fetch is under way, and none has ended for this long.
     pub fn is_at_rest(&self, time: Duration, now: Duration) -> bool {
         let ended_at = self.answer.map(|answer| answer.at).max(self.refused_at);

@@ -174,7 +174,7 @@ impl Comparison {
         let (span, mut table) = (span.start..walked.ok()?, ahead.table.lock());
         let source = table.sources.get_mut(&link)?;
         for pending in Vec::from_iter(source.unsurveyed(&span)) {
-            source.filter.open(pending, &marked);
+            source.filter.open(pending, &page.upto, &marked);
         }
         let Summary { tallies, evidence } = page.summary;
         Some((span, Self { digests, marks, doubted, tallies, symbols: Vec::new() }, evidence))

@@ -16,10 +16,10 @@ use crate::wire::{self, Batch, Compressor, Decompressor, Effort, FrameCodec, Mal
 /// What is said about one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Note {
-    /// Send the key, unless you have one of these digests for it. The frame's `base` is what I know of it.
-    Ask { digests: [Option<[u8; 8]>; 2], hops: u8 },
-    /// I have the digest with this index.
-    Same { digest: u8, lag: Lag },
+    /// Send the key, unless you have this digest for it. The frame's `base` is what I know of it.
+    Ask { digest: [u8; 8], hops: u8 },
+    /// I have nothing for you. The frame's `upto` is what I know of the key.
+    Same(Lag),
     /// The frame is the key.
     State(Lag),
     /// The link cannot bring it in time, or I cannot read it.
@@ -30,6 +30,8 @@ pub(super) enum Note {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Touched {
     pub hops: u8,
+    /// Whether the writes are old ones, which have only now come to show.
+    pub is_old: bool,
     /// None if they were too many to mark.
     pub marks: Option<PackedMarks>,
 }

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
 
 use super::announce::Pending;
-use super::channel::{Channel, Turn};
+use super::channel::{Channel, Touch, Turn};
 use super::table::Chores;
 use super::written::Written;
 use super::{AheadStep, Neighbor, ReadAhead, kept};
@@ -22,7 +22,7 @@ const TIDIED_BATCHES_MAX: usize = 16;
 /// A tick stops tidying once it has this many orphans to merge.
 const ORPHANS_MAX: usize = 128;
 
-/// How often history is read while it turns over fast.
+/// How often history is read while it grows. A busy cell turns it over in a moment.
 const READ_EVERY: Duration = Duration::from_millis(25);
 
 type Links<'a> = BTreeMap<u64, &'a Neighbor<'a>>;
@@ -65,7 +65,8 @@ impl Worker {
             self.tick_at = now.uptime + ahead.config.tick;
             self.announce(&links, &turn);
         }
-        let is_history_fast = self.written.read(&self.followed_spans(), &ahead.replica);
+        let sources = links.iter().map(|(id, neighbor)| (neighbor.link.source, *id)).collect();
+        let is_history_moving = self.written.read(&self.followed_spans(), &sources, &mut turn);
         ticks.then(|| self.tell_of_writes(&links));
         if ticks || ahead.table.lock().is_crowded() {
             self.tidy(ahead, now);
@@ -85,7 +86,7 @@ impl Worker {
             || self.has_no_old_notes && self.channels.values().all(Channel::is_idle) && ahead.table.lock().is_idle();
         step.again = match ticks {
             _ if has_surveyed => Some(now.uptime),
-            _ if is_history_fast => Some(now.uptime + READ_EVERY),
+            _ if is_history_moving => Some(now.uptime + READ_EVERY),
             true => (ahead.is_active() || !is_idle()).then(|| self.tick_at.max(now.uptime + TIDY_EVERY)),
             // A change that came between two ticks is announced at the next.
             false => Some(self.tick_at),
@@ -97,8 +98,8 @@ impl Worker {
     fn exchange(&mut self, links: &Links, turn: &mut Turn) -> bool {
         let (touched, mut has_surveyed) = (std::mem::take(&mut turn.touched), false);
         for (id, channel) in &mut self.channels {
-            for (_, hops, marks) in touched.iter().filter(|(from, ..)| from != id) {
-                channel.touch(*hops, marks, links[id].path);
+            for (_, touch) in touched.iter().filter(|(from, _)| from != id) {
+                channel.touch(touch, links[id].path);
             }
             channel.serve(links[id], turn);
             has_surveyed = has_surveyed || channel.serve_survey(links[id], turn);
@@ -125,14 +126,15 @@ impl Worker {
             let announcement = channel.herald.update(&outlook, heard, others(renewed), replica, now.uptime);
             announcement.into_iter().for_each(|announcement| channel.announce(announcement));
         }
-        self.written.announced =
-            heard.into_iter().filter_map(|(id, it)| Some((links.get(&id)?.link.source, it))).collect();
     }
 
     /// Tells the peers that have had answers what was written since the last tick.
     fn tell_of_writes(&mut self, links: &Links) {
         for (id, channel) in self.channels.iter_mut().filter(|(_, channel)| channel.is_followed) {
-            channel.touch(0, &self.written.marks_for(links[id].link.source), links[id].path);
+            channel.touch(
+                &Touch { hops: 0, is_old: false, marks: self.written.marks_for(links[id].link.source) },
+                links[id].path,
+            );
         }
         self.written.clear();
     }

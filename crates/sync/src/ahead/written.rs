@@ -1,23 +1,17 @@
-//! Follows history for the keys that are written while a backlog lasts, so that peers can be told to fetch them again.
+//! Follows history while a backlog lasts, for the changes that end answers: this cell's own, and those of its peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Border, Spans};
-use cellmesh_replica::{Origin, Record, Replica, Source};
+use cellmesh_replica::{Origin, Record, Source};
 
-use super::announce::Pending;
-use super::channel::Marks;
+use super::channel::{Marks, Touch, Turn};
 use super::mark::Mark;
 
 const RECORDS_PER_READ: u64 = 256;
 
-/// History turns over fast if one read takes more than this part of it.
-const FAST_DIVISOR: u64 = 8;
-
 #[derive(Default)]
 pub(super) struct Written {
-    /// What each link has announced. Its chunks there are left out, since it has marked their keys already.
-    pub announced: BTreeMap<Source, Pending>,
     /// The first record that was not read.
     position: u64,
     /// By the link that brought the change.
@@ -27,29 +21,42 @@ pub(super) struct Written {
 }
 
 impl Written {
-    /// Takes the new records in these spans. Returns whether the next read must come soon.
-    pub fn read(&mut self, spans: &Spans, replica: &Replica) -> bool {
-        let history = replica.published().history;
+    /// Takes the new records, and returns whether any were of use. Peers must hear of those in `followed`.
+    pub fn read(&mut self, followed: &Spans, links: &BTreeMap<Source, u64>, turn: &mut Turn) -> bool {
+        let (ahead, now) = (turn.ahead, turn.now.uptime);
+        let history = ahead.replica.published().history;
         let first = std::mem::replace(&mut self.position, history.end);
-        if spans.is_empty() {
+        if followed.is_empty() && !ahead.table.lock().has_answers() {
             return false;
         }
         for start in (first..history.end).step_by(RECORDS_PER_READ as usize) {
-            let records = replica.history(start, RECORDS_PER_READ.min(history.end - start) as usize);
-            self.has_gap |= records.is_none();
-            records.iter().flatten().for_each(|record| self.take(record, spans));
+            let Some(records) = ahead.replica.history(start, RECORDS_PER_READ.min(history.end - start) as usize) else {
+                self.has_gap = true;
+                ahead.table.lock().sources.values_mut().for_each(|source| source.touch_all(now));
+                continue;
+            };
+            records.iter().for_each(|record| self.take(record, followed, links, turn));
         }
-        (history.end - first) * FAST_DIVISOR > history.end - history.start
+        first < history.end
     }
 
-    fn take(&mut self, record: &Record, spans: &Spans) {
+    fn take(&mut self, record: &Record, followed: &Spans, links: &BTreeMap<Source, u64>, turn: &mut Turn) {
         let (source, is_chunk) = match record.origin {
             Origin::Frame { source, swept, .. } => (Some(source), swept),
             _ => (None, false),
         };
-        let announced = source.filter(|_| is_chunk).and_then(|source| self.announced.get(&source));
-        if spans.overlaps(&record.span) && announced.is_none_or(|it| it.gaps(&record.span).next().is_some()) {
-            let deltas = record.keys.iter().filter(|delta| spans.contains(&Border::before(delta.position)));
+        let link = source.and_then(|source| links.get(&source)).filter(|_| !record.keys.is_empty());
+        let was_announced = link.is_some_and(|&link| {
+            let mut table = turn.ahead.table.lock();
+            let revived = table.revived(link, record);
+            table.touch(link, &revived, None);
+            turn.touched
+                .extend((!revived.is_empty()).then_some((link, Touch { hops: 0, is_old: true, marks: Some(revived) })));
+            table.sources.get(&link).is_some_and(|source| source.pending.gaps(&record.span).next().is_none())
+        });
+        // The sender of an announced backlog has marked the keys of its chunks already.
+        if !(is_chunk && was_announced) && followed.overlaps(&record.span) {
+            let deltas = record.keys.iter().filter(|delta| followed.contains(&Border::before(delta.position)));
             self.marks.entry(source).or_default().extend(deltas.map(|delta| Mark::of(delta.position, &delta.key)));
         }
     }

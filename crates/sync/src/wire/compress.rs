@@ -58,8 +58,8 @@ impl Compressor {
     }
 
     /// Packs the columns end to end. A change of effort starts a new stream.
-    pub fn pack(&mut self, columns: &[Column], effort: impl Into<Effort>) -> (Packing, Vec<u8>) {
-        self.try_pack(columns, effort.into()).expect("compressing in memory fails only when memory does")
+    pub fn pack(&mut self, columns: &[Column], effort: Effort) -> (Packing, Vec<u8>) {
+        self.try_pack(columns, effort).expect("compressing in memory fails only when memory does")
     }
 
     fn try_pack(&mut self, columns: &[Column], effort: Effort) -> io::Result<(Packing, Vec<u8>)> {

@@ -1,5 +1,6 @@
 //! Seeded runs of writes and faults, with every limit shrunk so that short runs reach every path.
 
+use std::panic::RefUnwindSafe;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -134,11 +135,12 @@ fn run(seed: u64, reads_ahead: bool) {
     assert!(net.cells.iter().all(|cell| !cell.ahead.is_active()));
 }
 
-fn run_seeds(seeds: u64, reads_ahead: bool) {
+/// Runs this many seeds, or as many as `SYNC_SEEDS` says.
+pub fn run_seeds(seeds: u64, run: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("SYNC_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
-    let run_share = |first: u64| {
+    let run_share = &|first: u64| {
         for seed in (first..seeds).step_by(THREADS as usize) {
-            assert!(std::panic::catch_unwind(|| run(seed, reads_ahead)).is_ok(), "seed {seed} failed");
+            assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
         }
     };
     std::thread::scope(|scope| (0..THREADS).for_each(|first| _ = scope.spawn(move || run_share(first))));
@@ -146,10 +148,10 @@ fn run_seeds(seeds: u64, reads_ahead: bool) {
 
 #[test]
 fn replicas_hold_what_they_know_and_converge() {
-    run_seeds(60, false);
+    run_seeds(60, |seed| run(seed, false));
 }
 
 #[test]
 fn reads_ahead_show_just_what_was_fetched() {
-    run_seeds(60, true);
+    run_seeds(60, |seed| run(seed, true));
 }

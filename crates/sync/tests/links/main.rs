@@ -3,6 +3,7 @@
 mod ahead;
 mod costs;
 mod faults;
+mod freshness;
 mod net;
 mod oracle;
 mod recovery;

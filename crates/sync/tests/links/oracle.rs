@@ -79,7 +79,27 @@ impl Oracle {
     }
 
     /// Reads a key as a client would, checks it against all that the cell has shown, and returns its payloads.
-    pub fn read(&self, Cell { replica, ahead, .. }: &Cell, now: Now, key: &str) -> Vec<Blob> {
+    pub fn read(&self, cell: &Cell, now: Now, key: &str) -> Vec<Blob> {
+        self.read_versions(cell, now, key).into_values().collect()
+    }
+
+    /// The same, and checks that the read reflects these writes.
+    pub fn check_shows(&self, cell: &Cell, now: Now, key: &str, writes: &Knowledge) {
+        let shown = self.read_versions(cell, now, key);
+        for (name @ (key, unit, _, dot), (_, removers)) in self.versions_of(key.into()) {
+            let due = writes.at(&Border::at(Position::of(key), key, unit));
+            let is_removed = removers.iter().any(|remover| due.has(*remover));
+            let is_right = if shown.contains_key(name) { !is_removed } else { !due.has(*dot) || !removers.is_empty() };
+            assert!(is_right, "{name:?}, removed by {removers:?}, at {now:?} with {due:?} due");
+        }
+    }
+
+    fn versions_of(&self, key: Blob) -> impl Iterator<Item = (&Name, &(Blob, Vec<Dot>))> {
+        let first = (key.clone(), Blob::default(), Blob::default(), Dot { actor: Actor(0), sequence: 0 });
+        self.versions.range(first..).take_while(move |(name, _)| name.0 == key)
+    }
+
+    fn read_versions(&self, Cell { replica, ahead, .. }: &Cell, now: Now, key: &str) -> BTreeMap<Name, Blob> {
         let (key, mut held) = (Blob::from(key), BTreeMap::new());
         let read = ahead.execute(&[&key], Access::Read, now, |keys, _| {
             keys[0].scan(&[], &mut |unit| {
@@ -94,11 +114,11 @@ impl Oracle {
             }
         });
         read.expect("the key is served");
-        let (payloads, mut shown) = (held.values().cloned().collect(), ahead.knowledge(&RING));
-        shown.join(&replica.latest(&RING).0);
-        let first = (key.clone(), Blob::default(), Blob::default(), Dot { actor: Actor(0), sequence: 0 });
-        compare(held, self.versions.range(first..).take_while(|(name, _)| name.0 == key), &shown);
-        payloads
+        let span = Border::around_key(Position::of(&key), &key);
+        let mut shown = ahead.knowledge(&span);
+        shown.join(&replica.latest(&span).0);
+        compare(held.clone(), self.versions_of(key), &shown);
+        held
     }
 }
 

@@ -1,5 +1,6 @@
 //! The keys that were fetched or checked, and the reads that wait for others. Nothing here reads the disk.
 
+mod changes;
 mod tidy;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -7,13 +8,12 @@ use std::ops::RangeInclusive;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector, probe};
 
 pub(super) use self::tidy::Chores;
 use super::announce::Pending;
 use super::handover::Handovers;
 use super::kept::Kept;
-use super::mark::Mark;
 use super::source::{Check, Source};
 use super::{AheadConfig, AheadTotals, Lag};
 use crate::spans::entries_within;
@@ -31,7 +31,9 @@ pub(super) struct Demand<'a> {
     /// The link that asks, which is not asked back.
     pub from: Option<u64>,
     pub hops: u8,
-    /// A key that is further behind is waited for.
+    /// When it came. Writes that came later are not waited for, or a hot key on a slow link would be for ever.
+    pub since: Duration,
+    /// A key that was further behind by then is waited for.
     pub lag_max: Duration,
     /// A key that is further behind is fetched, while it is still used.
     pub renewed_after: Duration,
@@ -43,8 +45,6 @@ pub(super) struct Ask {
     pub link: u64,
     pub key: Blob,
     pub hops: u8,
-    /// The digest of that peer's last answer.
-    pub their_digest: Option<u64>,
 }
 
 #[derive(Default)]
@@ -125,7 +125,7 @@ impl Table {
             poll = worst([poll, self.require_of(link, &name, demand, now)].into_iter());
         }
         if self.handovers.is_awaited(&border, demand.from.is_some()) {
-            poll = Poll::Pending;
+            poll = if now < demand.since + self.config.wait_max { Poll::Pending } else { Poll::Ready(Lag::Unknown) };
         }
         if let Some(waker) = demand.waker {
             if poll.is_pending() {
@@ -153,8 +153,8 @@ impl Table {
             asked_at = self.ask(link, name, demand.hops, now).then_some(now);
         }
         match asked_at {
-            _ if lag <= Lag::Behind(demand.lag_max) => Poll::Ready(lag),
-            Some(asked_at) if !is_lost && now < asked_at + self.config.wait_max => Poll::Pending,
+            _ if lag <= Lag::Behind(demand.lag_max + (now - demand.since)) => Poll::Ready(lag),
+            Some(asked_at) if !is_lost && now < asked_at.min(demand.since) + self.config.wait_max => Poll::Pending,
             _ => Poll::Ready(Lag::Unknown),
         }
     }
@@ -177,7 +177,7 @@ impl Table {
         let check = self.entries.entry(name.clone()).or_default().check_mut(link);
         check.asked_at = Some(now);
         source.asked.push_back((now, name.1.clone()));
-        self.asks.push(Ask { link, key: name.1.clone(), hops, their_digest: check.digest });
+        self.asks.push(Ask { link, key: name.1.clone(), hops });
         true
     }
 
@@ -185,13 +185,15 @@ impl Table {
         std::mem::take(&mut self.asks)
     }
 
-    /// Ends a fetch. `digest` is the peer's, if its state is now all here.
-    pub fn answer(&mut self, link: u64, key: &[u8], lag: Lag, digest: Option<u64>, now: Duration) {
+    /// Ends a fetch. `upto` is what the peer knew of the key beyond this cell.
+    pub fn answer(&mut self, link: u64, key: &[u8], lag: Lag, upto: Vector, now: Duration) {
         let (name, Some(source)) = (name(key), self.sources.get_mut(&link)) else { return };
         if let Some(entry) = self.entries.get_mut(&name) {
             let (check, answer) = (entry.check_mut(link), source.answer(lag, now));
             let refused_at = answer.is_none().then_some(now);
-            *check = Check { link, asked_at: None, refused_at, answer: answer.or(check.answer), digest };
+            let upto = upto.join(&check.upto);
+            self.bytes += size_of_val(upto.dots()) - check.memory_bytes();
+            *check = Check { link, asked_at: None, refused_at, answer: answer.or(check.answer), upto };
         }
         self.waiting.remove(&name).into_iter().flatten().for_each(Waker::wake);
         let asked_at = |key: &[u8]| self.entries.get(&self::name(key))?.check(link)?.asked_at;
@@ -221,18 +223,9 @@ impl Table {
         }
     }
 
-    /// A peer says that the keys with these marks were just written.
-    pub fn touch(&mut self, link: u64, marks: &BTreeSet<Mark>, now: Duration) {
-        let Some(source) = self.sources.get_mut(&link) else { return };
-        for mark in marks {
-            source.filter.touch(*mark, now);
-            let entries = self.entries.range_mut((*mark.positions().start(), Blob::default())..);
-            let entries = entries.take_while(|((position, _), _)| mark.positions().contains(position));
-            let checks = entries.flat_map(|(_, entry)| &mut entry.checks).filter(|check| check.link == link);
-            checks
-                .filter_map(|check| check.answer.as_mut())
-                .for_each(|answer| _ = answer.outdated_at.get_or_insert(now));
-        }
+    /// Whether anything is known of single keys.
+    pub fn has_answers(&self) -> bool {
+        !self.entries.is_empty() || self.sources.values().any(|source| !source.filter.opened().is_empty())
     }
 
     pub fn wake_all(&mut self) {

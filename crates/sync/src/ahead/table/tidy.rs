@@ -7,6 +7,7 @@ use cellmesh_crdt::{Blob, Border, Knowledge, RING, Span, Spans};
 use super::{ENTRY_BYTES, Entry, Name, Table};
 use crate::ahead::filter::Filter;
 use crate::ahead::kept::Kept;
+use crate::ahead::source::Check;
 
 /// The entries that are tidied in one go.
 const ENTRIES_MAX: usize = 256;
@@ -43,7 +44,7 @@ impl Table {
     pub fn tidy_sources(&mut self, is_up: impl Fn(u64) -> bool, known: &Knowledge, now: Duration) {
         let (config, has_too_many_marks) = (&self.config, self.filter_bytes() > self.config.overlay_bytes_max / 2);
         self.sources.retain(|link, source| {
-            source.filter.age(now.saturating_sub(config.trusted_for));
+            source.filter.age(now.saturating_sub(config.trusted_for + config.wait_max));
             source.misses.retain(|_, at| now < *at + config.trusted_for);
             if has_too_many_marks {
                 source.filter = Filter::default();
@@ -75,7 +76,9 @@ impl Table {
         let Some(Entry { kept, has_note, was_used, stranded_at, checks }) = self.entries.get_mut(&name) else { return };
         checks.retain(|check| {
             let source = self.sources.get(&check.link);
-            source.is_some_and(|source| check.asked_at.is_some() || source.pending.overlaps(&span))
+            let stays = source.is_some_and(|source| check.asked_at.is_some() || source.pending.overlaps(&span));
+            self.bytes -= if stays { 0 } else { check.memory_bytes() };
+            stays
         });
         let is_awaited = self.sources.values().any(|source| source.lost_at.is_none() && source.pending.overlaps(&span));
         *stranded_at = (!is_awaited).then(|| stranded_at.unwrap_or(now));
@@ -91,7 +94,7 @@ impl Table {
                 // A read that was woken for an answer must still find it.
                 let is_settled = checks.iter().all(|check| check.is_at_rest(self.config.recheck_after, now));
                 if checks.is_empty() || (is_unwanted && is_settled) {
-                    self.bytes -= ENTRY_BYTES + key.len();
+                    self.bytes -= ENTRY_BYTES + key.len() + checks.iter().map(Check::memory_bytes).sum::<usize>();
                     self.entries.remove(&name);
                 }
             }
