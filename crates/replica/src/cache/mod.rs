@@ -45,6 +45,7 @@ const LOCK_TRIES: usize = 200;
 /// How often a command tries a busy shard before it sleeps: some tens of microseconds, in which a pipeline's writes to
 /// a hot key end. Waking a thread takes as long again, and the key would be idle meanwhile.
 const COMMAND_LOCK_TRIES: usize = 4000;
+const COMMAND_KEYS_USUAL: usize = 16;
 /// How often to let go before waiting for a busy shard with the others held.
 const LOCK_RESTARTS: usize = 16;
 
@@ -135,11 +136,12 @@ impl Cache {
 
     /// Locks one position's shard.
     pub fn lock(&self, position: Position) -> LockedShard<'_> {
-        let shard = &self.shards[self.index(position)];
-        LockedShard {
-            cache: EvictOnDrop(self),
-            shard: spin_for(shard, COMMAND_LOCK_TRIES).unwrap_or_else(|| shard.lock()),
-        }
+        self.lock_at(self.index(position), COMMAND_LOCK_TRIES)
+    }
+
+    fn lock_at(&self, index: usize, tries: usize) -> LockedShard<'_> {
+        let shard = &self.shards[index];
+        LockedShard { cache: EvictOnDrop(self), shard: spin_for(shard, tries).unwrap_or_else(|| shard.lock()) }
     }
 
     pub fn use_count(&self) -> u64 {
@@ -159,9 +161,10 @@ impl Cache {
 
     /// Locks the shards of these positions.
     pub fn lock_many(&self, positions: impl Iterator<Item = Position>) -> LockedShards<'_> {
-        let indexes = positions.map(|position| self.index(position)).sorted_unstable().dedup();
-        let lock = |index: usize| (index, LockedShard { cache: EvictOnDrop(self), shard: self.shards[index].lock() });
-        LockedShards { cache: self, shards: indexes.map(lock).collect() }
+        let indexes = positions.map(|position| self.index(position)).sorted_unstable();
+        // Whoever takes many is a merge, which mostly waits for another, and for longer than spinning is worth.
+        let tries = if indexes.len() <= COMMAND_KEYS_USUAL { COMMAND_LOCK_TRIES } else { 1 };
+        LockedShards { cache: self, shards: indexes.dedup().map(|index| (index, self.lock_at(index, tries))).collect() }
     }
 
     /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
