@@ -39,7 +39,16 @@ refills lost homes, and the home that gets a write that way is never sent its re
 
 A receipt has no reply, so the retry gets `UNCERTAIN` and not the first answer. Replies can be megabytes.
 
-## What is left
+## A write that has survived out of reach
 
-The retry can run at a replica that does not have the first write yet. To rule that out, a cell would have to hear from
-every replica before each new token, which is the second option above.
+That left a retry that runs at a replica which lacks the first write. The fault suite hit it: a wiped ship was refilled
+by one home while the home with its write was cut off, and three increments doubled.
+
+| option | verdict |
+| --- | --- |
+| Wait until the replica that runs the retry covers what all homes know | Needs a barrier at another cell for every forwarded range, and waits for data when only tokens matter. |
+| Ask when a token comes | A ship that went dark after getting its new disk could take none. |
+| Ask each core cell and neighbour once for this cell's receipts (chosen) | Done in seconds when all are up. The cell then checks every token itself, also those that it forwards. |
+
+The price is that a cell which has lost a disk takes no new token for a key while one of that key's homes, or a neighbour
+that holds it, stays dark. Waiting for every holder too would mean waiting for 240 ships, so those are asked only if linked.

@@ -97,6 +97,11 @@ impl Mesh {
         }
     }
 
+    /// A copy may be older than any mark can tell, or meet only a home that has no mark of it.
+    fn is_copy(&self) -> bool {
+        self.notebook.state.place != self.identity.place
+    }
+
     fn may_serve(&self, range: &Range) -> bool {
         self.is_filled(range) && encloses(&self.catch_up.checked, range)
     }
@@ -184,11 +189,9 @@ impl Mesh {
             .values()
             .partition(|advice| advice.goal.as_ref().is_some_and(|goal| known.covers_all(goal)));
         let has_source = !inquiry.advisers.is_empty() || range.active_homes().any(|home| home != self.name());
-        // A copy may be older than any mark can tell, or meet only a home that has no mark of it.
-        let is_copy = self.notebook.state.place != self.identity.place;
         let must_cover = inquiry.question.needs_vouch
             || (self.notebook.state.is_behind && has_source)
-            || (is_copy && !inquiry.advisers.is_empty());
+            || (self.is_copy() && !inquiry.advisers.is_empty());
         let must_cover_all = inquiry.question.needs_vouch && range.active_homes().next().is_none();
         (!must_cover || !covered.is_empty())
             && (!must_cover_all || open.is_empty())
@@ -198,7 +201,8 @@ impl Mesh {
 
     /// Whether a replica that should be asked may still answer its first dial.
     fn may_yet_reach_adviser(&mut self, range: &Range, own: &Member, inquiry: &Inquiry) -> bool {
-        let patience = self.config.reach_patience;
+        // A copy is likely to be old, so it leaves room for a satellite link to lose a packet.
+        let patience = self.config.reach_patience * if self.is_copy() { 2 } else { 1 };
         let has_home = range.active_homes().any(|home| inquiry.advisers.contains_key(home));
         if has_home && !own.home {
             return false;

@@ -12,7 +12,7 @@ pub struct Config {
     /// How long a cell dials only the peer that it prefers, before it dials the others too.
     pub dial_stagger: Duration,
     /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
-    /// exchange takes three round trips, so this is enough for a satellite link.
+    /// exchange takes up to four round trips, so this is enough for a satellite link.
     pub reach_patience: Duration,
     /// How long a cell that reaches none of its usual peers tries each batch of other core cells.
     pub scout_period: Duration,
@@ -60,7 +60,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             dial_stagger: Duration::from_millis(300),
-            reach_patience: Duration::from_secs(3),
+            reach_patience: Duration::from_secs(4),
             scout_period: Duration::from_secs(5),
             hearing_period: Duration::from_secs(20),
             return_delay: Duration::from_secs(5),

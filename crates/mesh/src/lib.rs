@@ -18,6 +18,7 @@ mod notebook;
 mod peers;
 mod petition;
 mod proposals;
+mod recall;
 mod retired;
 mod rounds;
 mod seal;

@@ -197,6 +197,8 @@ impl Mesh {
             Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
             Ok(Message::Reports(reports)) => self.on_reports(from, reports),
+            Ok(Message::Recall(start)) => self.on_recall(from, start),
+            Ok(Message::Receipts(receipts, next)) => self.on_receipts(from, receipts, next),
             Err(error) => self.close(from, error.to_string()),
         }
     }
@@ -211,6 +213,7 @@ impl Mesh {
         self.drop_handed_over();
         self.attach();
         self.catch_up();
+        self.recall_receipts();
         self.note_handovers();
         self.advance_mark();
         self.forget_taken_pins();
@@ -258,6 +261,7 @@ impl Mesh {
             map: self.notebook.map.clone(),
             served: self.catch_up.served_spans(),
             loading: self.catch_up.loading_spans(),
+            doubted: self.doubted(),
             linked: self.peers.keys().filter(|cell| !self.retired.hearing.contains(cell)).cloned().collect(),
             attached: self.is_attached(),
             clock_origin_ms: self.clocks.corrected,

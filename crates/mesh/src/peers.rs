@@ -8,6 +8,7 @@ use cellmesh_map::{Claim, DiskId, Version};
 
 use crate::lineage::Stamp;
 use crate::message::Question;
+use crate::recall::Search;
 
 /// One link. All of it is forgotten when the link ends.
 pub(crate) struct Peer {
@@ -24,6 +25,9 @@ pub(crate) struct Peer {
     pub needs_whole_map: bool,
     /// Whether this cell, for want of a map, has asked for its.
     pub is_asked_for_map: bool,
+    /// Whether this cell waits for its own clients' receipts from it, and the search for those that it has asked for.
+    pub is_asked_for_receipts: bool,
+    pub search: Option<Search>,
     /// The latest version that it was sent a diff to, and the latest that it was told of in any way.
     pub sent_version: Version,
     pub told_version: Version,
@@ -54,6 +58,8 @@ impl Peer {
             first_version: 0,
             needs_whole_map: false,
             is_asked_for_map: false,
+            is_asked_for_receipts: false,
+            search: None,
             sent_version: 0,
             told_version,
             follows: true,

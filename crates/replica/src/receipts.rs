@@ -100,6 +100,10 @@ fn name_of(dot: Dot) -> Blob {
     [BY_DOT, &dot.actor.0.to_be_bytes(), &dot.sequence.to_be_bytes()].concat().into()
 }
 
+fn as_receipts(page: Vec<(Dot, Saved)>) -> Vec<Receipt> {
+    page.into_iter().map(|(dot, Saved { position, token, .. })| Receipt { dot, position, token }).collect()
+}
+
 fn decode(value: &[u8]) -> Result<Saved, StorageError> {
     Ok(postcard::from_bytes(value)?)
 }
@@ -174,8 +178,18 @@ impl Replica {
 
     /// The first receipts of the dot's actor that come after it.
     pub fn receipts_after(&self, dot: Dot, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
-        let page = self.saved_receipts(Dot { sequence: dot.sequence + 1, ..dot }, true, count_max)?;
-        Ok(page.into_iter().map(|(dot, Saved { position, token, .. })| Receipt { dot, position, token }).collect())
+        self.saved_receipts(Dot { sequence: dot.sequence + 1, ..dot }, true, count_max).map(as_receipts)
+    }
+
+    /// The first receipts of any actor, in order, from this dot on.
+    pub fn receipts_from(&self, dot: Dot, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
+        self.saved_receipts(dot, false, count_max).map(as_receipts)
+    }
+
+    /// As [`Notes::has_receipt`], for keys that need not be served here.
+    pub fn has_receipt(&self, token: Token, positions: &[Position]) -> Result<bool, Refusal> {
+        let has_receipt = Notes::new(self, positions).has_receipt(token);
+        self.health.check_readable().map(|()| has_receipt)
     }
 
     /// All the receipts that the knowledge covers, a page at a time.

@@ -8,7 +8,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cellmesh_harness::{Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, render, unused_loopback};
+use cellmesh_harness::{
+    CellPlan, Client, Cluster, Cut, Reply, ReplyExt, Shape, Tier, command, render, unused_loopback,
+};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use itertools::Itertools;
@@ -286,6 +288,38 @@ async fn a_token_is_not_applied_again_after_the_disk_that_had_it_is_lost() -> Re
             ensure!(reply.error_code() == Some("UNCERTAIN"), "a repeat at {cell} got {reply:?}");
         }
         assert_eq!(cluster.run(cell, "MESH ONCE new INCR stock").await?, (TOKENS + 2).to_string());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_waits_while_the_only_home_that_has_its_write_is_out_of_reach() -> Result<()> {
+    for (holds, is_wiped) in [("*", true), ("*", false), ("{other}", true)] {
+        let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", [holds]))).await?;
+        let old = cluster.back_up("ship").await?;
+        cluster.wait_until_caught_up().await?;
+        for other in ["core-2", "core-3"] {
+            ["core-1", "ship"].into_iter().for_each(|cell| cluster.relay.separate(cell, other, Cut::Reset));
+        }
+        let write = "MESH ONCE order-1 INCR stock";
+        cluster.wait_for("the write", || cluster.run("ship", write)).await?;
+        cluster.wait_for_reply("core-1", "GET stock", "1").await?;
+        cluster.relay.isolate("core-1", Cut::Reset);
+        ["core-2", "core-3"].into_iter().for_each(|other| cluster.relay.reunite("ship", other));
+        if is_wiped {
+            wipe_all(&cluster, &["ship".into()]).await?;
+        } else {
+            cluster.restore("ship", &old).await?;
+        }
+        run_when_ready(&cluster, "ship", "INCR plain").await?;
+        let reply = cluster.connect("ship").await?.show(write).await?;
+        ensure!(reply.starts_with("TRYAGAIN"), "{reply}");
+
+        cluster.relay.heal();
+        cluster.wait_for("a new token to be taken", || cluster.run("ship", "MESH ONCE order-2 INCR stock")).await?;
+        let reply = cluster.connect("ship").await?.show(write).await?;
+        ensure!(reply.starts_with("UNCERTAIN"), "{reply}");
+        cluster.wait_for_reply_everywhere("GET stock", "2").await?;
     }
     Ok(())
 }

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Blob, Now, probe};
-use cellmesh_replica::Lsn;
+use cellmesh_crdt::{Blob, Border, Now, probe};
+use cellmesh_replica::{Lsn, Token};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use itertools::Itertools;
@@ -15,7 +15,9 @@ use super::transaction::{self, Transaction};
 use super::{Builtin, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Binding, Recalled, Work, encode_reply};
+use crate::work::{Binding, Executor, Recalled, Tokens, Work, encode_reply};
+
+const DOUBTED: &str = "TRYAGAIN this cell has lost a disk, and a replica that may know this token is out of reach";
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -46,9 +48,15 @@ fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -
     Ok((token.clone(), script.into_job(false, Some(token))))
 }
 
+/// Whether this cell may have taken a token for these keys on a disk that it has lost.
+fn is_doubted(executor: &Executor, job: &Job) -> bool {
+    let view = executor.view.load();
+    job.positions.iter().any(|position| view.doubted.contains(&Border::before(*position)))
+}
+
 pub(super) fn start(session: &mut Session, token: Blob, job: Job, now: Now) -> Next {
     let executor = session.service.executor.clone();
-    if session.is_local(&job.positions) && executor.tokens.claim([&token]) {
+    if session.is_local(&job.positions) && !is_doubted(&executor, &job) && executor.tokens.claim([&token]) {
         let is_unbound = executor.tokens.binding(&token).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
         executor.tokens.release([&token]);
@@ -118,6 +126,13 @@ impl Batch {
             port.sleep(port.service.config.tick).await;
         }
         let _claim = Claim(&port, &self.tokens);
+        // A cell with no map has yet to find out whether it has lost a disk.
+        let (executor, deadline) = (&port.service.executor, port.now().uptime + port.service.config.route_wait);
+        let must_wait =
+            || executor.view.load().map.is_none() || self.writes.iter().any(|(_, job)| is_doubted(executor, job));
+        while must_wait() && port.now().uptime < deadline {
+            port.sleep(port.service.config.tick).await;
+        }
         let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
         for (token, job) in &self.writes {
             let earlier = earlier_reply(&port, token, job).await;
@@ -139,12 +154,20 @@ async fn earlier_reply(port: &Port, token: &Blob, job: &Job) -> Result<(Option<B
     if let Recalled::Reply(reply) = recalled {
         return Ok((Some(reply), lsn));
     }
-    let Some(binding) = executor.tokens.binding(token)? else { return Ok((None, Lsn::default())) };
-    let reply = recall(port, token, job, binding).await?;
-    if reply.is_none() {
+    if let Some(binding) = executor.tokens.binding(token)? {
+        if let Some(reply) = recall(port, token, job, binding).await? {
+            return Ok((Some(reply), Lsn::default()));
+        }
         executor.tokens.unbind(token)?;
     }
-    Ok((reply, Lsn::default()))
+    // In this order, since receipts are saved before the doubt ends.
+    let (has_map, is_doubted) = (executor.view.load().map.is_some(), is_doubted(executor, job));
+    match executor.replica.has_receipt(Token::new(&executor.cell, token), &job.positions)? {
+        true => Ok((Some(Tokens::forgotten(port.protocol)), Lsn::default())),
+        false if !has_map => Err(Failure::Loading),
+        false if is_doubted => Err(Failure::Refused(DOUBTED.into())),
+        false => Ok((None, Lsn::default())),
+    }
 }
 
 /// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.

@@ -70,11 +70,7 @@ impl Tokens {
     /// The reply from the first time that `origin` sent this token. The keys' locks keep two tries apart.
     pub fn saved_reply(notes: &Notes, origin: &CellId, token: &[u8], protocol: Protocol) -> Option<Blob> {
         let Some(saved) = notes.get(&reply_name(origin, token)) else {
-            let forgotten = || {
-                probe!("session: a receipt stops a repeat");
-                Reply::error("UNCERTAIN this token's write has run, but its reply was lost with a disk")
-            };
-            return notes.has_receipt(Token::new(origin, token)).then(|| encode_reply(&forgotten(), protocol));
+            return notes.has_receipt(Token::new(origin, token)).then(|| Self::forgotten(protocol));
         };
         let reply = match decode::<SavedReply>(&saved) {
             Ok((_, SavedReply { resp3: Some(reply), .. })) if protocol == Protocol::Resp3 => reply,
@@ -82,6 +78,15 @@ impl Tokens {
             Err(damage) => encode_reply(&Reply::error(format!("UNCERTAIN {damage}")), protocol),
         };
         Some(reply)
+    }
+
+    /// The reply to a token that has a receipt here, and no more.
+    pub fn forgotten(protocol: Protocol) -> Blob {
+        probe!("session: a receipt stops a repeat");
+        encode_reply(
+            &Reply::error("UNCERTAIN this token's write has run, but its reply was lost with a disk"),
+            protocol,
+        )
     }
 
     pub fn save_reply(&self, notes: &mut Notes, origin: &CellId, token: &[u8], reply: &Reply, now: Now) {
