@@ -22,6 +22,8 @@ use tracing_subscriber::prelude::*;
 const TASKS_END_TIME_MAX: Duration = Duration::from_millis(250);
 /// The allocator gives freed pages back only while it is in use, so a cell that has gone idle must prompt it.
 const TIDY_PERIOD: Duration = Duration::from_secs(5);
+/// The pool wakes its threads in turn, so with a longer time the few tasks of an idle cell would keep them all.
+const POOL_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Room in the blocking pool for the map, Raft's file and a fetch, while links take the rest.
 const SPARE_BLOCKING_THREADS: usize = 3;
 
@@ -81,12 +83,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn runtime(threads: usize) -> io::Result<Runtime> {
-    // Clients and syncing have threads of their own, so a large machine needs fewer workers, and each costs memory.
+    // Clients, links and syncing have threads of their own, so a large machine needs fewer workers, and each costs memory.
     let mut builder = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    builder.worker_threads(threads.min(8).max(threads / 4));
+    builder.worker_threads(threads.min(4).max(threads / 8));
     // Unbounded, the pool would grow by two threads for each link that has work.
     let for_links = if threads == 1 { 1 } else { threads.max(4) };
-    builder.max_blocking_threads(for_links + SPARE_BLOCKING_THREADS).enable_all().build()
+    builder
+        .max_blocking_threads(for_links + SPARE_BLOCKING_THREADS)
+        .thread_keep_alive(POOL_IDLE_TIME)
+        .enable_all()
+        .build()
 }
 
 /// Returns what resolves when standard input ends. Reading it would keep a thread of the runtime's pool for good.
