@@ -1,0 +1,42 @@
+# The first level follows what a flush holds
+
+## Problem
+
+Storage work bounds both serving and merging. Counting each thread's time and written bytes showed where it goes. With
+5 KB documents and `--memory 256MiB`, compaction took 19 µs a document, more than compressing and writing the documents
+themselves (12 µs), although it moves only keys. Payloads fill a memtable after some 800 documents, so a flush adds 50 KB
+of keys to each table, and every fourth flush rewrote a first level of up to 32 MiB. The first release had 512 MiB.
+
+## Options
+
+One run each, on 4 cores of an AMD EPYC virtual machine. Compaction alone, for each write, at a fixed rate:
+
+| first level of items, of payloads | 5 KB documents | 64-byte values |
+| --- | --- | --- |
+| 32 MiB, 8 MiB | 19.3 µs, 1,759 B | 2.6 µs, 613 B |
+| 4 MiB, 1 MiB | 9.7 µs, 831 B | 4.1 µs, 901 B |
+| 1 MiB, 256 KiB | 9.6 µs, 790 B | 4.2 µs, 811 B |
+| 4 MiB, 2 MiB, with payloads' keys not compressed and compacted at 16 files | 7.9 µs, 878 B | |
+| 4 MiB, 1 MiB, the same at 8 files, and items at 8 files too | 6.8 µs, 801 B | |
+
+So no one size suits both, and the store now picks one of two at each trim, by the share of payloads in what was written.
+Under the relief mix with `--memory 1GiB`, going from 512 MiB to 128 or 64 took compaction from 12.4 to 4.3 and 6.4 MB/s.
+
+## The wrong guess
+
+For small keys the plan was to write less by compacting later. It does write less, and it costs more. With 30 million new keys:
+
+| compaction | bytes for each key | compaction, µs | commands, µs | in all, µs |
+| --- | --- | --- | --- | --- |
+| leveled, at 4 files (kept) | 477 | 2.0 | 6.2 | 10.2 |
+| leveled, at 8 files | 395 | 1.4 | 8.3 | 12.3 |
+| the same, compressing only the last level | 424 | 1.3 | 7.8 | 11.6 |
+| universal, at 8 files | 338 | 0.9 | 8.5 | 12.2 |
+
+A write must know what it replaces, so each new key asks the filter of every sorted run, at about half a microsecond
+each. Those lookups, not compaction, are most of what a new key costs in a large store. Only payloads, which are never
+asked for an absent row, wait for 8 files.
+
+Two more changes made no difference that we could measure, and were dropped: RocksDB's
+[clock cache](alternatives/clock-cache.patch) (10.0 against 10.2 µs a key), and a lower priority for the store's threads
+(a probe's p99 under the relief mix was 1.6 ms before and 1.5 ms after, on the one machine that was steady).
