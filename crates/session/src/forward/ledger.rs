@@ -64,7 +64,8 @@ impl Ledgers {
 
     /// Adds all that the peer ever reported over the span.
     pub fn add_to(&self, knowledge: &mut Knowledge, span: &Span) {
-        for ledger in self.former.iter().chain([&self.current]) {
+        // Every cell of the map is a peer, and most have never answered.
+        for ledger in self.former.iter().chain([&self.current]).filter(|ledger| ledger.stamp > 0) {
             ledger.latest.pieces(span).iter().for_each(|(piece, vector)| knowledge.raise(piece, vector));
         }
     }
