@@ -49,8 +49,8 @@ impl Map {
             None if slot.homes.len() <= self.copies() => return Err(Refusal::TooFewCores(self.copies())),
             _ => {}
         }
-        let stayers = slot.homes.iter().filter_map(|home| if Some(home) == from { to } else { Some(home) });
-        let homes = stayers.chain(to.filter(|_| from.is_none())).cloned().collect();
+        // The new home goes last, since the first relays for all the others, and it will be behind for a while.
+        let homes = slot.homes.iter().filter(|home| Some(*home) != from).chain(to).cloned().collect();
         let stretch = slot.stretch;
         self.set_homes(stretch, homes);
         Ok(stretch.start)

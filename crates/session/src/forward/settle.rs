@@ -22,8 +22,11 @@ use crate::work::Work;
 /// A wait for a peer lasts this many of its round trips more: a probe, a window of frames, and a probe again.
 const ROUND_TRIPS_PER_WAIT: u32 = 4;
 
-/// How long a core cell waits for the home that it prefers to be linked and current: a handshake between depots.
-const BEST_HOME_WAIT: Duration = Duration::from_millis(300);
+/// How long a core cell waits for a link to the home that it prefers: a handshake between depots.
+const BEST_LINK_WAIT: Duration = Duration::from_millis(300);
+/// How long it waits for that home, or its own disk, to be current, beyond the round trips. A new home may be seconds
+/// behind, and all the cell's pipelines wait with the route.
+const BEST_HOME_WAIT: Duration = Duration::from_millis(15);
 
 /// The first and the longest time before a route tries to go back to that home.
 const DETOUR_MIN: Duration = Duration::from_secs(2);
@@ -130,7 +133,8 @@ impl Router {
         let gap = is_stopgap.then(|| Gap { answered: answered.clone(), known, since: now.uptime });
         let route = &mut self.routes[index];
         (route.phase, route.was_refused) = (Phase::Open { server, gap }, false);
-        let is_second_best = matches!(server, Server::Peer(peer) if route.holders[0].peer != peer);
+        let is_second_best =
+            matches!(server, Server::Peer(peer) if route.own == Own::Serves || route.holders[0].peer != peer);
         let length = route.detour.map_or(DETOUR_MIN, |last| (last.length * 2).min(DETOUR_MAX));
         route.detour = (is_second_best && route.wish.is_none() && !self.executor.is_field())
             .then_some(Detour { review_at: now.uptime + length, length });
@@ -143,7 +147,8 @@ impl Router {
     /// Leaves the server once the best home has said that it serves, and until then keeps asking it.
     fn review_detour(&mut self, index: usize, now: Now) {
         let route = &mut self.routes[index];
-        if route.survey.sights.get(&route.holders[0].peer).is_some_and(|sight| sight.serves) {
+        let best = route.survey.sights.get(&route.holders[0].peer);
+        if route.own == Own::Serves || best.is_some_and(|sight| sight.serves) {
             probe!("session: a route goes back to its best home");
             return self.leave(index);
         }
@@ -156,7 +161,8 @@ impl Router {
         let route = &self.routes[index];
         // Forwarding would raise what this cell must cover before it answers, perhaps by days of backlog.
         let waits_for_own_disk = route.own == Own::Loading && now.uptime < self.config.loading_wait;
-        if route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves {
+        let is_served_here = route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves;
+        if is_served_here && (self.executor.is_field() || route.wish.is_some() || self.awaits_best(route, now)) {
             return vec![Server::Here];
         }
         let serves = |holder: &&Holder| match route.survey.sights.get(&holder.peer) {
@@ -166,19 +172,35 @@ impl Router {
         let linked = || route.holders.iter().filter(|holder| self.peers[holder.peer].link.is_some());
         // A write that only a field cell has may go dark with it, so that is the last resort.
         let needs_field = self.is_survey_complete(index, now) && !linked().filter(serves).any(|holder| holder.is_home);
-        let holders = linked().filter(serves).filter(|holder| holder.is_home || needs_field);
+        let holders = linked().filter(serves).filter(|holder| holder.is_home || (needs_field && !is_served_here));
         let holders = holders.take(self.choice_count(route, now));
         let servers = holders.map(|holder| Server::Peer(holder.peer));
-        servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server)).collect()
+        let servers = servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server));
+        is_served_here.then_some(Server::Here).into_iter().chain(servers).collect()
+    }
+
+    /// Whether the route's best server may yet be found current without a long wait.
+    fn awaits_best(&self, route: &Route, now: Now) -> bool {
+        let Phase::Settling { since } = route.phase else { return route.own == Own::Serves };
+        let homes = route.holders.iter().filter(|holder| holder.is_home);
+        let slowest = homes.filter_map(|home| Some(self.peers[home.peer].link.as_ref()?.facts.round_trip)).max();
+        now.uptime < since + (BEST_HOME_WAIT + slowest.unwrap_or_default() * ROUND_TRIPS_PER_WAIT).min(BEST_LINK_WAIT)
     }
 
     /// How many of the linked holders the route may choose from yet. If it took whichever was linked or current
     /// first, most routes would start on a detour.
     fn choice_count(&self, route: &Route, now: Now) -> usize {
-        let is_fresh = matches!(route.phase, Phase::Settling { since } if now.uptime < since + BEST_HOME_WAIT);
+        let is_fresh = matches!(route.phase, Phase::Settling { since } if now.uptime < since + BEST_LINK_WAIT);
         let best = route.holders.first().filter(|best| best.is_active).map(|best| &self.peers[best.peer]);
-        match best.filter(|_| is_fresh && route.wish.is_none() && !self.executor.is_field()) {
-            Some(best) if best.link.is_some() => 1,
+        match best.filter(|_| is_fresh && route.wish.is_none() && route.own != Own::Serves && !self.executor.is_field())
+        {
+            Some(best) if best.link.is_some() => {
+                if self.awaits_best(route, now) {
+                    1
+                } else {
+                    usize::MAX
+                }
+            }
             Some(best) if best.want.is_none() || best.is_dialing(now.uptime) => 0,
             _ => usize::MAX,
         }

@@ -267,6 +267,24 @@ fn a_cell_that_starts_serving_first_covers_what_it_was_answered() {
 }
 
 #[test]
+fn a_new_home_that_is_behind_forwards_until_it_has_what_it_was_answered() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let client = world.connect(heir);
+    assert_eq!(world.run(client, "INCR k"), "1");
+    let [server, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: other.into(), to: heir.into() }).unwrap();
+    world.activate_all();
+    world.tell_map(heir);
+    assert_eq!([world.run(client, "INCR k"), world.run_at(server, "GET k")], ["2", "2"]);
+    world.replicate(server, heir);
+    world.pass(Duration::from_secs(3));
+    assert_eq!(world.run(client, "GET k"), "2");
+    assert_eq!([world.run(client, "INCR k"), world.run_at(server, "GET k")], ["3", "2"]);
+}
+
+#[test]
 fn a_route_keeps_its_home_while_other_replicas_come_and_go() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
