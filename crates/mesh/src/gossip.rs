@@ -138,7 +138,7 @@ impl Mesh {
 
     fn may_have_lost_map(&self) -> bool {
         let is_starting =
-            self.now.uptime < self.started_at + self.config.core_catch_up && !self.gossip.has_operator_spoken;
+            self.now.uptime < self.started_at + self.config.map_search && !self.gossip.has_operator_spoken;
         self.is_core() && (is_starting || self.own_map().is_none())
     }
 

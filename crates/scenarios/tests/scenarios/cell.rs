@@ -45,6 +45,8 @@ impl Cell {
                 step_pause: PASS_PAUSE,
                 survey_step_pause: at_once,
             },
+            // Scripts hand maps to field cells themselves, with no seal.
+            map_search: Duration::ZERO,
             ..Config::default()
         };
         let proof =
