@@ -18,7 +18,7 @@ use rand::distr::Alphanumeric;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const SHARED_KEYS: usize = 20_000;
 /// Of this many shared keys, the ship changes one and removes one.
@@ -50,6 +50,9 @@ struct Options {
     duration: Duration,
     #[arg(long, default_value = "256MiB")]
     memory: String,
+    /// Then cut the ship off again, and measure what its fetched keys cost once they are merged
+    #[arg(long)]
+    lose_ship: bool,
 }
 
 /// The keys are numbered: first the shared ones, then those of the backlog.
@@ -134,6 +137,22 @@ async fn read(
     Ok(std::mem::take(&mut tally.lock()))
 }
 
+/// Increments a shared counter 100 times a second, and prints the latency and the camp's link bytes every ten seconds.
+async fn watch_writes(cluster: &Cluster, periods: usize) -> Result<()> {
+    let (mut client, mut ticks) = (cluster.connect("core-1").await?, tokio::time::interval(Duration::from_millis(10)));
+    for _ in 0..periods {
+        let (mut latencies, before) = (Latencies::default(), cluster.relay.traffic("camp").received_bytes);
+        for _ in 0..1000 {
+            let due = ticks.tick().await;
+            client.run("INCR {cargo}:count").await?;
+            latencies.record(due.elapsed());
+        }
+        let bytes = cluster.relay.traffic("camp").received_bytes - before;
+        println!("writes at core-1: {}; the camp received {} B/s", latencies.percentiles(), bytes / 10);
+    }
+    Ok(())
+}
+
 #[tokio::main]
 async fn main() -> Result<()> {
     let options = Options::parse();
@@ -151,6 +170,8 @@ async fn main() -> Result<()> {
     let shape = Shape { bytes_per_second: Some(link_bytes), round_trip: options.round_trip };
     ["ship", "camp"].into_iter().for_each(|cell| cluster.relay.shape(cell, shape));
 
+    // The last announcement of the first data is still on its way.
+    sleep(4 * options.round_trip).await;
     let unchanged = (false, UNCHANGED_READS_PER_SECOND);
     let calm = READERS.map(|cell| read(&cluster, cell, keys, unchanged, CALM, false));
     for (cell, tally) in READERS.iter().zip(futures_util::future::try_join_all(calm).await?) {
@@ -176,6 +197,10 @@ async fn main() -> Result<()> {
         println!(
             "{cell}: {fetched} reads fetched, {stale} stale; fetch lanes sent {sent} B and received {received} B; {traffic:?}"
         );
+    }
+    if options.lose_ship {
+        cluster.relay.isolate("ship", Cut::Reset);
+        watch_writes(&cluster, 8).await?;
     }
     Ok(())
 }

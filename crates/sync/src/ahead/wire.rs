@@ -81,7 +81,7 @@ impl Codec {
             (note, Parcel { closings, ..Frame { span: RING.clone(), ..frame }.into() })
         };
         let (notes, parcels): (Vec<_>, Vec<_>) = keys.into_iter().map(widen).unzip();
-        let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), Effort::Usual);
+        let (packing, bytes) = self.compressor.pack(&self.encoder.encode(&parcels), Effort::Light);
         wire::encode(&Message { news, notes, batch: Batch { packing, bytes: bytes.into() } })
     }
 

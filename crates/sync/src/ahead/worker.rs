@@ -16,6 +16,9 @@ use super::{AheadStep, Neighbor, ReadAhead, kept};
 /// How often the overlay is tidied while no message comes.
 const TIDY_EVERY: Duration = Duration::from_millis(250);
 
+/// News of a link is passed on sooner than the next tick, but no more often than this. A tick visits every link.
+const URGENT_EVERY: Duration = Duration::from_millis(25);
+
 /// The batches of entries that one tick tidies, unless memory is short.
 const TIDIED_BATCHES_MAX: usize = 16;
 
@@ -32,7 +35,10 @@ pub(super) struct Worker {
     channels: BTreeMap<u64, Channel>,
     /// Messages in order, each with the place in the log that must be synced before it leaves.
     unsynced: VecDeque<(Lsn, u64, Bytes)>,
+    ticked_at: Duration,
     tick_at: Duration,
+    /// For each link that has made an announcement since then, the spans that it renewed.
+    renewed: BTreeMap<u64, Pending>,
     written: Written,
     has_no_old_notes: bool,
     /// Whether this is a field cell with a link to the core.
@@ -58,12 +64,17 @@ impl Worker {
                 step.failures.extend(channel.receive(links[&id], &bytes, &mut turn).err().map(|error| (id, error)));
             }
         }
-        // Announcements come before answers, so that a peer can tell which answers know of them.
-        let is_urgent = has_lost_link || !turn.renewed.is_empty();
-        let ticks = now.uptime >= self.tick_at || is_urgent;
+        // Announcements come before answers, so that a peer need not throw away those that know of them.
+        for (id, spans) in std::mem::take(&mut turn.renewed) {
+            self.renewed.entry(id).or_default().extend(spans);
+        }
+        if has_lost_link || !self.renewed.is_empty() {
+            self.tick_at = self.tick_at.min(self.ticked_at + URGENT_EVERY);
+        }
+        let ticks = now.uptime >= self.tick_at;
         if ticks {
-            self.tick_at = now.uptime + ahead.config.tick;
-            self.announce(&links, &turn);
+            (self.ticked_at, self.tick_at) = (now.uptime, now.uptime + ahead.config.tick);
+            self.announce(&links, ahead, now);
         }
         let sources = links.iter().map(|(id, neighbor)| (neighbor.link.source, *id)).collect();
         let is_history_moving = self.written.read(&self.followed_spans(), &sources, &mut turn);
@@ -86,7 +97,7 @@ impl Worker {
             || self.has_no_old_notes && self.channels.values().all(Channel::is_idle) && ahead.table.lock().is_idle();
         step.again = match ticks {
             _ if has_surveyed => Some(now.uptime),
-            _ if is_history_moving => Some(now.uptime + READ_EVERY),
+            _ if is_history_moving => Some(self.tick_at.min(now.uptime + READ_EVERY)),
             true => (ahead.is_active() || !is_idle()).then(|| self.tick_at.max(now.uptime + TIDY_EVERY)),
             // A change that came between two ticks is announced at the next.
             false => Some(self.tick_at),
@@ -113,7 +124,8 @@ impl Worker {
     }
 
     /// Tells each peer what is pending.
-    fn announce(&mut self, links: &Links, Turn { ahead, now, renewed, .. }: &Turn) {
+    fn announce(&mut self, links: &Links, ahead: &ReadAhead, now: Now) {
+        let renewed = &std::mem::take(&mut self.renewed);
         let (replica, mut table) = (&*ahead.replica, ahead.table.lock());
         table.tidy_sources(|id| links.contains_key(&id), &replica.published().knowledge, now.uptime);
         links.iter().for_each(|(id, neighbor)| table.unshare(*id, &neighbor.link.spans(), now.uptime));
