@@ -93,3 +93,44 @@ async fn thousands_of_counters_are_read_ahead_while_they_are_incremented() -> Re
     }
     Ok(())
 }
+
+/// Each case has a write that both cells have, one made in the dark, a read, a write after it, and the read's last reply.
+const WRITES_AFTER_READS: [[&str; 5]; 12] = [
+    ["SET K 1", "SET K 50", "GET K", "INCR K", "51"],
+    ["SET K 1", "INCRBY K 5", "GET K", "SET K 7", "7"],
+    ["SET K 1", "DEL K", "GET K", "INCR K", "1"],
+    ["SET K 0.1", "INCRBYFLOAT K 0.5", "GET K", "INCRBYFLOAT K 0.25", "0.85"],
+    ["SADD K a", "SADD K b", "SCARD K", "SADD K c", "3"],
+    ["SADD K a", "SADD K b", "SCARD K", "SREM K b", "1"],
+    ["SADD K a", "SADD K b", "SCARD K", "DEL K", "0"],
+    ["ZADD K 2 a", "ZADD K 1 b", "ZRANGE K 0 -1", "ZPOPMIN K", "[a]"],
+    ["HSET K f 1", "HSET K f 2", "HGET K f", "HSET K f 3", "3"],
+    ["JSON.SET K $ [1]", "JSON.ARRAPPEND K $ 2", "JSON.GET K", "JSON.ARRAPPEND K $ 3", "[1,2,3]"],
+    [r#"JSON.SET K $ {"a":1,"b":1}"#, "JSON.SET K $.a 2", "JSON.GET K", "JSON.SET K $.b 3", r#"{"a":2,"b":3}"#],
+    [r#"JSON.SET K $ {"a":1}"#, r#"JSON.SET K $ {"a":5}"#, "JSON.GET K", "JSON.NUMINCRBY K $.a 1", r#"{"a":6}"#],
+];
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_after_a_fetch_ends_as_if_the_backlog_had_come_first() -> Result<()> {
+    let column = |column: usize| {
+        let cases = WRITES_AFTER_READS.iter().enumerate();
+        Vec::from_iter(cases.map(|(index, case)| case[column].replace(" K", &format!(" {{crates}}:case:{index}"))))
+    };
+    let [before, dark, reads, writes, replies] = [0, 1, 2, 3, 4].map(column);
+    let [before, dark] = [&before, &dark].map(|writes| Vec::from_iter(writes.iter().map(String::as_str)));
+    let cluster = behind_a_backlog(&before, &dark).await?;
+    let home = placement(&cluster, "{crates}:a").await?.1.remove(0);
+    let mut client = strict(&cluster, &home).await?;
+    for ((read, write), reply) in reads.iter().zip(&writes).zip(&replies) {
+        client.run(read.as_str()).await?;
+        client.run(write.as_str()).await?;
+        assert_eq!(client.show(read.as_str()).await?, *reply, "after {write}");
+    }
+    cluster.relay.shape("field-1", Shape::default());
+    cluster.wait_until_caught_up().await?;
+    for (read, reply) in reads.iter().zip(&replies) {
+        assert_eq!(cluster.connect_local("field-1").await?.show(read.as_str()).await?, *reply, "{read}");
+    }
+    assert_eq!(client.show("MESH CONFLICTS {crates}:case:8").await?, "[]");
+    Ok(())
+}
