@@ -35,7 +35,7 @@ def first_commands(key: str, members: int) -> dict[str, Callable[[Any], bool]]:
         "z": {"ZRANK z new": lambda rank: rank == members, "ZCOUNT z -inf (inf": lambda count: count == members},
         "g": {"EDGE.IN g port": lambda edges: len(edges) == 1, "EDGE.COUNT g": lambda count: count == members + 1},
     }
-    return commands[key] | {f"DEL {key}": lambda count: count == 1}
+    return commands[key] | {command: lambda count: count == 1 for command in (f"EXPIRE {key} 9999", f"DEL {key}")}
 
 
 def rates(port: int, case: str, members: int, arguments: argparse.Namespace) -> list[float]:

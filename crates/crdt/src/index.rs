@@ -6,7 +6,7 @@ use std::ops::{ControlFlow, Range};
 
 use smallvec::SmallVec;
 
-use crate::{Blob, Unit};
+use crate::{Blob, Unit, Vector};
 
 /// How many tallies an index has.
 pub const TALLIES: usize = u16::BITS as usize;
@@ -27,6 +27,9 @@ pub type Derive = fn(&Unit) -> Derived;
 pub trait Index {
     /// How many units have this bit.
     fn tally(&self, bit: usize) -> usize;
+
+    /// The highest numbered dot of each actor that the key has held since it got its index.
+    fn writers(&self) -> Vector;
 
     /// How many entries sort before these bytes.
     fn rank(&mut self, entry: &[u8]) -> usize;

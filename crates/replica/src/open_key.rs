@@ -64,13 +64,20 @@ impl<'a> OpenKey<'a> {
     /// Numbers the pending dots.
     pub fn stamp(&mut self, dot: Dot, lsn: Lsn) {
         self.entry.lsn = lsn;
+        let mut has_added = false;
         for (unit, part) in &self.touched {
             if let Some(unit) = self.entry.changed_unit(unit)
                 && let Ok(index) = unit.find(part)
             {
                 let versions = unit.parts[index].versions.iter_mut();
-                versions.filter(|version| version.dot.is_pending()).for_each(|version| version.dot = dot);
+                for version in versions.filter(|version| version.dot.is_pending()) {
+                    version.dot = dot;
+                    has_added = true;
+                }
             }
+        }
+        if has_added {
+            self.entry.note_writer(dot);
         }
     }
 }
@@ -160,6 +167,10 @@ impl Key for OpenKey<'_> {
 impl Index for OpenKey<'_> {
     fn tally(&self, bit: usize) -> usize {
         self.entry.index().map_or(0, |index| index.tallies[bit])
+    }
+
+    fn writers(&self) -> Vector {
+        self.entry.index().map(|index| index.writers()).unwrap_or_default()
     }
 
     fn rank(&mut self, entry: &[u8]) -> usize {

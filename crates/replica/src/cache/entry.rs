@@ -3,7 +3,7 @@
 use std::mem::{replace, size_of, take};
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Blob, Border, KeyDelta, Memo, Part, Position, Span, Unit, probe};
+use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, probe};
 
 use super::index::{Order, StoredIndex};
 use super::overlay::Overlay;
@@ -321,6 +321,13 @@ impl Entry {
 
     pub fn index(&self) -> Option<&StoredIndex> {
         if let Body::Split(overlay) = &self.body { overlay.index.as_deref() } else { None }
+    }
+
+    /// Takes note that pending dots have become this one.
+    pub fn note_writer(&mut self, dot: Dot) {
+        if let Body::Split(overlay) = &mut self.body {
+            overlay.index.iter_mut().for_each(|index| index.note_writer(dot));
+        }
     }
 
     /// Gives a large key an index, if it has none. The next batch has it.

@@ -131,12 +131,13 @@ impl Overlay {
         let is_due = self.index.is_none() && owner.is_large(self.units);
         let Some(derive) = owner.backing.large_keys.derive.filter(|_| is_due) else { return Ok(false) };
         probe!("a key is indexed");
-        let mut derived = Vec::new();
+        let (mut index, mut entries) = (StoredIndex::new(derive, epoch), Vec::new());
         self.scan_both(owner, &[], &mut |unit| {
-            derived.push(derive(unit));
+            entries.extend(index.add(unit));
             ControlFlow::Continue(())
         })?;
-        self.index = Some(StoredIndex::of(owner, derive, derived, epoch));
+        index.set_entries(owner, entries);
+        self.index = Some(index);
         Ok(true)
     }
 

@@ -25,7 +25,7 @@ const WRITES: [&str; 12] = [
     "EDGE.ADD g M N 1.5",
     "EDGE.ADD g M m7 3",
 ];
-const RARE_WRITES: [&str; 10] = [
+const RARE_WRITES: [&str; 14] = [
     "ZPOPMIN z 30",
     "ZREMRANGEBYSCORE z S 500",
     "ZREMRANGEBYRANK lex 0 -1",
@@ -36,6 +36,10 @@ const RARE_WRITES: [&str; 10] = [
     "SADD h M",
     "PEXPIRE s 200",
     "PEXPIRE z 500",
+    "PEXPIRE s 20",
+    "PEXPIRE g 5",
+    "PEXPIRE lex 30",
+    "PERSIST s",
 ];
 const READS: [&str; 19] = [
     "ZRANK z M",
@@ -134,7 +138,7 @@ fn answers_stay_the_same_through_merges_evictions_and_restarts() {
             let (at, choice) = (random.random_range(0..2), random.random_range(0..1_000));
             let templates = match choice {
                 0..550 => &WRITES[..],
-                550..556 => &RARE_WRITES,
+                550..562 => &RARE_WRITES,
                 _ => &READS,
             };
             let line = fill_in(templates.choose(&mut random).expect("there are some"), &mut random);
@@ -157,7 +161,7 @@ fn answers_stay_the_same_through_merges_evictions_and_restarts() {
 }
 
 #[test]
-fn the_first_count_rank_or_deletion_reads_little_of_a_large_key() {
+fn the_first_count_rank_deadline_or_deletion_reads_little_of_a_large_key() {
     let config = indexed(1 << 30, 256);
     let cell = Cell::open(MemoryDisk::default(), &config, 1);
     for member in 0..2_000 {
@@ -166,12 +170,14 @@ fn the_first_count_rank_or_deletion_reads_little_of_a_large_key() {
         }
     }
     cell.run("HINCRBY h 5 1", 1);
+    cell.run("PEXPIRE g 100", 1);
+    cell.run("EDGE.ADD g a b 1", 1);
     cell.replica.trim_log().expect("the disk works");
     let reads = [("SCARD s", 2_000), ("ZRANK z 1500", 1_500), ("ZCOUNT z 10 (20", 10), ("HLEN h", 2_000), ("DEL h", 1)];
-    for (line, answer) in reads {
+    for (line, answer) in reads.into_iter().chain([("EXPIRE h 9", 1), ("EXISTS g", 0), ("EDGE.ADD g 1 1 1", 1)]) {
         let cell = Cell::open(cell.disk.copy(), &config, 2);
         let rows_before = cell.disk.rows_read();
-        assert_eq!(cell.run(line, 1), Reply::Integer(answer));
+        assert_eq!(cell.run(line, 200), Reply::Integer(answer));
         assert!(cell.disk.rows_read() - rows_before < 400, "{line}");
     }
 }

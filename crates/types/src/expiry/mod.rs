@@ -178,7 +178,8 @@ pub(crate) fn survivors(key: &mut dyn Key) -> Option<Box<Survivors>> {
     let kept = index::of(key).survivors.take().filter(|kept| kept.last_end_ms == last_end_ms);
     kept.or_else(|| {
         let mut survivors = MemoryKey::beside(key);
-        for_each_unit(key, b"", |unit| {
+        let prefix = if has_all_ended(key, &expiry, clock_ms) { EXPIRY_UNIT } else { b"" };
+        for_each_unit(key, prefix, |unit| {
             if may_survive(unit, &expiry, clock_ms) || *unit.name == *EXPIRY_UNIT {
                 survivors.replace_unit(unit.clone());
                 expire_unit(&mut survivors, &unit.name, &expiry, clock_ms);
@@ -197,7 +198,7 @@ pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
     };
     if expiry.ends_ms().all(|end_ms| has_passed(end_ms, clock_ms))
         && expiry.has_deadline_passed(clock_ms)
-        && !scan_prefix(key, b"", survives)
+        && (has_all_ended(key, &expiry, clock_ms) || !scan_prefix(key, b"", survives))
     {
         let tags = index::tags(key);
         return removal::remove_key(key, tags);
@@ -206,6 +207,12 @@ pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
     let mut unit_names = Vec::new();
     for_each_unit(key, b"", |unit| unit_names.push(unit.name.clone()));
     leaving_traces(key, |key| unit_names.iter().for_each(|name| expire_unit(key, name, &expiry, clock_ms)));
+}
+
+/// Whether a large key's index shows that nothing of it survives, so that it need not be read.
+fn has_all_ended(key: &mut dyn Key, expiry: &Expiry, clock_ms: u64) -> bool {
+    let writers = (expiry.has_deadline_passed(clock_ms) && key.index().is_some()).then(|| index::plain_writers(key));
+    writers.flatten().is_some_and(|writers| writers.dots().iter().all(|last| expiry.covers_all_up_to(*last)))
 }
 
 fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {

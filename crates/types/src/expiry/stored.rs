@@ -200,6 +200,17 @@ impl Expiry {
             || self.claims.iter().any(|claim| claim.fate == Fate::Shared && claim.has(dot))
     }
 
+    /// Whether the deadlines cover all of an actor's writes to the key, given the last. Once a setter has set its
+    /// deadline it claims each write, while another actor may have made some between what was seen and its claim.
+    pub(super) fn covers_all_up_to(&self, last: Dot) -> bool {
+        let timed = || self.deadlines.iter().filter(|deadline| deadline.at_ms.is_some());
+        let is_setters = |claim: &&Claim| timed().any(|deadline| claim.is_of(deadline.dot.actor));
+        let mut claims = self.claims.iter().filter(|claim| claim.last.actor == last.actor);
+        let only_claim = claims.next().filter(is_setters).filter(|_| claims.next().is_none());
+        timed().any(|deadline| deadline.saw(last))
+            || only_claim.is_some_and(|claim| claim.fate == Fate::Shared && claim.has(last))
+    }
+
     /// Whether the write ends just when one that is made now would.
     pub(crate) fn is_like_a_new_write(&self, dot: Dot) -> bool {
         match self.joined {

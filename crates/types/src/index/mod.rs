@@ -13,7 +13,7 @@ mod writers;
 use std::any::Any;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Closings, Key, Memo, Unit};
+use cellmesh_crdt::{Blob, Closings, Key, Memo, Unit, Vector};
 
 use self::cursors::Cursors;
 pub(crate) use self::cursors::resume;
@@ -142,6 +142,12 @@ pub(crate) fn incoming(key: &mut dyn Key, node: &[u8]) -> Vec<(Blob, f64)> {
     let edges = order.range(order.partition_point(|edge| *edge.to < *node)..order.len());
     let edges = edges.take_while(|edge| *edge.to == *node);
     edges.map(|edge| (edge.from.clone(), f64::from_bits(edge.weight_bits))).collect()
+}
+
+/// The highest dot of each writer of a large key that holds no parts of numbers.
+pub(crate) fn plain_writers(key: &mut dyn Key) -> Option<Vector> {
+    let has_numbers = tags(key).kinds().any(Kind::has_numbers) && stored::numbered(key, 0).is_none();
+    key.index().filter(|_| !has_numbers).map(|index| index.writers())
 }
 
 /// Visits the units that hold parts of numbers.

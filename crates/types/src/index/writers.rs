@@ -19,7 +19,15 @@ pub(crate) struct Writers {
 impl Writers {
     pub(crate) fn read(key: &mut dyn Key) -> Self {
         let mut writers = Self { actor: key.actor(), highest_sequences: BTreeMap::new(), unmarked: BTreeSet::new() };
-        for_each_unit(key, b"", |unit| writers.note(unit));
+        match key.index().map(|index| index.writers()) {
+            Some(highest) => {
+                let others = highest.dots().iter().filter(|dot| dot.actor != writers.actor);
+                writers.highest_sequences = others.map(|dot| (dot.actor, dot.sequence)).collect();
+                let tags = super::tags(key);
+                super::for_each_numbered(key, tags, |unit| writers.note(unit));
+            }
+            None => for_each_unit(key, b"", |unit| writers.note(unit)),
+        }
         writers
     }
 

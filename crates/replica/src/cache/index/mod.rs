@@ -1,12 +1,14 @@
-//! A large key's stored index: tallies of its units, and entries in order.
+//! A large key's stored index: tallies of its units, who wrote them, and entries in order.
 //!
 //! Its rows go to the store in the same batch as the units that they follow, so it is never stale. It has a row for
-//! the tallies, one for each entry, and one with the count of each *bucket*, which is a stretch of entries.
+//! the tallies and writers, one for each entry, and one with the count of each *bucket*, which is a stretch of entries.
 
 mod bucket;
 mod order;
 
-use cellmesh_crdt::{Blob, Derive, Derived, TALLIES, Unit};
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{Actor, Blob, Derive, Derived, Dot, TALLIES, Unit, Vector};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 
@@ -36,6 +38,7 @@ const MOVED_BYTES: usize = 192;
 pub(crate) struct StoredIndex {
     derive: Derive,
     pub tallies: [usize; TALLIES],
+    writers: BTreeMap<Actor, u64>,
     /// Read when it is first needed.
     order: Option<Order>,
     /// The order hears of these when it is read or written. So a unit that changes often costs it one change, and many
@@ -48,22 +51,46 @@ pub(crate) struct StoredIndex {
 }
 
 impl StoredIndex {
-    fn new(derive: Derive, tallies: [usize; TALLIES], built_in: Epoch) -> Box<Self> {
-        Box::new(Self { derive, tallies, order: None, moved: Vec::new(), moved_by_name: HashTable::new(), built_in })
+    /// An index of no units. [`StoredIndex::add`] and [`StoredIndex::set_entries`] build it.
+    pub(super) fn new(derive: Derive, built_in: Epoch) -> Box<Self> {
+        let (tallies, writers, order, moved, moved_by_name) = Default::default();
+        Box::new(Self { derive, tallies, writers, order, moved, moved_by_name, built_in })
     }
 
     pub(super) fn load(owner: &Owner) -> Result<Option<Box<Self>>, StorageError> {
         let Some(derive) = owner.backing.large_keys.derive else { return Ok(None) };
-        let row = owner.backing.store.get(Table::Items, &owner.index_row(TALLIES_ROW, &[]))?;
-        row.map(|row| Ok(Self::new(derive, take(&mut &*row)?, 0))).transpose()
+        let Some(row) = owner.backing.store.get(Table::Items, &owner.index_row(TALLIES_ROW, &[]))? else {
+            return Ok(None);
+        };
+        let mut index = Self::new(derive, 0);
+        (index.tallies, index.writers) = take(&mut &*row)?;
+        Ok(Some(index))
     }
 
-    /// The index of a key whose units give this.
-    pub(super) fn of(owner: &Owner, derive: Derive, derived: Vec<Derived>, epoch: Epoch) -> Box<Self> {
-        let mut index = Self::new(derive, [0; TALLIES], epoch);
-        derived.iter().for_each(|unit| index.count(0, unit.tallies));
-        index.order = Some(Order::of(owner, derived.into_iter().flat_map(|unit| unit.entries).collect()));
-        index
+    /// Counts a unit that was there before the index, and returns its entries.
+    pub(super) fn add(&mut self, unit: &Unit) -> SmallVec<[Blob; 2]> {
+        let derived = (self.derive)(unit);
+        self.count(0, derived.tallies);
+        self.note_writers(unit);
+        derived.entries
+    }
+
+    pub(super) fn set_entries(&mut self, owner: &Owner, entries: Vec<Blob>) {
+        self.order = Some(Order::of(owner, entries));
+    }
+
+    pub fn writers(&self) -> Vector {
+        self.writers.iter().map(|(&actor, &sequence)| Dot { actor, sequence }).collect()
+    }
+
+    pub(super) fn note_writer(&mut self, dot: Dot) {
+        let highest = self.writers.entry(dot.actor).or_default();
+        *highest = dot.sequence.max(*highest);
+    }
+
+    fn note_writers(&mut self, unit: &Unit) {
+        let dots = unit.parts.iter().flat_map(|part| &part.versions).map(|version| version.dot);
+        dots.filter(|dot| !dot.is_pending()).for_each(|dot| self.note_writer(dot));
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
@@ -102,12 +129,14 @@ impl StoredIndex {
         let is_it = |at: &usize| self.moved[*at].name == unit.name;
         if let Some(&at) = self.moved.first().and_then(|_| self.moved_by_name.find(hash(), is_it)) {
             let result = change(unit);
+            self.note_writers(unit);
             let before = std::mem::replace(&mut self.moved[at].after, (self.derive)(unit));
             self.count(before.tallies, self.moved[at].after.tallies);
             return Ok(result);
         }
         let before = (self.derive)(unit);
         let result = change(unit);
+        self.note_writers(unit);
         let after = (self.derive)(unit);
         self.count(before.tallies, after.tallies);
         if before.entries != after.entries {
@@ -131,7 +160,8 @@ impl StoredIndex {
 
     /// Adds to the batch all that has changed since the last call.
     pub(super) fn write(&mut self, owner: &Owner, batch: &mut Batch) {
-        batch.put(Table::Items, &owner.index_row(TALLIES_ROW, &[]), |value| put(value, &self.tallies));
+        batch
+            .put(Table::Items, &owner.index_row(TALLIES_ROW, &[]), |value| put(value, &(&self.tallies, &self.writers)));
         if self.order.is_some() {
             self.order(owner).expect("the order has been read").write(owner, batch);
         }
