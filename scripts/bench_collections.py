@@ -105,7 +105,9 @@ def main() -> None:
                 if members > FEW:
                     time_after_restart(cluster, key, members)
         for case, sizes in found.items():
-            cells = (f"{few / 1000:.0f} → {many / 1000:.0f} ({few / many:.1f} x)" for few, many in zip(*sizes, strict=True))
+            cells = (
+                f"{few / 1000:.0f} → {many / 1000:.0f} ({few / many:.1f} x)" for few, many in zip(*sizes, strict=True)
+            )
             print(f"| `{case}` | {' | '.join(cells)} |", flush=True)
 
 
