@@ -10,7 +10,8 @@ Credit was counted in the weight of decoded items, and no link's share could go 
 
 A receiver keeps waiting batches packed, and unpacks one ahead of the merge, or more only while a chunk waits for symbols.
 So credit by weight reserved four times what documents used, and 25 times for small items. It now counts the packed bytes and
-the sender's fingerprints, and the least share is 512 KiB with as much in flight as before.
+the sender's fingerprints, and the least share is 1 MiB with twice as many documents in flight as before. 512 KiB would
+do for credit, but leaves no room for the longer batches of a cell that is [short of CPU](merging-behind-clients.md).
 
 A batch counts for at least an eighth of its weight. Otherwise data that packs 48 times would put many seconds of merging
 ahead of every new write on the link.

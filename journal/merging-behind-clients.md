@@ -24,7 +24,7 @@ the next, which took an uncapped merge from 193 to 326 MB/s.
 | those threads | the storm | core writes, p50 and p99 | a drill of 100 MB on 2 cores | its p99 |
 | --- | --- | --- | --- | --- |
 | normal | 47.0 s | 27, 159 ms | 6.8 s | 148 ms |
-| **nice 10** | 44.4 s | 14, 124 ms | 7.3 s | 67 ms |
+| nice 10 | 44.4 s | 14, 124 ms | 7.3 s | 67 ms |
 | nice 10, and RocksDB's too | 49.5 s | 9, 122 ms | | |
 | nice 19 | 51.9 s | 10, 136 ms | | |
 | `SCHED_IDLE` ([patch](alternatives/idle-priority.patch)) | 64.3 s | 7, 52 ms | 25.1 s | 48 ms |
@@ -33,7 +33,7 @@ the next, which took an uncapped merge from 193 to 326 MB/s.
 
 We had expected `SCHED_IDLE` to be free, since it uses every idle moment. But foreground work batches when it is kept
 waiting and spreads out when it is not, so it took all that the merge gave up. With RocksDB starved too, writes stalled
-behind flushes. None of these reaches twice calm, and merge time is what users wait for, so nice 10 won.
+behind flushes. None of these reaches twice calm, and merge time is what users wait for, so nice 10 won this round.
 
 ## Time slices
 
@@ -48,6 +48,25 @@ and later let it take over at once if its own slice is shorter. p99 in ms, where
 
 The short slices leave `SET`, `GET` and `INCR` throughput as it was, within 6% either way in three runs. Merging threads get
 long ones too, for the sake of other programs. The call has no safe wrapper, and is the one `unsafe` block in the workspace.
+
+## Sixty cells overturned nice 10
+
+`cellmesh drill --core 8 --field 60 --data 1200MB --link-mbit 2 --round-trip 600ms --keys 300` has a floor of 38.8 s, and was
+not among the cases that we had tuned on. Nice 10 made it slower than before, with a long tail on a partly idle machine.
+
+| | merge | core writes, p50 and p99 |
+| --- | --- | --- |
+| 0.1.0 | 59.4 s | 77, 612 ms |
+| nice 10 | 71.6 s; 70.4 s with the old shares | 9, 395 ms |
+| nice 10, six turns instead of two | 66.5 s | 25, 806 ms |
+| nice 10, batches three times as long | 58.6 s | 8, 376 ms |
+| nice 0 | 57.6 s | 6, 364 ms |
+| nice 0, long batches | 58.1, 53.1 s | 32, 563 and 8, 429 ms |
+| **nice 4, long batches** | 55.0 s | 10, 327 ms |
+
+A home has some twenty links and two turns, and each batch waits for a processor twice. So a low priority caps its batches a
+second, and a slow link can never make up the time that it stood dry. With short slices for clients, niceness has little left
+to add.
 
 ## Wrong guesses
 

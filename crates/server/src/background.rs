@@ -38,6 +38,7 @@ impl NiceThreads {
             let builder = ThreadPoolBuilder::new().num_threads(self.count).thread_name(|_| "background".into());
             let pool = builder.start_handler(|_| Work::Bulk.take_up()).build().ok()?;
             *slot = Some((Arc::new(pool), Instant::now()));
+            *self.recent.lock() = Default::default();
             let watched = self.pool.clone();
             self.runtime.spawn(async move {
                 while watched.lock().take_if(|(_, used_at)| used_at.elapsed() >= IDLE_TIME).is_none() {
@@ -95,6 +96,6 @@ mod tests {
         let (mut there, mut here) = (None, None);
         let mut job = || there = Some(getpriority_process(None));
         NiceThreads::new(1).run(&mut job, &mut || here = Some(getpriority_process(None)));
-        assert_eq!((there, here), (Some(own.map(|own| (own + 10).min(19))), Some(own)));
+        assert_eq!((there, here), (Some(own.map(|own| (own + 4).min(19))), Some(own)));
     }
 }

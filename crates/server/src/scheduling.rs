@@ -23,12 +23,12 @@ impl Work {
         }
     }
 
-    /// Bulk work gets a tenth of a normal thread's share. With much less, a machine that clients keep busy would never
-    /// finish a merge.
+    /// Bulk work gets two fifths of a normal thread's share. Less lengthens a merge on a busy machine, and gains
+    /// clients little.
     fn added_niceness(self) -> i32 {
         match self {
             Self::Urgent => 0,
-            Self::Bulk => 10,
+            Self::Bulk => 4,
         }
     }
 

@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn the_shares_of_a_storm_fit_the_budget() {
         let (budget, config) = (Budget::new(128 << 20), Config::default());
-        let mut halves = Vec::from_iter((0..2 * 128).map(|_| Share::new(budget.clone())));
+        let mut halves = Vec::from_iter((0..2 * 64).map(|_| Share::new(budget.clone())));
         halves.iter_mut().for_each(|half| half.set_busy(true));
         assert_eq!(halves.iter().map(|half| half.bytes(&config)).sum::<usize>(), 128 << 20);
         halves.truncate(4);

@@ -63,7 +63,7 @@ impl Default for Config {
             batch_bytes_max: 1 << 20,
             heavy_wire_bytes: 8 << 10,
             compared_items_max: 1 << 16,
-            share_bytes_min: 512 << 10,
+            share_bytes_min: 1 << 20,
             share_bytes_max: 48 << 20,
             credit_bytes_max: 12 << 20,
             waste_bytes_free: 16 << 10,

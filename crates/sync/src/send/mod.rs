@@ -43,6 +43,8 @@ const WANT_FRESH: Duration = Duration::from_secs(2);
 /// A poll is light if it reads at most this many records, and packs at most this weight.
 const LIGHT_RECORDS_MAX: u64 = 512;
 const LIGHT_WEIGHT_MAX: usize = 12 << 10;
+/// How many times as long a batch may be when the cell is short of processors.
+const BATCH_STRETCH_MAX: f64 = 3.0;
 /// A link stops holding back the others on its line when its backlog is down to this.
 const HANDOVER_ROUND_TRIPS: u32 = 4;
 
@@ -308,7 +310,10 @@ impl Sender {
         now: Duration,
         step: &mut Step,
     ) -> Result<Option<Load>, Error> {
-        let weight_max = self.outlet.batch_weight(&self.config, path, credit_bytes);
+        // A batch must last until the link's next turn, and each costs both ends a frame, a sync and many wake-ups.
+        let stretch = f64::from(self.share.slowdown() - 1.0).clamp(1.0, BATCH_STRETCH_MAX);
+        let stretched = Path { bytes_per_second: (path.bytes_per_second as f64 * stretch) as u64, ..path };
+        let weight_max = self.outlet.batch_weight(&self.config, stretched, credit_bytes);
         let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
         let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
         self.sweep_is_next = !sweeps;
