@@ -18,6 +18,7 @@ pub const ELEMENTS_MAX: Element = 24;
 const LIFE: Duration = Duration::from_millis(300);
 /// By then a life has ended at every cell, whose corrected clocks differ a little.
 pub const LIFE_MAX: Duration = LIFE.saturating_add(Duration::from_secs(1));
+const LONG_LIFE: Duration = Duration::from_hours(30 * 24);
 /// Makes a document large enough to be stored apart from its key, and a few seconds of darkness enough for a backlog.
 const DOCUMENT_PADDING_BYTES: usize = 5000;
 /// The keys of one run have numbers from one multiple of this to the next.
@@ -26,6 +27,9 @@ pub const NUMBERS_PER_RUN: u64 = 1_000_000;
 const FATED_ONE_IN: u64 = 10;
 /// With these beside each element, a large collection has tens of thousands of members within minutes.
 const LARGE_FILLERS: i64 = 8;
+/// Some of the sets and ranked lists that are deleted swell by this many members twice, so that a large one is deleted too.
+const SWELLING_FILLERS: i64 = 17_000;
+const SWELLING_ONE_IN: u64 = 10 * FATED_ONE_IN;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Tag {
@@ -180,6 +184,8 @@ pub enum Action {
     Expire,
     /// Assigns 1 to a counter, which is element 0 in place of all that the cell had seen.
     Reset,
+    /// Gives the key a life that outlasts any run, or with `false` takes its deadline away. Neither changes a read.
+    Prolong(bool),
     Read,
 }
 
@@ -213,6 +219,11 @@ impl Key {
         }
     }
 
+    /// Whether it may get a long life. Half of the keys do, also of those that are deleted or reset.
+    pub fn allows_prolonging(&self) -> bool {
+        self.fate() != Fate::Expires && (self.number / FATED_ONE_IN).is_multiple_of(2)
+    }
+
     /// The set that gets each element of this debit, in the same transaction.
     pub fn receipt(&self) -> Self {
         Self { model: Model::Receipt, ..*self }
@@ -227,7 +238,12 @@ impl Key {
     }
 
     pub fn command(&self, action: Action) -> Command {
+        let swells = matches!(action, Action::Add(1 | 12)) && self.number.is_multiple_of(SWELLING_ONE_IN);
+        let swelling =
+            (0..if swells { SWELLING_FILLERS } else { 0 }).map(|nth| filler(ELEMENTS_MAX, nth + 1).to_string());
         match (action, self.model) {
+            (Action::Prolong(true), _) => command!["EXPIRE", self.name(), LONG_LIFE.as_secs()],
+            (Action::Prolong(false), _) => command!["PERSIST", self.name()],
             (_, Model::Within(large)) => self.command_within(large, action),
             (Action::Reset, Model::FieldCounter) => command!["HSET", self, "count", 1],
             (Action::Reset, Model::ScoreCounter) => command!["ZADD", self, 1, "count"],
@@ -235,10 +251,13 @@ impl Key {
             (Action::Clear, _) => command!["DEL", self],
             (Action::Expire, _) => command!["PEXPIRE", self, LIFE.as_millis()],
             (Action::Add(element), Model::Set | Model::Receipt) => {
-                command!["SADD", self, element, filler(element, 1), filler(element, 2)]
+                swelling.fold(command!["SADD", self, element, filler(element, 1), filler(element, 2)], Command::with)
             }
             (Action::Add(element), Model::Hash) => command!["HSET", self, element, "x"],
-            (Action::Add(element), Model::Ranking) => command!["ZADD", self, element, element, 0, filler(element, 1)],
+            (Action::Add(element), Model::Ranking) => {
+                let command = command!["ZADD", self, element, element, 0, filler(element, 1)];
+                swelling.fold(command, |all, member| all.with("0").with(member))
+            }
             (Action::Add(element), Model::Graph) => command!["EDGE.ADD", self, "hub", element, 1],
             (Action::Add(0), Model::Object) => command!["JSON.SET", self, "$", r#"{"0":1}"#],
             (Action::Add(element), Model::Object) => command!["JSON.SET", self, format!("$['{element}']"), 1],

@@ -146,7 +146,7 @@ impl Suite {
         let culprit = &events[violation.event];
         let bears_on_it = |event: &&Event| match event.action {
             Action::Add(element) | Action::Remove(element) => violation.elements >> element & 1 == 1,
-            Action::Clear | Action::Expire | Action::Reset => true,
+            Action::Clear | Action::Expire | Action::Reset | Action::Prolong(_) => true,
             Action::Read => event.source == culprit.source || event.source == Source::AllReplicas,
         };
         let earlier = events[..violation.event].iter().filter(bears_on_it).tail(CONTEXT_EVENTS_MAX);

@@ -165,6 +165,7 @@ impl Workload {
             (35..45, Some((key, seen))) if key.model.allows_removal() && key.model.family() == Family::Members => {
                 (key, each(seen).choose(&mut self.random).map_or(Action::Read, Action::Remove))
             }
+            (65..68, Some((key, _))) if key.allows_prolonging() => (key, Action::Prolong(self.random.random_bool(0.8))),
             (45..55, _) if let Some(key) = suite.any_key(tag, &mut self.random) => (key, Action::Read),
             (55..65, _) => (suite.key_in(tag, self.lane()), Action::Read),
             _ => match suite.next_element(tag, self.lane()) {
