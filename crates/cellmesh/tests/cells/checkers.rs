@@ -58,8 +58,14 @@ async fn the_fault_suite_catches(bug: &str, faults: &str, promises: &[&str]) -> 
     Ok(())
 }
 
-const LOSS: [&str; 4] =
-    ["saved_writes_survive", "replicas_agree", "sessions_see_their_past", "pools_see_answered_writes"];
+/// The ways in which a lost write shows. If it had a token, a repeat may be the first to tell.
+const LOSS: [&str; 5] = [
+    "saved_writes_survive",
+    "replicas_agree",
+    "sessions_see_their_past",
+    "pools_see_answered_writes",
+    "repeats_get_the_first_reply",
+];
 
 #[tokio::test]
 async fn the_fault_suite_catches_a_reply_before_the_sync() -> Result<()> {
