@@ -234,8 +234,9 @@ impl Receiver {
     /// Confirms the batches that are through, and grants credit when it changes much.
     fn confirm(&mut self) {
         let batches = self.held.front().map_or(self.batches_unpacked, |held| held.id.batch);
+        // A link with no backlog is outside the budget, and its first batches may hold up a more urgent link's.
         let credit_bytes =
-            if self.share.is_busy() { self.share.bytes(&self.config) } else { self.config.share_bytes_min };
+            if self.share.is_busy() { self.share.bytes(&self.config) } else { self.config.share_bytes_min / 2 };
         let credit_bytes = credit_bytes.min(self.config.credit_bytes_max);
         if batches > self.confirmed.0 || credit_bytes > 2 * self.confirmed.1 {
             self.confirmed = (batches, credit_bytes);
