@@ -23,11 +23,13 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let cursor = str::from_utf8(args[0]).ok().and_then(|text| text.parse().ok());
     let cursor = cursor.ok_or(Failure::new("ERR invalid cursor"))?;
     entry.expect(kind)?;
-    let size = index::count_up_to(entry.shown(), kind, ONE_PAGE_MEMBERS_MAX + 1);
+    // Counting costs ten pages, so a collection that had pages keeps them if it shrinks, as it does in Redis.
+    let had_pages = index::existing(entry.shown()).is_some_and(|indexes| indexes.cursors.is_some());
+    let size = index::count_up_to(entry.shown(), kind, if had_pages { 1 } else { ONE_PAGE_MEMBERS_MAX + 1 });
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
     let describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
-    if size > ONE_PAGE_MEMBERS_MAX {
+    if had_pages || size > ONE_PAGE_MEMBERS_MAX {
         next_cursor = page(entry, kind, cursor, options.count, describe);
     } else if kind == Kind::Ranked {
         for item in
