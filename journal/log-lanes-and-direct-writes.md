@@ -34,9 +34,10 @@ Microseconds of wall time / processor time for one write and its sync, on ext4 i
 So segments are filled with zeros ahead, reused, and written directly. `O_DSYNC` gains nothing, and would hide whether the
 write or the sync failed. With no spare at hand the open segment grows, so a commit never waits for zeros.
 
-One block is in flight at a time. Clients that do not pipeline are then bound by the disk's sync, and a second block in
-flight might help them. It was not tried, because recovery tells damage from a torn end by knowing that every earlier
-block was synced.
+One block is in flight at a time, and clients that do not pipeline wait for one and a half syncs on average. With a second
+in flight they would wait for one and a quarter. But two writers of 8 KiB took 201 to 239 µs for each sync, where one took 130
+to 183, so the wait would be no shorter. Recovery also tells damage from a torn end by knowing that every earlier block was
+synced.
 
 ## Huge pages
 

@@ -25,6 +25,10 @@ risen since its last report, which for reads of quiet data is nothing. The forwa
 with checkpoints 10 ms apart, thinned with age. A session keeps only (position, stamp) for its last 128 keys at each
 link, and one stamp for all older ones.
 
+The report was at first always the home's latest knowledge. On a busy home that has always just risen, so every forwarded
+read waited for the sync of some other client's write, and for a lock that merges hold. A batch that shows nothing newer than
+the published knowledge now reports that instead.
+
 At a change, the router drains the old server and probes the replicas in reach. It opens on one that covers what the
 clients were told, cut down to what any of them has. What is left is the gap. Only there does a request look at its
 session's stamps.
