@@ -136,9 +136,9 @@ scripts! {
     a_cell_that_never_heard_of_its_removal_reports_again: homes(2).holders(1), [],
         "incr 0; incr 1; open 0; commit 0; hear 0; talk 0 2; sync 0 2; talk 0 2; leave 2 0 1; hear 0; hold 2";
     only_the_open_round_closes: homes(2).spare(), [],
-        "incr 0; incr 1; open 0; poll 0 1; move 0 2; join 2 1; open 2; close 0; work 0; unfolded 0";
+        "incr 0; incr 1; open 0; poll 0 1; move 0 2; join 2 1; open 1; close 0; work 0; unfolded 0";
     a_keeper_stops_folding_when_a_later_round_opens: homes(2).spare(), [],
-        "incr 0; incr 1; open 0; poll 0 1; close 0; move 0 2; join 2 1; open 2; sync 2 0; work 0; unfolded 0";
+        "incr 0; incr 1; open 0; poll 0 1; close 0; move 0 2; join 2 1; open 1; sync 1 0; work 0; unfolded 0";
     a_round_is_folded_once: homes(3), [],
         "incr 0; incr 1; open 0; poll 0 1 2; close 0; backup 0; work 0; folded 0; sync 0 1; restore 0; work 0; unfolded 0";
     an_empty_disk_voids_earlier_reports: homes(2).holders(2), [],
