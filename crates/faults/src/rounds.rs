@@ -140,8 +140,7 @@ impl Suite {
     async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
         self.log(format_args!("round {}", round + 1));
         let weather = nemesis.map(|nemesis| nemesis.forecast(round));
-        let loses_disk = matches!(weather, Some(Weather::DiskLoss(_)));
-        if !loses_disk {
+        if !matches!(weather, Some(Weather::DiskLoss(_))) {
             self.tokens.lock().clear();
         }
         self.is_loading.store(true, Relaxed);
@@ -153,7 +152,6 @@ impl Suite {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
             let habits = Habits {
                 waits_for_copies: index.is_multiple_of(WAITING_ONE_IN),
-                repeats_at_once: !loses_disk,
                 is_strict: weather == Some(Weather::Backlog) && index.is_multiple_of(STRICT_ONE_IN),
             };
             Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, habits, random).run(pause)
@@ -175,7 +173,7 @@ impl Suite {
         if breaches.is_empty() { self.settle(keys, stopped + self.options.patience).await } else { breaches }
     }
 
-    /// After a disk is lost, only cells that have a write can know its token. Now that the replicas agree, all do.
+    /// Sessions repeat only their latest tokens, and a cell that lost its disk may refuse those for a while.
     async fn repeat_tokens(self: &Arc<Self>) -> Result<Vec<Breach>> {
         let (began, tokens) = (self.now(), std::mem::take(&mut *self.tokens.lock()));
         self.log(format_args!("sending {} tokens again", tokens.values().map(Vec::len).sum::<usize>()));

@@ -29,8 +29,6 @@ pub type Token = (Request, Option<Reply>);
 pub struct Habits {
     /// Sends `WAIT` after each turn.
     pub waits_for_copies: bool,
-    /// Sends `MESH ONCE` requests again during the round.
-    pub repeats_at_once: bool,
     /// Asks for `MESH READS STRICT`.
     pub is_strict: bool,
 }
@@ -113,11 +111,10 @@ impl Session {
                 if may_repeat && (event.is_saved() || event.outcome == Outcome::Uncertain) {
                     self.suite.tokens.lock().entry(self.cell).or_default().push((request, first_reply.clone()));
                 }
-                let repeats = may_repeat && self.habits.repeats_at_once;
-                if repeats && event.is_saved() {
+                if may_repeat && event.is_saved() {
                     self.saved.push((request, first_reply));
                 }
-                if repeats && event.outcome == Outcome::Uncertain {
+                if may_repeat && event.outcome == Outcome::Uncertain {
                     self.unanswered.push((request, event));
                 } else {
                     self.suite.record(key, event);
