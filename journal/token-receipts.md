@@ -27,7 +27,7 @@ and a cell needs no state that says "I may have forgotten": it looks for a recei
 uses no tokens pays one check of an empty index for each batch.
 
 Holders were the hard part. The first version sent a field cell only the receipts of its own clients, to keep hot keys
-cheap. It passed 1,500 seeds and then failed 84 of 30,000: a holder also relays writes from one home to another, and
+cheap. It passed 1,500 seeds and then failed 113 of 45,000: a holder also relays writes from one home to another, and
 refills lost homes, and the home that gets a write that way is never sent its receipt.
 
 | a holder is sent | verdict |
@@ -52,3 +52,7 @@ by one home while the home with its write was cut off, and three increments doub
 
 The price is that a cell which has lost a disk takes no new token for a key while one of that key's homes, or a neighbour
 that holds it, stays dark. Waiting for every holder too would mean waiting for 240 ships, so those are asked only if linked.
+
+One way around the rule is left, and showed in 1 of 45,000 seeds. A key that is read ahead comes on the fetch lane, with
+no receipts, and is merged if its source is then lost. There the receipts had been held up by a full disk. Sending them
+with each fetch would need an index of receipts by key, which is a third row for every token.
