@@ -17,6 +17,7 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
 const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
+const FREE_BYTES_MIN: usize = 24 * MIB;
 /// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
 const CACHE_SHARE_MIN: f64 = 0.25;
 const CACHE_SHARE_FALL: f64 = 1.0;
@@ -93,7 +94,7 @@ impl Governor {
         let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes);
         if free_bytes >= margin_bytes {
             self.is_over = false;
-        } else if free_bytes < margin_bytes / 2 || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {
+        } else if free_bytes < FREE_BYTES_MIN.max(margin_bytes / 2) || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {
             mimalloc::collect(true);
             self.gave_back_at = Instant::now();
             self.is_over = resident_bytes() + margin_bytes / 4 * 5 > self.budget_bytes;
