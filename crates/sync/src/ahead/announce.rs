@@ -2,7 +2,7 @@
 //!
 //! A span stays pending until the peer has confirmed what made it so. No timer can end it while data is on its way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use super::inner;
+use crate::Link;
 use crate::link::Outlook;
 use crate::spans::{entries_within, without};
 
@@ -21,14 +22,34 @@ pub(super) const HOPS_MAX: u8 = 6;
 /// How often knowledge is sampled in the time that it takes to fall due.
 const SAMPLES_PER_LAG: u32 = 8;
 
-/// Spans, each with the number of cells that have passed it on.
-pub(super) type Pending = RangeMap<Border, u8>;
+pub(super) type Pending = RangeMap<Border, Origin>;
+
+/// Where a pending span comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// The number of cells that have passed it on.
+    pub hops: u8,
+    /// The field cells that have a backlog in it, each by some random bits of its actor.
+    pub ships: BTreeSet<u16>,
+    /// Those that had one, and are between two homes.
+    pub moving_ships: BTreeSet<u16>,
+}
+
+/// Adds a span. Where it overlaps others, all their ships count, and the fewest hops.
+pub(super) fn add(pending: &mut Pending, span: Span, origin: Origin) {
+    let earlier = entries_within(pending, &span);
+    pending.insert(span, origin.clone());
+    for (span, Origin { hops, ships, moving_ships }) in earlier {
+        let (ships, moving_ships) = (&ships | &origin.ships, &moving_ships | &origin.moving_ships);
+        pending.insert(span, Origin { hops: hops.min(origin.hops), ships, moving_ships });
+    }
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Announcement {
-    pub pending: Vec<(Span, u8)>,
+    pub pending: Vec<(Span, Origin)>,
     /// Where a link has just begun to sync, here or further away, so that earlier answers say nothing of its data.
-    pub renewed: Vec<(Span, u8)>,
+    pub renewed: Vec<(Span, Origin)>,
     /// What stops being pending only because this link no longer syncs it.
     pub unshared: Vec<Span>,
 }
@@ -58,12 +79,13 @@ impl Herald {
     /// The next announcement, if there is news. `heard` and `renewed` are from the cell's other peers.
     pub fn update<'a>(
         &mut self,
-        outlook: &Outlook,
+        link: &Link,
         heard: impl Iterator<Item = &'a Pending>,
         renewed: impl Iterator<Item = &'a Pending>,
         replica: &Replica,
         now: Duration,
     ) -> Option<Announcement> {
+        let outlook = &link.outlook();
         let (passed_on, mut renewed) = (pass_on(heard, &outlook.shared), pass_on(renewed, &outlook.shared));
         let passed_spans = passed_on.iter().map(|(span, _)| span.clone()).collect();
         // What has just arrived here has still to reach the peer.
@@ -74,7 +96,7 @@ impl Herald {
         let known = replica.published().knowledge;
         for span in without(&outlook.shared, &self.shared) {
             self.owed.join(&known.within(&span));
-            renewed.insert(span, 0);
+            renewed.insert(span, Origin::default());
         }
         let unshared = Vec::from_iter(self.announced.iter().flat_map(|(span, _)| outlook.shared.gaps(span)));
         (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
@@ -82,12 +104,18 @@ impl Herald {
 
         let lacked: Spans = outlook.confirmed.lacks(&self.owed).intersection(&self.shared).collect();
         self.owed = Vec::from_iter(lacked.iter().flat_map(|span| self.owed.pieces(span))).into();
-        // What was passed on keeps its hops while it is owed, or it could go round a cycle of links for ever.
-        let owed = lacked.iter().map(whole_positions).flat_map(|span| {
-            let new = self.announced.gaps(&span).map(|gap| (gap, 0)).collect::<Vec<_>>();
-            entries_within(&self.announced, &span).into_iter().chain(new)
-        });
-        let pending: Pending = owed.chain(passed_on).collect();
+        let mut pending = passed_on;
+        let ships = BTreeSet::from_iter(link.is_uplink().then(|| replica.actor().0 as u16));
+        for span in lacked.iter().map(whole_positions) {
+            // What was passed on keeps its hops while it is owed, or it could go round a cycle of links for ever.
+            let mut hops = RangeMap::from_iter([(span.clone(), 0)]);
+            for earlier in [&self.announced, &pending] {
+                hops.extend(entries_within(earlier, &span).into_iter().map(|(span, origin)| (span, origin.hops)));
+            }
+            for (span, hops) in hops {
+                add(&mut pending, span, Origin { hops, ships: ships.clone(), ..Origin::default() });
+            }
+        }
         let has_news = pending != self.announced || !renewed.is_empty();
         self.announced = pending.clone();
         has_news.then(|| Announcement { pending: Vec::from_iter(pending), renewed: Vec::from_iter(renewed), unshared })
@@ -108,13 +136,14 @@ impl Herald {
     }
 }
 
-/// The shared parts of other peers' spans, one hop further. Where they overlap, the fewest hops count.
+/// The shared parts of other peers' spans, one hop further.
 fn pass_on<'a>(others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
     let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
-    let mut all = Vec::from_iter(heard.filter(|(_, hops)| *hops < HOPS_MAX).map(|(span, hops)| (span, hops + 1)));
-    // Later entries win, so the fewest hops go last.
-    all.sort_by_key(|(_, hops)| std::cmp::Reverse(*hops));
-    all.into_iter().collect()
+    let mut all = Pending::new();
+    for (span, origin) in heard.filter(|(_, origin)| origin.hops < HOPS_MAX) {
+        add(&mut all, span, Origin { hops: origin.hops + 1, ..origin });
+    }
+    all
 }
 
 /// Widens a span to whole positions, so that keys which were merged by themselves cut no holes in an announcement.

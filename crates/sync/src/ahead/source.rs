@@ -93,6 +93,15 @@ impl Source {
         anew
     }
 
+    /// Lets a link that has begun to sync some spans speak in place of this lost one, if it has word of the same ships.
+    pub fn yield_to(&mut self, pending: &Pending, renewed: &Pending) {
+        for (span, lost) in Vec::from_iter(renewed.iter().flat_map(|(span, _)| entries_within(&self.pending, span))) {
+            let heard = entries_within(pending, &span).into_iter().filter(|(_, it)| it.ships.is_superset(&lost.ships));
+            let ended = if lost.ships.is_empty() { vec![span] } else { heard.map(|(span, _)| span).collect() };
+            ended.into_iter().for_each(|span| self.pending.remove(span));
+        }
+    }
+
     /// Any key may have been written just now.
     pub fn touch_all(&mut self, now: Duration) {
         self.serial += 1;

@@ -134,8 +134,8 @@ impl Worker {
         drop(table);
         for (id, channel) in &mut self.channels {
             let others = |all| BTreeMap::iter(all).filter(|(other, _)| *other != id).map(|(_, spans)| spans);
-            let (heard, outlook) = (others(&heard).chain([&awaited]), links[id].link.outlook());
-            let announcement = channel.herald.update(&outlook, heard, others(renewed), replica, now.uptime);
+            let heard = others(&heard).chain([&awaited]);
+            let announcement = channel.herald.update(links[id].link, heard, others(renewed), replica, now.uptime);
             announcement.into_iter().for_each(|announcement| channel.announce(announcement));
         }
     }

@@ -237,19 +237,27 @@ fn a_pending_key_is_stale_while_its_link_flaps() {
 fn reads_wait_while_a_ship_changes_homes() {
     let [key] = late();
     let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    net.ships.push(SHIP);
+    net.connect(SHIP, HOME);
+    net.run(Duration::from_secs(6));
     net.connect(SHIP, FAR);
     net.link(SHIP, FAR).set_spans(Spans::new());
     net.link(SHIP, HOME).set_spans(Spans::new());
+    // Other links begin meanwhile, and say nothing of the ship.
+    let other = net.add_cell();
+    net.connect(other, HOME);
     net.run(Duration::from_secs(2));
     net.link(SHIP, FAR).set_spans(everything());
-    assert_eq!(read(&mut net, HOME, &key).1, [Blob::from("new")]);
+    let (freshness, payloads, took) = read(&mut net, HOME, &key);
+    assert_eq!((freshness, payloads), (Freshness::Current, vec!["new".into()]));
+    assert!(took < Duration::from_millis(1500), "it waited {took:?}");
 }
 
 #[test]
 fn a_ship_that_has_reached_the_core_waits_for_word_of_its_spans() {
     let ([key], mut net) = (late(), Net::new(2, SHORT_HISTORY));
     net.set(HOME, &key, b"new");
-    net.config.shares_line = true;
+    net.ships.push(SHIP);
     net.connect(SHIP, HOME);
     net.tick();
     assert_eq!(read(&mut net, SHIP, &key).1, [Blob::from("new")]);

@@ -50,6 +50,8 @@ pub struct Net {
     pub now: Duration,
     pub config: Config,
     pub ahead_config: AheadConfig,
+    /// The cells whose new links lead from the field to the core.
+    pub ships: Vec<usize>,
     pub delay: Duration,
     pub bytes_per_second: u64,
     /// The bytes that have arrived, by sender and receiver.
@@ -81,6 +83,7 @@ impl Net {
             now: Duration::ZERO,
             config: Config::default(),
             ahead_config: AheadConfig::default(),
+            ships: Vec::new(),
             delay: 2 * TICK,
             bytes_per_second: 1_000_000,
             carried: BTreeMap::new(),
@@ -118,7 +121,8 @@ impl Net {
         self.names += 1;
         for (from, to) in [(left, right), (right, left)] {
             let peer = CellId::from(format!("cell-{to}").as_str());
-            let link = Link::new(&peer, self.config.clone(), &self.cells[from].budget);
+            let shares_line = self.config.shares_line || self.ships.contains(&from);
+            let link = Link::new(&peer, Config { shares_line, ..self.config.clone() }, &self.cells[from].budget);
             let (waits, lanes, fetch_lane) = Default::default();
             self.ends.insert(
                 (from, to),

@@ -203,9 +203,9 @@ impl Table {
     /// Takes a peer's announcement. Returns the spans in which its earlier answers no longer hold.
     pub fn announce(&mut self, link: u64, pending: Pending, renewed: &Pending, now: Duration) -> Pending {
         self.handovers.note_renewed(link, renewed, now);
-        // A link that begins to sync a span speaks for it, in place of any that was lost.
+        self.handovers.note_pending(&pending);
         for lost in self.sources.values_mut().filter(|source| source.lost_at.is_some()) {
-            renewed.iter().for_each(|(span, _)| lost.pending.remove(span.clone()));
+            lost.yield_to(&pending, renewed);
         }
         self.wake_all();
         self.sources.entry(link).or_default().announce(pending, renewed)
@@ -220,6 +220,8 @@ impl Table {
         if !dropped.is_empty() {
             self.handovers.expect_other_than(link, dropped, now);
             source.announce(kept, &Pending::new());
+            let linked = self.sources.values().filter(|source| source.lost_at.is_none());
+            linked.for_each(|source| self.handovers.note_pending(&source.pending));
         }
     }
 
