@@ -129,13 +129,14 @@ impl<'a> Planner<'a> {
 
     /// The slots that may be moved from the cell, greatest measure first.
     pub fn movable(&self, from: &CellId, measure: fn(&Self, &Slot) -> f64) -> Vec<Slot> {
-        let slots = self.map.slots().filter(|slot| slot.homes.contains(from) && self.may_move(slot, from));
+        let slots = self.map.slots().filter(|slot| slot.homes.contains(from) && self.may_move(slot));
         slots.sorted_by(|left, right| measure(self, right).total_cmp(&measure(self, left))).cloned().collect()
     }
 
-    /// A copy that is still being made stays, and so does a slot that an operator has just placed.
-    pub fn may_move(&self, slot: &Slot, from: &CellId) -> bool {
-        self.map.is_current(slot, from) && slot.moved_by_hand <= self.survey.rested
+    /// A slot moves one copy at a time, so that its other homes stay current and take the requests meanwhile. One that
+    /// an operator has just placed stays.
+    pub fn may_move(&self, slot: &Slot) -> bool {
+        !self.map.is_moving(slot) && slot.moved_by_hand <= self.survey.rested
     }
 
     /// How many of the slot's other homes would share a zone with this cell, were it to replace `from`.

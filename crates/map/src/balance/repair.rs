@@ -36,7 +36,7 @@ pub(super) fn spread_zones(planner: &mut Planner) -> Option<Reason> {
     let mut reason = None;
     for slot in planner.map.slots().cloned().collect::<Vec<_>>() {
         let clashing = slot.homes.iter().rev().filter(|home| planner.clashes(&slot, home, home) > 0);
-        let better = clashing.filter(|home| planner.may_move(&slot, home)).find_map(|from| {
+        let better = clashing.filter(|_| planner.may_move(&slot)).find_map(|from| {
             let heir = best_heir(planner, &slot, from).filter(|heir| planner.has_room(&slot, heir))?;
             (planner.clashes(&slot, from, &heir) < planner.clashes(&slot, from, from)).then_some((from, heir))
         });

@@ -61,6 +61,10 @@ fn balance(map: &mut Map, survey: impl Fn(&Map) -> Survey) -> Vec<Step> {
         let change = Change::Rebalance(step.clone());
         let version = map.apply(&change).unwrap();
         assert_eq!(map.apply(&change), Ok(version), "a second copy has no effect");
+        if matches!(step.reason, Reason::Hot(..)) {
+            let filling = |slot: &Slot| slot.homes.iter().filter(|home| !map.is_current(slot, home)).count();
+            assert!(map.slots().all(|slot| filling(slot) <= 1), "it moves two copies of a slot at once: {step:?}");
+        }
         finish_moves(map);
         steps.push(step);
     }
