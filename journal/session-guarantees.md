@@ -57,6 +57,10 @@ but a stamp in a shared bucket rises with later answers about other keys, and th
   return would raise the bar again, and on a link that always lags it would never serve. It costs one pause.
 - A pipeline's commands for different cells overlap. Strict order would cost a round trip at each switch between local
   and forwarded keys, and no promise needs it.
+- A read is charged with all that its home had reported for the range, even if its key was long unchanged. So when a home is
+  killed at peak, 63 to 100% of busy clients meet `TRYAGAIN`, though by the rates only about a quarter can have a write that it
+  alone has. Answers could name the log position of their key, and be stamped with the first report that reached it. That was
+  not built.
 - The ledgers are in memory. Saving them would put a sync on every forwarded read.
 - A silent home is given up after 750 ms, and its outstanding writes are `UNCERTAIN`. Waiting for the link to end (4 s)
   would spare a merely busy home that. But every client with a write there would stall that long, and under load that
