@@ -79,6 +79,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let runtime = runtime(threads)?;
     let result = runtime.block_on(serve(&options, arguments.stop_with_stdin));
     runtime.shutdown_timeout(TASKS_END_TIME_MAX);
+    // The links' threads run until the process ends, and must log nothing after the line that says how it ended.
+    std::mem::forget(io::stderr().lock());
     result.inspect(|()| tracing::info!("stopped"))
 }
 

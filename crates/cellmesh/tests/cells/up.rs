@@ -79,7 +79,8 @@ async fn up_replicates_stops_cleanly_and_starts_again_with_its_data() -> Result<
     let complaint = complaint_of(&["up", "--dir", &other.path().to_string_lossy(), "--port", &port]).await?;
     assert!(complaint.contains(&format!("cannot use port {port} for core-1")), "{complaint}");
     up.stop().await?;
-    assert!(std::fs::read_to_string(dir.path().join("core-1.log"))?.ends_with("stopped\n"));
+    let log = std::fs::read_to_string(dir.path().join("core-1.log"))?;
+    assert!(log.ends_with("stopped\n"), "{log}");
     assert!(complaint_of(&["up", "--dir", &dir_text, "--core", "4"]).await?.contains("with 3 core cells"));
 
     let up = Up::start(dir.path(), &["--port", &free_ports()]).await?;
