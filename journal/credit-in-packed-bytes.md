@@ -16,6 +16,10 @@ do for credit, but leaves no room for the longer batches of a cell that is [shor
 A batch counts for at least an eighth of its weight. Otherwise data that packs 48 times would put many seconds of merging
 ahead of every new write on the link.
 
+That was not enough. With 8 cells on 4 cores, the fault suite saw writes take 12 to 17 s between core cells during a drain.
+We did not trace it, but the same share now let up to eight times as much work wait at a slow receiver. So credit starts at
+the least share, grows by each batch that waited under 250 ms, and shrinks by each that waited over a second, down to 512 KiB.
+
 ## The wrong guess
 
 That alone left the peak at 1,055 MiB. Credit is mostly on the wire, and in nobody's memory.

@@ -27,13 +27,17 @@ pub(crate) struct Flight {
     pub wire_bytes: usize,
 }
 
+/// A batch that is packed very tightly counts for more than its bytes, since later frames wait until it is merged.
+pub(crate) fn credit_for(bytes: usize, weight: usize) -> usize {
+    const WEIGHT_PER_CREDIT_BYTE_MAX: usize = 8;
+    bytes.max(weight.div_ceil(WEIGHT_PER_CREDIT_BYTE_MAX))
+}
+
 impl Flight {
-    /// The credit that it uses: the peer holds it packed, and this end holds its fingerprints. One that is packed very
-    /// tightly counts for more, since all later frames wait until it is merged.
+    /// The credit that it uses: the peer holds it packed, and this end holds its fingerprints.
     fn credit_bytes(&self) -> usize {
-        const WEIGHT_PER_CREDIT_BYTE_MAX: usize = 8;
         let fingerprints = self.frames.iter().flat_map(|frame| &frame.fingerprints).map(|set| size_of_val(&**set));
-        (self.wire_bytes + fingerprints.sum::<usize>()).max(self.weight.div_ceil(WEIGHT_PER_CREDIT_BYTE_MAX))
+        credit_for(self.wire_bytes + fingerprints.sum::<usize>(), self.weight)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Frames are merged strictly in order. While the first waits for evidence of its removals, later batches are
 //! unpacked and compared, so that many chunks share the round trips.
 
+mod credit;
 mod removals;
 
 use std::collections::VecDeque;
@@ -13,9 +14,10 @@ use cellmesh_crdt::{Closing, Frame, Knowledge, Now, Span, Spans, probe};
 use cellmesh_replica::{Lsn, Refusal, Replica, Snapshot, Source, Verdict};
 use parking_lot::Mutex;
 
+use self::credit::Credit;
 use self::removals::Search;
 use crate::budget::Share;
-use crate::peer::Peer;
+use crate::peer::{Peer, credit_for};
 use crate::spans::{within, without};
 use crate::wire::{Batch, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker, pack_knowledge};
 use crate::{Background, Config, Error, Lane, Step, weight};
@@ -72,7 +74,9 @@ pub(crate) struct Receiver {
     told_at: Duration,
     /// The number of this cell's last write, and until when writes count as going on.
     last_write: (u64, Duration),
-    packed: VecDeque<Batch>,
+    /// Each with when it came.
+    packed: VecDeque<(Batch, Duration)>,
+    credit: Credit,
     unpacker: Unpacker,
     batches_unpacked: u64,
     held: VecDeque<Held>,
@@ -87,6 +91,7 @@ pub(crate) struct Receiver {
 impl Receiver {
     pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
         Self {
+            credit: Credit::new(config.share_bytes_min),
             config,
             source,
             peer,
@@ -108,7 +113,7 @@ impl Receiver {
 
     /// The bytes of the batches that wait to be unpacked.
     pub fn packed_bytes(&self) -> usize {
-        self.packed.iter().map(|batch| batch.bytes.len()).sum()
+        self.packed.iter().map(|(batch, _)| batch.bytes.len()).sum()
     }
 
     /// Takes the events, and does about one batch's work.
@@ -120,14 +125,14 @@ impl Receiver {
             step.again_at(now.uptime + 4 * self.config.retry);
         }
         if self.held.is_empty() {
-            self.unpack()?;
+            self.unpack(now.uptime)?;
         }
         let yields = self.yields_to_writes(replica, now.uptime);
         match if yields { Attempt::Yielded } else { self.merge_and_unpack(replica, now, &mut step)? } {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
-                let worked = self.compare_ahead(replica, &mut step)? || (self.has_room() && self.unpack()?);
+                let worked = self.compare_ahead(replica, &mut step)? || (self.has_room() && self.unpack(now.uptime)?);
                 worked.then(|| step.again_at(now.uptime));
             }
             _ if !self.held.is_empty() || !self.packed.is_empty() => step.again_at(now.uptime),
@@ -155,7 +160,7 @@ impl Receiver {
                 self.stop(without(&self.wanted, &spans));
                 self.spans = spans;
             }
-            Event::Batch(batch) => self.packed.push_back(batch),
+            Event::Batch(batch) => self.packed.push_back((batch, now)),
             Event::Message(ToReceiver::Ask(span)) => {
                 self.want(within(&self.wanted, &span).into_iter().collect(), replica)
             }
@@ -234,11 +239,13 @@ impl Receiver {
     /// Confirms the batches that are through, and grants credit when it changes much.
     fn confirm(&mut self) {
         let batches = self.held.front().map_or(self.batches_unpacked, |held| held.id.batch);
-        // A link with no backlog is outside the budget, and its first batches may hold up a more urgent link's.
-        let credit_bytes =
-            if self.share.is_busy() { self.share.bytes(&self.config) } else { self.config.share_bytes_min / 2 };
-        let credit_bytes = credit_bytes.min(self.config.credit_bytes_max);
-        if batches > self.confirmed.0 || credit_bytes > 2 * self.confirmed.1 {
+        let credit_bytes = if self.share.is_busy() {
+            self.credit.grant(self.share.bytes(&self.config).min(self.config.credit_bytes_max))
+        } else {
+            // A link with no backlog is outside the budget, and its first batches may hold up a more urgent link's.
+            self.credit.grant(self.config.share_bytes_min).min(self.config.share_bytes_min / 2)
+        };
+        if batches > self.confirmed.0 || credit_bytes >= (2 * self.confirmed.1).max(1) {
             self.confirmed = (batches, credit_bytes);
             self.answer(ToSender::Ack { batches, credit_bytes });
         }
@@ -250,10 +257,10 @@ impl Receiver {
     }
 
     /// Unpacks the next batch. Returns whether there was one.
-    fn unpack(&mut self) -> Result<bool, Error> {
-        let Some(batch) = self.packed.pop_front() else { return Ok(false) };
+    fn unpack(&mut self, now: Duration) -> Result<bool, Error> {
+        let Some((batch, came_at)) = self.packed.pop_front() else { return Ok(false) };
         let parcels = self.threads_for(&batch).get(|| self.unpacker.unpack(&batch))?;
-        self.hold(parcels);
+        self.hold(parcels, &batch, now - came_at);
         Ok(true)
     }
 
@@ -265,16 +272,19 @@ impl Receiver {
     /// Merges the first batch. If no other is unpacked, the next one is meanwhile.
     fn merge_and_unpack(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
         let is_last = self.held.front().is_some_and(|held| held.id.batch + 1 == self.batches_unpacked);
-        let Some(batch) = self.packed.pop_front_if(|_| is_last) else { return self.merge_batch(replica, now, step) };
+        let Some((batch, came_at)) = self.packed.pop_front_if(|_| is_last) else {
+            return self.merge_batch(replica, now, step);
+        };
         let mut unpacker = std::mem::take(&mut self.unpacker);
         let (parcels, attempt) =
             self.threads_for(&batch).beside(|| unpacker.unpack(&batch), || self.merge_batch(replica, now, step));
         self.unpacker = unpacker;
-        self.hold(parcels?);
+        self.hold(parcels?, &batch, now.uptime - came_at);
         attempt
     }
 
-    fn hold(&mut self, parcels: Vec<Parcel>) {
+    fn hold(&mut self, parcels: Vec<Parcel>, packed: &Batch, waited: Duration) {
+        let held_before = self.held.len();
         let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
         self.batches_unpacked += 1;
         for (index, parcel) in parcels.into_iter().enumerate() {
@@ -283,6 +293,8 @@ impl Receiver {
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
             self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight, early: false });
         }
+        let weight = self.held.range(held_before..).map(|held| held.weight).sum();
+        self.credit.note_batch(credit_for(packed.bytes.len(), weight), waited);
     }
 
     /// Merges held frames to the end of the first batch, or until one has to wait.
