@@ -6,7 +6,6 @@
 //! Every write adds an *element* that no other write adds, so each read says exactly which writes it has seen. The
 //! checker needs nothing else, and knows nothing of how cells merge.
 
-mod backlog;
 mod checker;
 mod history;
 mod keys;

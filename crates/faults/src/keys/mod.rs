@@ -1,5 +1,7 @@
 //! Keys in which every write can be told from every other, and the commands for them.
 
+mod large;
+
 use std::fmt;
 use std::time::Duration;
 
@@ -7,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
 use itertools::Itertools;
 use rand::distr::{Alphanumeric, SampleString};
+
+pub use self::large::Large;
 
 /// A write's own mark in its key: a member, an increment of 4 to that power, or a value.
 pub type Element = u8;
@@ -25,8 +29,6 @@ const DOCUMENT_PADDING_BYTES: usize = 5000;
 pub const NUMBERS_PER_RUN: u64 = 1_000_000;
 /// One key in this many has each [`Fate`] but the first, since a removal excuses the loss of what came before it.
 const FATED_ONE_IN: u64 = 10;
-/// With these beside each element, a large collection has tens of thousands of members within minutes.
-const LARGE_FILLERS: i64 = 8;
 /// Some of the sets and ranked lists that are deleted swell by this many members twice, so that a large one is deleted too.
 const SWELLING_FILLERS: i64 = 17_000;
 const SWELLING_ONE_IN: u64 = 10 * FATED_ONE_IN;
@@ -87,15 +89,6 @@ pub enum Model {
     /// A counter that is only used in transactions, together with its [`Key::receipt`].
     Debit,
     Receipt,
-}
-
-/// The type of a collection that grows all through the run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Large {
-    Set,
-    Hash,
-    Ranking,
-    Graph,
 }
 
 /// What may befall a key as a whole.
@@ -295,39 +288,6 @@ impl Key {
         }
     }
 
-    /// Ranges of scores and incoming edges are read from indexes, which a cell must keep up as it merges.
-    fn command_within(&self, large: Large, action: Action) -> Command {
-        let (name, number) = (self.name(), self.number % NUMBERS_PER_RUN);
-        let member = |element: i64| format!("{number}:{element}");
-        let score = |element: i64| number as i64 * i64::from(ELEMENTS_MAX) + element;
-        let (hub, is_outgoing) = (format!("hub-{number}"), number.is_multiple_of(2));
-        let edge = |element: Element| if is_outgoing { command![hub, element] } else { command![element, hub] };
-        let each_member =
-            |start: Command| (0..ELEMENTS_MAX).map(|element| member(element.into())).fold(start, Command::with);
-        match (action, large) {
-            (Action::Add(element), Large::Graph) => command!["EDGE.ADD", name].followed_by(&edge(element)).with("1"),
-            (Action::Add(element), _) => {
-                let fillers = (1..=LARGE_FILLERS).map(|nth| -LARGE_FILLERS * i64::from(element) - nth);
-                let (verb, arguments): (_, &dyn Fn(i64) -> Command) = match large {
-                    Large::Set => ("SADD", &|mark| command![member(mark)]),
-                    Large::Hash => ("HSET", &|mark| command![member(mark), mark]),
-                    _ => ("ZADD", &|mark| command![if mark < 0 { mark } else { score(mark) }, member(mark)]),
-                };
-                fillers
-                    .chain([element.into()])
-                    .fold(command![verb, name], |all, mark| all.followed_by(&arguments(mark)))
-            }
-            (Action::Remove(element), Large::Set) => command!["SREM", name, member(element.into())],
-            (Action::Remove(element), Large::Hash) => command!["HDEL", name, member(element.into())],
-            (Action::Remove(element), Large::Ranking) => command!["ZREM", name, member(element.into())],
-            (Action::Remove(element), Large::Graph) => command!["EDGE.DEL", name].followed_by(&edge(element)),
-            (_, Large::Set) => each_member(command!["SMISMEMBER", name]),
-            (_, Large::Hash) => each_member(command!["HMGET", name]),
-            (_, Large::Ranking) => command!["ZRANGEBYSCORE", name, score(0), score(i64::from(ELEMENTS_MAX) - 1)],
-            (_, Large::Graph) => command![if is_outgoing { "EDGE.OUT" } else { "EDGE.IN" }, name, hub],
-        }
-    }
-
     /// Whether this action gets an error at a cell that has not heard of the key's document.
     pub fn needs_document(&self, action: Action) -> bool {
         matches!(self.model, Model::Object | Model::Array | Model::DocumentCounter)
@@ -339,22 +299,10 @@ impl Key {
         let numbers: Vec<i64> = match (self.model.family(), reply) {
             (_, Reply::Null | Reply::NullArray) => Vec::new(),
             (Family::Members, _) if self.model == Model::Array => reply.json()?,
-            (Family::Members, _) if self.model == Model::Within(Large::Set) => (0..)
-                .zip(reply.elements()?)
-                .filter(|(_, flag)| flag.as_integer() == Some(1))
-                .map(|(at, _)| at)
-                .collect(),
-            (Family::Members, _) if self.model == Model::Within(Large::Hash) => {
-                reply.elements()?.iter().filter(|value| **value != Reply::Null).map(Reply::number).try_collect()?
-            }
-            (Family::Members, _) if self.model == Model::Within(Large::Ranking) => {
-                let own = format!("{}:", self.number % NUMBERS_PER_RUN);
-                let element = |member: &Reply| {
-                    anyhow::Ok(
-                        member.text()?.strip_prefix(&own).context("a member has another's score")?.parse::<i64>()?,
-                    )
-                };
-                reply.elements()?.iter().map(element).try_collect()?
+            (Family::Members, _)
+                if let Model::Within(large @ (Large::Set | Large::Hash | Large::Ranking)) = self.model =>
+            {
+                self.marks_within(large, reply)?
             }
             (Family::Members, _) => {
                 let name = |member: &Reply| member.as_list().and_then(<[_]>::first).unwrap_or(member).number();
