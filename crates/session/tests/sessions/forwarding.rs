@@ -215,6 +215,22 @@ fn a_home_gives_up_on_a_disk_that_takes_nothing() {
 }
 
 #[test]
+fn a_home_whose_disk_stays_behind_refuses_a_write_in_the_end() {
+    let mut world = World::new();
+    let [home, _] = world.homes("k");
+    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    let request = format!("*3\r\n$3\r\nSET\r\n$4\r\n{{k}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    let filler = world.connect(home);
+    while world.cells[home].replica.check_writable().is_ok() {
+        world.send_bytes(filler, request.as_bytes());
+    }
+    assert_eq!(world.run_at(FIELD, "INCR k"), "-TRYAGAIN");
+    world.cells.get_mut(home).unwrap().is_disk_stuck = false;
+    world.cells[home].replica.write_back().unwrap();
+    assert_eq!(world.run_at(FIELD, "INCR k"), "1");
+}
+
+#[test]
 fn what_a_restored_home_has_lost_holds_up_only_the_session_that_saw_it() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
