@@ -277,11 +277,12 @@ impl Mesh {
             .extend(questions.into_iter().map(|question| (question.claim.stretch.start, question)));
     }
 
-    pub(crate) fn on_tell(&mut self, from: &CellId, answers: Vec<(Question, Knowledge)>) {
-        for (question, goal) in answers {
+    pub(crate) fn on_tell(&mut self, from: &CellId, answers: Vec<(Question, Knowledge, Knowledge)>) {
+        for (question, goal, confirmed) in answers {
             let goal = goal.within(&question.claim.stretch.span());
             if !question.needs_vouch {
                 self.check_own_dots(&goal);
+                self.check_confirmed(&confirmed.within(&question.claim.stretch.span()));
             }
             let inquiry = self.catch_up.inquiries.get_mut(&question.claim.stretch.start);
             let inquiry = inquiry.filter(|inquiry| inquiry.question == question);
@@ -315,8 +316,12 @@ impl Mesh {
                 ready.map(|(start, question)| (*start, *question)).unzip();
             if !questions.is_empty() {
                 self.peer_mut(&cell).questions.retain(|start, _| starts.binary_search(start).is_err());
-                let answer = |question: Question| (question, known.within(&question.claim.stretch.span()));
-                self.send(&cell, &Message::Tell(questions.into_iter().map(answer).collect()));
+                let answer = |question: Question| {
+                    let span = question.claim.stretch.span();
+                    (question, known.within(&span), self.confirmed_by(&cell, &span))
+                };
+                let answers = questions.into_iter().map(answer).collect();
+                self.send(&cell, &Message::Tell(answers));
             }
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Tier, probe};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Span, Tier, probe};
 use cellmesh_map::{DiskId, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,8 @@ pub(crate) struct Marks {
     version: Version,
     /// The peers' marks that are not in the notes yet.
     heard: BTreeMap<CellId, Mark>,
+    /// What each peer had confirmed as being on which disk when its last link ended. Marks lag that by up to a period.
+    confirmed: BTreeMap<CellId, (DiskId, Knowledge)>,
     next_at: Duration,
     is_pending: bool,
 }
@@ -56,6 +58,7 @@ impl Marks {
             knowledge: replica.published().knowledge,
             version: 0,
             heard: BTreeMap::new(),
+            confirmed: BTreeMap::new(),
             next_at: Duration::ZERO,
             is_pending: false,
         }
@@ -77,6 +80,28 @@ fn later(known: Option<Mark>, heard: Mark) -> Mark {
 }
 
 impl Mesh {
+    /// The link to this cell is about to end or be replaced, and the cell has confirmed this as being on its disk.
+    pub fn handle_confirmed(&mut self, cell: &CellId, confirmed: Knowledge) {
+        if let Some(disk) = self.peers.get(cell).and_then(|peer| peer.disk)
+            && confirmed.iter().next().is_some()
+        {
+            self.marks.confirmed.insert(cell.clone(), (disk, confirmed));
+        }
+    }
+
+    pub(crate) fn confirmed_by(&self, cell: &CellId, span: &Span) -> Knowledge {
+        let confirmed = self.marks.confirmed.get(cell).filter(|(disk, _)| Some(*disk) == self.peers[cell].disk);
+        confirmed.map(|(_, confirmed)| confirmed.within(span)).unwrap_or_default()
+    }
+
+    /// A disk that lacks what it once confirmed to a peer has gone back, by however little.
+    pub(crate) fn check_confirmed(&mut self, confirmed: &Knowledge) {
+        if !self.replica.published().knowledge.covers_all(confirmed) {
+            probe!("mesh: a confirmation showed an old disk");
+            self.found_old(0);
+        }
+    }
+
     pub(crate) fn mark_of(&self, cell: &CellId) -> Option<Mark> {
         let known = self.notebook.state.marks.get(cell).copied();
         self.marks.heard.get(cell).map(|heard| later(known, *heard)).or(known)

@@ -59,8 +59,8 @@ pub(crate) enum Message {
     TimeChanged,
     /// What do you know of these ranges?
     Ask(Vec<Question>),
-    /// What the sender knew when it could first answer each question.
-    Tell(Vec<(Question, Knowledge)>),
+    /// What the sender knew when it could first answer each question, and what the asker had confirmed to it there.
+    Tell(Vec<(Question, Knowledge, Knowledge)>),
     /// Say when your disk covers what I, a leaver, know under these replica lists.
     Cover(Vec<(Claim, Knowledge)>),
     /// The sender's disk covers that.

@@ -18,6 +18,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::spec::spec_of;
+use crate::sync::Connection;
 use crate::{Clock, Storage, Syncer, consensus};
 
 /// The control messages that may wait for the mesh. A link that would add more is closed, and starts afresh.
@@ -106,6 +107,7 @@ impl MeshHandle {
             syncer: syncer.clone(),
             clock,
             links: BTreeMap::new(),
+            syncing: BTreeMap::new(),
             wants: BTreeMap::new(),
             callers: BTreeMap::new(),
         };
@@ -201,6 +203,8 @@ struct Driver {
     clock: Clock,
     /// The links as the mesh knows them, so that what it meant for one never goes to that one's successor.
     links: BTreeMap<CellId, Link>,
+    /// Their data protocol, which the syncer forgets before the mesh hears of their end.
+    syncing: BTreeMap<CellId, Arc<Connection>>,
     wants: BTreeMap<CellId, Want>,
     callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
 }
@@ -240,10 +244,12 @@ impl Driver {
         for input in inputs {
             match input {
                 Input::LinkUp(link) => {
+                    self.note_confirmed(link.peer());
                     self.mesh.handle_link_up(link.peer(), link.peer_tier(), now);
                     self.links.insert(link.peer().clone(), link);
                 }
                 Input::LinkDown(link) if self.is_current(&link) => {
+                    self.note_confirmed(link.peer());
                     self.mesh.handle_link_down(link.peer());
                     self.links.remove(link.peer());
                 }
@@ -269,6 +275,12 @@ impl Driver {
         self.canvassed.send_replace(self.mesh.canvassed());
     }
 
+    fn note_confirmed(&mut self, cell: &CellId) {
+        if let Some(connection) = self.syncing.remove(cell) {
+            self.mesh.handle_confirmed(cell, connection.link.confirmed());
+        }
+    }
+
     fn is_current(&self, link: &Link) -> bool {
         self.links.get(link.peer()).is_some_and(|current| current.id() == link.id())
     }
@@ -281,9 +293,15 @@ impl Driver {
                 if let Some(link) = self.links.get(&cell) {
                     tracing::debug!(peer = %link.peer(), ?spans, "syncing");
                     self.syncer.set_spans(link, spans);
+                    let mut connections = self.syncer.connections().into_iter();
+                    self.syncing
+                        .extend(connections.find(|open| open.socket.id() == link.id()).map(|open| (cell, open)));
                 }
             }
-            Effect::Close(cell, reason) => drop(self.links.remove(&cell).map(|link| link.close(reason))),
+            Effect::Close(cell, reason) => {
+                self.syncing.remove(&cell);
+                self.links.remove(&cell).inspect(|link| link.close(reason));
+            }
             Effect::Propose(ticket, change) => self.propose(ticket, change),
             Effect::Outcome(ticket, outcome) => drop(self.callers.remove(&ticket).map(|caller| caller.send(outcome))),
             Effect::Publish(view) => self.publish(view),

@@ -141,7 +141,8 @@ impl World {
     pub fn close_end(&mut self, cell: usize, peer: usize) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let Some(process) = &mut self.cells[cell].process else { return };
-        if process.ends.remove(&peer).is_some() {
+        if let Some(end) = process.ends.remove(&peer) {
+            process.mesh.handle_confirmed(&name, end.link.confirmed());
             process.mesh.handle_link_down(&name);
             process.service.handle_link_down(&name, now);
             process.surroundings.links.lock().remove(&peer);

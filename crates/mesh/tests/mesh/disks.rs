@@ -5,6 +5,7 @@ use std::time::Duration;
 use cellmesh_crdt::Position;
 use cellmesh_map::Change;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
+use itertools::Itertools;
 
 use crate::world::{TICK, World, field};
 
@@ -66,7 +67,8 @@ fn an_old_disk_is_known_by_its_own_writes_before_any_mark_tells() {
 
 #[test]
 fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
-    for cell in ["c0", "c2", "ship"] {
+    // Its peers know a snapshot by what it had confirmed. If they have restarted too, only a copy's files tell.
+    for (cell, is_snapshot) in ["c0", "c2", "ship"].into_iter().cartesian_product([true, false]) {
         let mut world = cluster();
         // The first write takes this second's mark, so the second has none.
         world.write("c1", KEY);
@@ -75,7 +77,11 @@ fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
         world.write("c1", KEY);
         world.run_for(TICK * 4);
         assert_eq!(world.known_writes(cell, KEY), 2);
-        world.place += 1;
+        if !is_snapshot {
+            world.kill(cell);
+            ["c0", "c1", "c2"].into_iter().filter(|peer| *peer != cell).for_each(|peer| world.restart(peer));
+            world.place += 1;
+        }
         waits_for_the_writes(&mut world, cell, backup);
     }
 }

@@ -248,8 +248,10 @@ impl World {
 
     fn unlink(&mut self, left: &CellId, right: &CellId) {
         for (name, peer) in [(left, right), (right, left)] {
+            let known = self.running[peer].replica.published().knowledge;
             let cell = self.cell(name.as_str());
-            cell.links.remove(peer);
+            let synced = cell.links.remove(peer).unwrap_or_default();
+            cell.mesh.handle_confirmed(peer, Vec::from_iter(synced.iter().flat_map(|span| known.pieces(span))).into());
             cell.mesh.handle_link_down(peer);
             self.in_flight.retain(|(from, to, _)| (from, to) != (name, peer));
         }
