@@ -28,7 +28,10 @@ that came back at another home was not found out until it met its usual one.
 | Look at the files instead of the data (chosen) | No copy keeps both the inode and the change time of a file. It needs no peer's memory and has no blind second. |
 
 A copy waits for one replica without a time limit, but only if one is in reach at its start. A folder that was merely
-moved pays one such wait. A snapshot of the whole device keeps the inode, and is left to the three layers above.
+moved pays one such wait. A snapshot of the whole device keeps the inode, so it has a fourth layer: a peer keeps,
+in memory only, what the cell had confirmed when their link ended. That was rejected above for the cost of saving it at
+every acknowledgement; unsaved, it is free, and misses only a peer that restarts too. In 2,000 seeds it found a restored
+disk in 147, and accused none that was not restored.
 
 For Raft, a copy must hear every other voter, since only the leader of the moment may have seen what it forgot. Giving
 each copy a new id at once was simpler, but moving a whole cluster to new hosts would then throw its logs away.

@@ -27,7 +27,7 @@ and a cell needs no state that says "I may have forgotten": it looks for a recei
 uses no tokens pays one check of an empty index for each batch.
 
 Holders were the hard part. The first version sent a field cell only the receipts of its own clients, to keep hot keys
-cheap. It passed 1,500 seeds and then failed 113 of 45,000: a holder also relays writes from one home to another, and
+cheap. It passed 1,500 seeds and then failed about 1 in 400 of the next 45,000: a holder also relays writes from one home to another, and
 refills lost homes, and the home that gets a write that way is never sent its receipt.
 
 | a holder is sent | verdict |
