@@ -49,6 +49,8 @@ pub(super) struct Session {
     /// It keeps to one stream while it has requests that have no outcome, so that they stay in order.
     stream: usize,
     unfinished_count: usize,
+    /// Whether one of those was turned back for being bound to another cell. The later ones must not run before it.
+    is_turned_back: bool,
     /// Outcomes that go to the mailbox when the router is unlocked.
     outcomes: Vec<(Ticket, Outcome)>,
     mailbox: Arc<Mailbox>,
@@ -124,10 +126,12 @@ impl Router {
             trails: BTreeMap::new(),
             stream: 0,
             unfinished_count: 0,
+            is_turned_back: false,
             outcomes: Vec::new(),
             mailbox,
         });
         if session.unfinished_count == 0 {
+            session.is_turned_back = false;
             session.stream = (self.counter / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
         }
         session.unfinished_count += jobs.len();
@@ -267,9 +271,8 @@ impl Router {
 
     /// Runs or sends a request whose routes are open on `server`. Returns false if it had to be parked again.
     pub(super) fn dispatch(&mut self, mut request: Request, server: Server, now: Now) -> bool {
-        let name = self.name_of(server);
-        if matches!(&request.job.goal, Goal::RunAt(cell) if cell != name) || matches!(request.job.goal, Goal::Choose) {
-            self.finish(&request, Outcome::Chosen(name.clone()));
+        if matches!(request.job.goal, Goal::Choose) || self.turns_back(&request, server) {
+            self.finish(&request, Outcome::Chosen(self.name_of(server).clone()));
             return true;
         }
         if let Work::Scan(scan) = &mut request.job.work {
@@ -279,6 +282,16 @@ impl Router {
         let epoch = self.routes[self.table.index_of(request.job.positions[0])].epoch;
         self.send(request, peer, Some(epoch), now);
         true
+    }
+
+    /// Whether a write that is bound to a cell has to be bound anew.
+    fn turns_back(&mut self, request: &Request, server: Server) -> bool {
+        let Goal::RunAt(cell) = &request.job.goal else { return false };
+        let is_elsewhere = cell != self.name_of(server);
+        self.sessions.get_mut(&request.session).is_none_or(|session| {
+            session.is_turned_back |= is_elsewhere;
+            session.is_turned_back
+        })
     }
 
     pub(super) fn send(&mut self, request: Request, peer: PeerIndex, epoch: Option<u64>, now: Now) {
