@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, probe};
+use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit};
 
 use crate::health::Health;
 use crate::store::row::{Apart, Decoded, RowCodec};
@@ -136,7 +136,6 @@ impl Replica {
     /// It never lies before a drop within the span. Callers count on the cell knowing at least what a snapshot does.
     pub fn stored_snapshot(&self, span: &Span) -> Result<Snapshot, Refusal> {
         if self.has_unstored_drop(span) {
-            probe!("a snapshot waits for a drop");
             self.write_back()?;
         }
         let (stored, codec) = (self.stored.lock().clone(), self.cache.backing.codec.clone());
