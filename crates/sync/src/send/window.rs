@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Part, Position, Span, Unit, Vector, overlap, probe};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Frame, KeyDelta, Part, Position, Span, Unit, Vector, overlap, probe};
 use cellmesh_replica::Record;
 use itertools::Itertools;
 use rangemap::RangeMap;
@@ -121,7 +121,7 @@ impl Window {
         if self.is_empty() {
             self.weight = 0;
         }
-        frames
+        join_rises(frames)
     }
 
     fn take_keys(&mut self, span: &Span) -> Vec<KeyDelta> {
@@ -146,6 +146,33 @@ impl Window {
         let taken = self.units.extract_if(span.clone(), |_, _| true);
         taken.inspect(|(border, unit)| self.weight -= entry_weight(border, unit))
     }
+}
+
+/// Makes one frame of each run of neighbours that touch nothing and raise the same entries alike.
+///
+/// Keys that were merged by themselves cut the knowledge into thousands of stretches, and each write raises them all.
+/// That those writes touched nothing there holds whatever else is known, so the frame leaves the other entries out.
+fn join_rises(frames: Vec<Frame>) -> Vec<Frame> {
+    const RUN_FRAMES_MIN: usize = 4;
+    fn rises(frame: &Frame) -> impl Iterator<Item = (Actor, u64, u64)> {
+        frame.base.pairs(&frame.upto).filter(|(_, from, to)| from != to)
+    }
+    let continues = |one: &Frame, next: &Frame| {
+        one.keys.is_empty() && next.keys.is_empty() && one.span.end == next.span.start && rises(one).eq(rises(next))
+    };
+    let lengths = frames.chunk_by(continues).map(<[Frame]>::len).collect_vec();
+    let (mut frames, mut joined) = (frames.into_iter(), Vec::new());
+    for length in lengths {
+        let mut run = frames.by_ref().take(length);
+        if length < RUN_FRAMES_MIN {
+            joined.extend(run);
+        } else if let Some((first, last)) = run.next().zip(run.last()) {
+            let dots = |(actor, from, to)| (Dot { actor, sequence: from }, Dot { actor, sequence: to });
+            let (base, upto): (Vec<_>, Vec<_>) = rises(&first).map(dots).unzip();
+            joined.push(Frame { span: first.span.start..last.span.end, base: base.into(), upto: upto.into(), ..first });
+        }
+    }
+    joined
 }
 
 /// As much of a delta's key as lies in the span that the delta was cut to.

@@ -329,4 +329,12 @@ fn replicas_agree_after_the_source_of_many_fetched_keys_is_lost() {
         assert_eq!(read(&mut net, FAR, key).1, [Blob::from(&[1; 2000][..])]);
     }
     assert!(!net.cells[HOME].ahead.is_active());
+
+    // Each of those keys has knowledge of its own now, which must not make later writes dear.
+    net.take_bytes();
+    net.set(HOME, &late::<601>()[600], b"later");
+    net.cells[HOME].replica.write_back().expect("the store is written");
+    net.run(Duration::from_secs(5));
+    let bytes = net.take_bytes();
+    assert!(net.is_caught_up() && bytes < 1000, "{bytes} bytes");
 }
