@@ -1,34 +1,98 @@
-# Reading ahead: spans, an overlay, and no filter
+# Reading ahead: surveys, marks and an overlay
 
 ## Problem
 
 A backlog may need an hour, and answers must be right in seconds. So a read must fetch its key. The questions were how a
-cell knows that it must, and where the key then goes.
+cell knows that it must, how long an answer holds, and where the key then goes.
 
-## No filter of pending keys
+The first design announced spans by timers, had no filter, and trusted an answer for 5 s. In the drill, field read p99
+was 0.5 s at 14 Mbit/s and 12.6 s at 2, and 1.5 to 3% of checked reads lacked a dark write, not all of them counted.
+Behind an hour's backlog, *every* read of an unchanged key took 0.9 s at a depot and 1.5 s at another field cell.
 
-A filter would spare most reads their round trip. It was dropped on paper, for two reasons. A sweep's sender does not know
-what it has removed, so a filter would miss every removal, and those reads would be wrong without being counted. And for
-8 million keys it takes 10 MB, which is 40 s of a 2 Mbit/s link, after a scan of the whole backlog.
+## When a span is pending
 
-So cells announce spans only, and a fetch is made cheap instead: it carries a digest, and an unchanged key is answered in a
-few bytes. The price is a round trip for the first read of *any* key in a pending span.
+| option | outcome |
+| --- | --- |
+| the sender's estimate of time left, and 3 s of lingering | Blind for the first 2 s of a link. A span ended while its data was still crossing a third cell. |
+| the peer has not confirmed what is overdue | Chosen. It needs nothing of the sender's state, only the knowledge that the peer has confirmed, so no change to the sweep or the tail can make it wrong. |
+
+Its price is that every link announces at its start, even for a millisecond of writes, since nothing says how old they are.
+
+## The filter
+
+| option | outcome |
+| --- | --- |
+| none | Measured below. |
+| a table of change times by key hash, kept as writes come | Needs no scan, and sees removals. Dropped on paper: 72 hours of a home's writes saturate it, and a restart or a move loses it. The drill moves every slot. |
+| a Bloom filter of the keys with new versions | Misses every removal, since the sender keeps no trace of them. A home cannot cut it to a span or join six ships' filters. |
+| digests of buckets of keys | Sees removals, but costs bytes for all keys, and the asker's own dark writes spoil nearly every bucket. On paper. |
+| sorted positions of the new keys, and the sweep's sketch over the others | Chosen. About twice a Bloom filter's bytes, which is 0.06% of a backlog of 5 KB values. |
+
+The first design had dropped a filter on paper, because 8 million keys take 40 s of a 2 Mbit/s link. That was the wrong
+comparison: their backlog takes 33 hours. Surveys are started by reads and held to a tenth of the link, so a backlog of
+tiny items, where marks are a fifth of the data, cannot be slowed by more than that.
+
+Behind an hour's backlog at 2 Mbit/s and 600 ms, with 240,000 pending keys, reads of unchanged keys from 30 s on:
+
+| design | depot p50, p99 | other field cell p50, p99 |
+| --- | --- | --- |
+| no filter | 893, 965 ms | 1,558, 1,733 ms |
+| one page at a time | 1.7, 947 ms | 696, 1,718 ms |
+| eight pages at once; a mark is a position | 1.7, 2.5 ms | 1.6, 1,484 ms |
+| a byte more in each mark | 1.0, 1.7 ms | 1.6, 1,313 ms until its filter is complete |
+
+A position has only 24 bits under one hash tag, so 1.4% of unchanged keys shared one with a pending key: just enough to
+own the 99th percentile. That had not been foreseen.
+
+In the drill the filter does little, since nearly every shared key that is read really is pending. Of about 26,000 field
+reads at 14 Mbit/s, 3,759 fetched without it and 2,770 to 2,960 with it; at 2 Mbit/s, 5,866 against 4,563 to 5,145 of
+40,000. Most of the gain there came from answers that hold until they are marked. The switches are in
+`alternatives/reading-ahead-without.patch`.
+
+## Limits count from when a read came
+
+With 1% loss at 600 ms, field read p99 was 23.8 s, though no fetch may take 10. A home asked five ships for a hot key, and
+by the time that the slowest had answered, the first one's answer was out of date. Reads in a pipeline did the same to each
+other. Now a read needs only what was current when it came. p99 fell to 9.6 s, and stale reads from 3,008 to 1,583.
+
+What is left is the link. A fetch waits in the queue that frames keep on the way, twice in each direction.
 
 ## An overlay, not a merge
 
-A key that is merged by itself gets knowledge of its own, and each later write to its range then makes two more history
-records. Some thousands of such keys would swamp a cell. Fetched keys therefore wait in memory, and reads merge them in unit
-by unit.
+A key that is merged by itself gets knowledge of its own, and each later write to its range must raise that too. Between
+three overloaded homes this once fed the backlog that caused it. Fetched keys therefore wait, and reads merge them in.
 
-A write has to merge its key, or it would not replace what its client just read. That is why fetching new keys stops while
-writes go on and 64 keys are merged. Letting increments skip the merge would lift most of that limit, but needs a dry run of
-the command.
+**Writes.** A write has to merge its key if it replaces something fetched. Merging for every write, with a limit of 64
+keys, made 7,818 reads of one drill stale. Sorting commands by type would have needed the merge table twice. Instead the
+command runs on a draft with and without the overlay, and is applied as it is if both drafts agree. With the limit raised
+to 512 the drill no longer needs that: merging always gave 0 and 20 stale reads, against 0 and 0 to 3. But a cell merges
+only 30 to 60 keys with it, and 2,000 counters that are read and incremented stay right.
+
+**A full overlay.** Dropping a key would take a session back in time if the link then failed, and merging it would
+shatter the knowledge. So its state moves to disk.
+
+**A lost source.** Merging at most 256 orphans left replicas apart for ever. The options:
+
+| option | outcome |
+| --- | --- |
+| drop the others, and refuse the sessions that saw them | A ship that is only dark again, which is common, would cost its readers three days of `TRYAGAIN`. |
+| merge them only once the source is known to be lost | No cell knows that of a ship which was restored and then attached elsewhere. |
+| raise the knowledge over the whole span | The lost disk's writes would be taken for removed if it turned up. |
+| merge them all | Chosen. After about 10,000, each field link carried 65 kB/s while their range was written, in frames that touched nothing. Such frames are now joined. |
 
 ## What tests found
 
-- A key fetched from a disk that was then lost stayed in the overlay, so one replica differed for ever. Such keys are now
-  merged after 10 s, up to a limit. At 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.
-- The store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB and was never announced.
-  The estimate now also goes by how thickly the scanned keys lay, and any backlog that lasts two seconds is announced.
-- Reads were behind while a chunk was between its sender and the replica. A span now stays pending for 3 s more. Applying
-  that to passed-on announcements too kept them going round a cycle of links for 18 s.
+A seeded test holds each read that is called current against all overdue writes. It found three faults in its first 20 seeds.
+
+- A fetch also offered the digest of the peer's last answer. But a peer that has since seen and removed the asker's
+  version has the same digest again. That had been there from the start. The second digest is gone.
+- Frames that were sent and not confirmed did not count as a backlog, though they could wait for seconds.
+- A backlog replays the past. It can bring a version that the peer had removed before it answered "no change", so an
+  answer keeps the peer's knowledge, and such a version ends it. Ending answers on any arriving version would have made
+  every read of a hot key fetch.
+
+The fault suite found that while a slot moved, any new link in its span ended the wait for a ship's new home.
+Announcements now name their ships.
+
+Earlier: the store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB. And orphans
+are merged after 10 s because at 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.

@@ -1,7 +1,7 @@
 //! Reads ahead of a backlog that would take an hour, and checks every answer.
 //!
 //! A ship changes and removes some shared keys in the dark, and writes the backlog. Once it is back, a depot and a camp
-//! read keys of each kind, drawn evenly, so that nearly every read is its key's first.
+//! read keys of each kind, drawn evenly, so that most reads are their key's first.
 
 use std::path::PathBuf;
 use std::sync::Arc;
