@@ -86,6 +86,7 @@ impl Herald {
         now: Duration,
     ) -> Option<Announcement> {
         let outlook = &link.outlook();
+        let ships = BTreeSet::from_iter(link.is_uplink().then(|| replica.actor().0 as u16));
         let (passed_on, mut renewed) = (pass_on(heard, &outlook.shared), pass_on(renewed, &outlook.shared));
         let passed_spans = passed_on.iter().map(|(span, _)| span.clone()).collect();
         // What has just arrived here has still to reach the peer.
@@ -96,7 +97,7 @@ impl Herald {
         let known = replica.published().knowledge;
         for span in without(&outlook.shared, &self.shared) {
             self.owed.join(&known.within(&span));
-            renewed.insert(span, Origin::default());
+            add(&mut renewed, span, Origin { ships: ships.clone(), ..Origin::default() });
         }
         let unshared = Vec::from_iter(self.announced.iter().flat_map(|(span, _)| outlook.shared.gaps(span)));
         (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
@@ -105,7 +106,6 @@ impl Herald {
         let lacked: Spans = outlook.confirmed.lacks(&self.owed).intersection(&self.shared).collect();
         self.owed = Vec::from_iter(lacked.iter().flat_map(|span| self.owed.pieces(span))).into();
         let mut pending = passed_on;
-        let ships = BTreeSet::from_iter(link.is_uplink().then(|| replica.actor().0 as u16));
         for span in lacked.iter().map(whole_positions) {
             // What was passed on keeps its hops while it is owed, or it could go round a cycle of links for ever.
             let mut hops = RangeMap::from_iter([(span.clone(), 0)]);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
 use cellmesh_replica::Access;
 
-use super::announce::{Announcement, HOPS_MAX, Herald, Pending};
+use super::announce::{Announcement, HOPS_MAX, Herald, Pending, add};
 use super::kept::Kept;
 use super::mark::{Mark, PackedMarks};
 use super::overlay::{self, Fetched, MergedKey};
@@ -95,9 +95,10 @@ impl Channel {
             });
             ahead.watch_also(pending.iter().map(|(span, _)| span.clone()));
             let (still_shared, mut table) = (without(&shared, &span_set(unshared)), ahead.table.lock());
-            table.unshare(link, &still_shared, now);
+            table.unshare(neighbor, &still_shared, now);
             let anew = table.announce(link, pending, &renewed, now);
-            turn.renewed.entry(link).or_default().extend(anew);
+            let renewed = turn.renewed.entry(link).or_default();
+            anew.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
         keys.into_iter().try_for_each(|(note, fetched)| self.receive_key(link, &shared, note, fetched, turn))?;
         for (slot, signal) in news.signals {

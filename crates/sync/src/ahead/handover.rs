@@ -1,14 +1,15 @@
-//! Spans for which a new link is about to speak. Reads there wait for its first announcement, or a few seconds.
+//! Spans for which a new link is about to speak. Reads there wait for its first announcement, and then are stale.
 //!
 //! Otherwise they would lack a backlog without knowing it, between a cell's old home and its new one, and while a field
 //! cell that was dark finds its homes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, RING};
 use rangemap::RangeMap;
 
+use super::AheadConfig;
 use super::announce::{HOPS_MAX, Origin, Pending, add};
 use crate::spans::entries_within;
 
@@ -17,8 +18,8 @@ pub(super) struct Handovers {
     /// With the hops of the announcement that has ended, and the ships that have not been heard of since.
     awaited: Pending,
     awaited_since: RangeMap<Border, Duration>,
-    /// Which link has lately begun to speak for each span, and when.
-    renewed: RangeMap<Border, (u64, Duration)>,
+    /// Where links have lately begun to speak, oldest first.
+    renewed: VecDeque<(Duration, u64, Pending)>,
 }
 
 impl Handovers {
@@ -26,9 +27,10 @@ impl Handovers {
         &self.awaited
     }
 
-    /// Peers wait only where they were told to.
-    pub fn is_awaited(&self, border: &Border, is_for_peer: bool) -> bool {
-        self.awaited.get(border).is_some_and(|origin| !is_for_peer || origin.hops < HOPS_MAX)
+    /// Since when a new link is awaited here. Peers wait only where they were told to.
+    pub fn awaited_since(&self, border: &Border, is_for_peer: bool) -> Option<Duration> {
+        self.awaited.get(border).filter(|origin| !is_for_peer || origin.hops < HOPS_MAX)?;
+        self.awaited_since.get(border).copied()
     }
 
     /// This cell has just reached the core. Its peers need not hear of that.
@@ -43,13 +45,17 @@ impl Handovers {
             self.awaited_since.insert(span.clone(), now);
             add(&mut self.awaited, span, Origin { hops, ships: BTreeSet::new(), moving_ships: &ships | &moving_ships });
         }
-        let successors = self.renewed.iter().filter(|(_, (other, _))| *other != link);
-        self.end_without_ships(&successors.map(|(span, _)| (span.clone(), Origin::default())).collect());
+        let successors = self.renewed.iter().filter(|(_, other, _)| *other != link);
+        for spans in Vec::from_iter(successors.map(|(.., spans)| spans.clone())) {
+            self.end_without_ships(&spans);
+            self.note_pending(&spans);
+        }
     }
 
     pub fn note_renewed(&mut self, link: u64, spans: &Pending, now: Duration) {
-        self.renewed.extend(spans.iter().map(|(span, _)| (span.clone(), (link, now))));
+        self.renewed.extend((!spans.is_empty()).then(|| (now, link, spans.clone())));
         self.end_without_ships(spans);
+        self.note_pending(spans);
     }
 
     /// While homes change, many links begin. Only the ships' own announcements show that their backlogs are in reach.
@@ -74,11 +80,18 @@ impl Handovers {
         }
     }
 
-    /// Forgets all from before this time.
-    pub fn expire(&mut self, before: Duration) {
+    /// A cell that has found no home is dark again. A backlog that has found none counts for longer.
+    pub fn expire(&mut self, config: &AheadConfig, now: Duration) {
         for (span, since) in std::mem::take(&mut self.awaited_since) {
-            if since < before { self.awaited.remove(span) } else { self.awaited_since.insert(span, since) }
+            for (span, origin) in entries_within(&self.awaited, &span) {
+                let is_backlog = origin.hops < HOPS_MAX;
+                if now > since + if is_backlog { config.handover_max } else { config.handover } {
+                    self.awaited.remove(span);
+                } else {
+                    self.awaited_since.insert(span, since);
+                }
+            }
         }
-        self.renewed = std::mem::take(&mut self.renewed).into_iter().filter(|(_, (_, at))| *at >= before).collect();
+        self.renewed.retain(|(at, ..)| now <= *at + config.handover);
     }
 }

@@ -62,6 +62,8 @@ pub struct AheadConfig {
     pub linger: Duration,
     /// How long reads wait for the first announcement of a link that is expected to take over a span.
     pub handover: Duration,
+    /// How long they are stale if that does not come.
+    pub handover_max: Duration,
     /// The usual time between two announcements.
     pub tick: Duration,
     /// The most fetches under way on one link.
@@ -84,6 +86,7 @@ impl Default for AheadConfig {
             wait_max: Duration::from_millis(9500),
             linger: Duration::from_secs(5),
             handover: Duration::from_secs(4),
+            handover_max: Duration::from_secs(20),
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,
             overlay_bytes_max: 64 << 20,

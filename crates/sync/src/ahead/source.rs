@@ -9,7 +9,7 @@ use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector};
 use rangemap::RangeMap;
 
 use super::Lag;
-use super::announce::Pending;
+use super::announce::{Pending, add};
 use super::filter::Filter;
 use crate::spans::{entries_within, without};
 
@@ -74,13 +74,15 @@ impl Source {
         self.pending.iter().map(|(span, _)| span.clone()).collect()
     }
 
-    /// Takes an announcement. Returns the spans in which nothing that the peer said before holds any more.
+    /// Takes an announcement. Returns the spans to renew at other peers.
     pub fn announce(&mut self, pending: Pending, renewed: &Pending) -> Pending {
         let before = self.pending_spans();
         self.pending = pending;
         let after = self.pending_spans();
         let mut anew: Pending = after.iter().flat_map(|span| entries_within(renewed, span)).collect();
-        anew.extend(without(&after, &before).iter().flat_map(|span| entries_within(&self.pending, span)));
+        for (span, origin) in without(&after, &before).iter().flat_map(|span| entries_within(&self.pending, span)) {
+            add(&mut anew, span, origin);
+        }
         self.serial += 1;
         for span in without(&before, &after) {
             self.filter.forget(&span);
@@ -90,6 +92,9 @@ impl Source {
             self.filter.forget(span);
             self.renewed.insert(span.clone(), self.serial);
         }
+        // Others may be waiting for a ship, even if it has nothing pending.
+        let of_ships = renewed.iter().filter(|(_, origin)| !origin.ships.is_empty());
+        of_ships.for_each(|(span, origin)| add(&mut anew, span.clone(), origin.clone()));
         anew
     }
 

@@ -11,12 +11,12 @@ use cellmesh_replica::Refusal;
 use serde::{Deserialize, Serialize};
 
 use super::ReadAhead;
-use super::announce::whole_positions;
+use super::announce::{HOPS_MAX, whole_positions};
 use super::mark::{Mark, PackedMarks};
 use super::tally::{self, UNITS_MAX};
 use crate::Path;
 use crate::sketch::{self, Evidence, Need, Summary, Symbol};
-use crate::spans::without;
+use crate::spans::{entries_within, without};
 use crate::wire::Malformed;
 
 /// The most pages under way on one link. Each has a slot, which names it in signals.
@@ -267,6 +267,9 @@ fn surveyed_start(link: u64, span: Span, ahead: &ReadAhead, now: Duration) -> Op
         source.note_miss(unsurveyed.start.position().unwrap_or(Position(u64::MAX)), now);
         end = end.min(unsurveyed.start);
     }
+    // Nothing is known of a backlog that is between two homes.
+    let awaited = entries_within(table.handovers.spans(), &span).into_iter().find(|(_, it)| it.hops < HOPS_MAX);
+    end = awaited.into_iter().fold(end, |end, (awaited, _)| end.min(awaited.start));
     Some(span.start..end).filter(|span| !span.is_empty())
 }
 

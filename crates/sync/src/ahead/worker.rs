@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
 
-use super::announce::Pending;
+use super::announce::{Pending, add};
 use super::channel::{Channel, Touch, Turn};
 use super::table::Chores;
 use super::written::Written;
@@ -66,7 +66,8 @@ impl Worker {
         }
         // Announcements come before answers, so that a peer need not throw away those that know of them.
         for (id, spans) in std::mem::take(&mut turn.renewed) {
-            self.renewed.entry(id).or_default().extend(spans);
+            let renewed = self.renewed.entry(id).or_default();
+            spans.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
         if has_lost_link || !self.renewed.is_empty() {
             self.tick_at = self.tick_at.min(self.ticked_at + URGENT_EVERY);
@@ -128,7 +129,7 @@ impl Worker {
         let renewed = &std::mem::take(&mut self.renewed);
         let (replica, mut table) = (&*ahead.replica, ahead.table.lock());
         table.tidy_sources(|id| links.contains_key(&id), &replica.published().knowledge, now.uptime);
-        links.iter().for_each(|(id, neighbor)| table.unshare(*id, &neighbor.link.spans(), now.uptime));
+        links.values().for_each(|neighbor| table.unshare(neighbor, &neighbor.link.spans(), now.uptime));
         let awaited = table.handovers.spans().clone();
         let heard: BTreeMap<u64, Pending> = table.sources.iter().map(|(id, it)| (*id, it.pending.clone())).collect();
         drop(table);

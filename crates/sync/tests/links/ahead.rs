@@ -38,7 +38,7 @@ fn returning_ship(changes: impl FnOnce(&mut Net)) -> Net {
 /// Three cells that share 40 late keys. The ship makes `changes` in the dark, behind 100 s of other data.
 fn ship_just_linked(config: AheadConfig, changes: impl FnOnce(&mut Net)) -> Net {
     let mut net = Net::new(3, SHORT_HISTORY);
-    net.ahead_config = config;
+    (net.ahead_config, net.ships) = (config, vec![SHIP]);
     (0..3).for_each(|cell| net.restart(cell, MemoryDisk::default()));
     late_keys().take(40).for_each(|key| net.set(SHIP, &key, b"old"));
     net.connect(SHIP, HOME);
@@ -237,9 +237,6 @@ fn a_pending_key_is_stale_while_its_link_flaps() {
 fn reads_wait_while_a_ship_changes_homes() {
     let [key] = late();
     let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
-    net.ships.push(SHIP);
-    net.connect(SHIP, HOME);
-    net.run(Duration::from_secs(6));
     net.connect(SHIP, FAR);
     net.link(SHIP, FAR).set_spans(Spans::new());
     net.link(SHIP, HOME).set_spans(Spans::new());
@@ -251,6 +248,17 @@ fn reads_wait_while_a_ship_changes_homes() {
     let (freshness, payloads, took) = read(&mut net, HOME, &key);
     assert_eq!((freshness, payloads), (Freshness::Current, vec!["new".into()]));
     assert!(took < Duration::from_millis(1500), "it waited {took:?}");
+}
+
+#[test]
+fn reads_are_stale_while_a_backlog_finds_no_home() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    for _ in 0..3 {
+        net.run(Duration::from_secs(5));
+        assert_eq!([HOME, FAR].map(|cell| read(&mut net, cell, &key).0), [Freshness::Stale; 2]);
+    }
 }
 
 #[test]

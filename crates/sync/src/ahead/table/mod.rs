@@ -11,11 +11,11 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector, probe};
 
 pub(super) use self::tidy::Chores;
-use super::announce::Pending;
+use super::announce::{Origin, Pending};
 use super::handover::Handovers;
 use super::kept::Kept;
 use super::source::{Check, Source};
-use super::{AheadConfig, AheadTotals, Lag};
+use super::{AheadConfig, AheadTotals, Lag, Neighbor};
 use crate::spans::entries_within;
 
 /// What an entry takes besides its key and its state.
@@ -124,8 +124,9 @@ impl Table {
             has_work |= self.sources.get_mut(&link).is_some_and(|source| source.note_miss(name.0, now));
             poll = worst([poll, self.require_of(link, &name, demand, now)].into_iter());
         }
-        if self.handovers.is_awaited(&border, demand.from.is_some()) {
-            poll = if now < demand.since + self.config.wait_max { Poll::Pending } else { Poll::Ready(Lag::Unknown) };
+        if let Some(awaited_since) = self.handovers.awaited_since(&border, demand.from.is_some()) {
+            let waits = now < (awaited_since + self.config.handover).min(demand.since + self.config.wait_max);
+            poll = if waits { Poll::Pending } else { Poll::Ready(Lag::Unknown) };
         }
         if let Some(waker) = demand.waker {
             if poll.is_pending() {
@@ -212,11 +213,17 @@ impl Table {
     }
 
     /// Ends what a peer has pending where the two no longer sync, which is mostly because one has a new home.
-    pub fn unshare(&mut self, link: u64, shared: &Spans, now: Duration) {
+    pub fn unshare(&mut self, neighbor: &Neighbor, shared: &Spans, now: Duration) {
+        let link = neighbor.id;
         let Some(source) = self.sources.get_mut(&link) else { return };
         let kept = shared.iter().flat_map(|span| entries_within(&source.pending, span));
         let (kept, mut dropped): (Pending, _) = (kept.collect(), source.pending.clone());
         kept.iter().for_each(|(span, _)| dropped.remove(span.clone()));
+        if neighbor.link.is_uplink() {
+            // A field cell's next home speaks for all other ships, also for those that it still waits for.
+            dropped =
+                dropped.into_iter().map(|(span, it)| (span, Origin { hops: it.hops, ..Origin::default() })).collect();
+        }
         if !dropped.is_empty() {
             self.handovers.expect_other_than(link, dropped, now);
             source.announce(kept, &Pending::new());

@@ -54,7 +54,7 @@ impl Table {
         let is_cut_out = |span: &Span| known.pieces(span).len() > 1;
         let is_pending = |span: &Span| self.sources.values().any(|source| source.pending.overlaps(span));
         self.merged.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| is_pending(&at) && is_cut_out(&at)));
-        self.handovers.expire(now.saturating_sub(self.config.handover));
+        self.handovers.expire(&self.config, now);
         self.wake_all();
     }
 
