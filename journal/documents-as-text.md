@@ -52,8 +52,16 @@ behaviour there is from its documentation as remembered, and is unchecked. The o
 element in Kvrocks, and sets it to null here. `JSON.ARRINDEX` crashed Kvrocks twice, and stopped doing so once empty arrays
 were left out. The lasting comparison is in `crates/types/tests/types/kvrocks.rs`.
 
-## Cost that remains
+## Many edits
 
-Each command lists its document's parts first, so 10,000 appended elements make an append cost about 2 ms. The store also
-rewrites the unit's row. Cutting a document into several units would fix both, but a frame could then carry an edit without
-the text that it was made on.
+At first each command listed all of its document's parts, so 10,000 appended elements made an append cost 2 ms.
+
+| option | why not, or why |
+| --- | --- |
+| cut a document into several units | It would also spare the store rewriting the row, but a frame could carry an edit without the text that it was made on. |
+| keep the decoded list beside the key | Every merge from another cell would have to patch it or drop it, and it costs memory for every document. |
+| walk the sorted parts lazily (chosen) | A place's parts are neighbours, so two binary searches find them. Nothing is kept for a small document. |
+
+Three things still counted all parts: an array's length, the order for a new member, and the cache's weighing of the unit.
+The first two are kept beside the key until another cell edits it, and the third now weighs only the part that changed.
+The store still rewrites the whole row at each write-back, and an element in the middle is still found by stepping.

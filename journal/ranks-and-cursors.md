@@ -27,13 +27,13 @@ A cursor must fit in 64 bits, and members are stored in byte order, so it cannot
 | an offset | a removal before it makes the scan skip a member |
 | a table of open cursors | it needs a bound and a timeout, and breaks when a forwarded scan changes home |
 | store members in hash order | 8 more bytes on every member on disk and on the wire, and sorted names no longer compress |
-| an index by hash in memory (chosen) | the first page of a large key reads all of it |
+| an index by hash in memory (0.1.0) | the first page of a large key reads all of it: 4.7 s for 5 million fields |
+| that index, stored | a second row for every member of every large set and hash |
+| byte order, with the hash of the next name as the cursor (chosen) | a cell that does not remember the cursor must search for it |
 
-The same index gives uniform random members for `SPOP` and `SRANDMEMBER`.
-
-The first page of a 5-million-field hash took 9.4 s, which is beyond some clients' timeouts. It counted the fields in
-one pass, and then inserted them one by one in hash order, which misses the cache every time. Now there is one pass, one
-sort, and a tree built from its leaves up.
+The table of open cursors came back as a mere cache. A miss searches on from the last cursor that the cell gave out, so a
+client that asks replicas in turn stays cheap. If the member is gone too, the scan starts again, which `SCAN` allows. The
+index by hash still gives uniform random members for `SPOP` and `SRANDMEMBER`.
 
 ## Set algebra
 

@@ -31,9 +31,8 @@ need, kept current by two hooks, and dropped with the cached key. Recovery only 
 
 ## Cost
 
-The first count, rank or reverse-edge query on a key that is not cached reads the whole key, and the index of a ranked
-list or graph must fit in memory while it is in use. If users bring lists that do not, stored rank indexes for large
-keys alone are the next step.
+The first count, rank or reverse-edge query on a key that is not cached reads the whole key. That took seconds for
+millions of members, so large keys now have [stored indexes](large-keys.md).
 
 ## A dot that is not known yet
 

@@ -42,6 +42,7 @@ pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
                 cluster.kill(cell).await?;
                 cluster.serve(cell).await?;
                 increment_all(cluster, cell).await?;
+                outlive_moves(cluster, cell).await?;
             }
             anyhow::Ok(())
         });
@@ -76,6 +77,21 @@ async fn increment_all(cluster: &Cluster, cell: &str) -> Result<()> {
     }
     ensure!(client.show("WAIT 1 60000").await? != "0", "{cell} could not pass its writes on");
     Ok(())
+}
+
+/// Waits for the moves that are under way to this cell. One that lives a tenth of a second at a time may end none.
+async fn outlive_moves(cluster: &Cluster, cell: &str) -> Result<()> {
+    let moving = || async {
+        let slots = cluster.connect("core-1").await?.slots().await?.into_iter();
+        let here = slots.filter(|slot| slot.moving && slot.homes.iter().any(|home| home == cell));
+        anyhow::Ok(Vec::from_iter(here.map(|slot| slot.id)))
+    };
+    let under_way = moving().await?;
+    let have_ended = || async {
+        ensure!(moving().await?.iter().all(|slot| !under_way.contains(slot)), "slots {under_way:?} are moving");
+        Ok(())
+    };
+    cluster.wait_for(&format!("the moves at {cell} to end"), have_ended).await
 }
 
 async fn change_a_slot(cluster: &Cluster, is_split: bool) -> Result<()> {

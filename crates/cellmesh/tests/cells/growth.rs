@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, command};
+use cellmesh_harness::{CellPlan, Cluster, Cut, command};
 use tokio::process::Command;
 
 use crate::data::{noise, run_all};
@@ -59,4 +59,25 @@ async fn deleted_documents_free_their_space_and_are_not_sent_to_a_new_cell() -> 
         Ok(())
     };
     cluster.wait_for("the space to be freed", is_freed).await
+}
+
+/// It is large enough to have a stored index, which each cell keeps up by itself: in writes, merges, replays and moves.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_ranked_list_has_the_same_ranks_everywhere_after_a_crash_and_a_move() -> Result<()> {
+    let cluster = start(4, 1).await?;
+    run_all(&cluster, "field-1", (0..50_000).map(|member| command!["ZADD", "list", member, member])).await?;
+    cluster.wait_for_reply_everywhere("ZCARD list", "50000").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    run_all(&cluster, "field-1", (0..1_000).map(|member| command!["ZINCRBY", "list", 100_000, member])).await?;
+    assert_eq!(cluster.run("core-1", "ZREMRANGEBYSCORE list 10000 (20000").await?, "10000");
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    cluster.move_to_other_homes("core-1", cluster.slot_of("core-1", "list").await?.id).await?;
+    cluster.relay.heal();
+    for (read, answer) in [("ZCARD list", "40000"), ("ZRANK list 30000", "19000"), ("ZRANK list 7", "39007")] {
+        cluster.wait_for_reply_everywhere(read, answer).await?;
+    }
+    cluster.run("field-1", "DEL list").await?;
+    cluster.run("field-1", "ZADD list 1 fresh").await?;
+    cluster.wait_for_reply_everywhere("ZCOUNT list -inf inf", "1").await
 }
