@@ -49,6 +49,11 @@ waits holds up every pipeline of its cell. Four things made routes wait:
 | A move changes a replica list four times, and each change closed the route at all 40 cells. | A route keeps a home that still serves. |
 | A new home is active once it covers an earlier state, and may be seconds behind. Its own clients waited for that, and others waited 300 ms. | They use a current home, and try again later. |
 | The new home took the old one's place in the list, so it could become the root that relays for all. | It goes last. |
+| One step could replace all three homes of a slot. On a full network none was left current. | A slot moves one copy at a time. |
+
+One kind of stall remains. While a 41st cell joined at peak, 25 of 40 cells each had a longest wait of 4.16 to 4.24 s, and the
+others under 0.6 s. So narrow a spread points to a timer, not to load. The read-ahead table waits 4 s for a successor when a link
+stops syncing a pending span, and when a home simply leaves, no successor may come.
 
 ## What is left of the tail
 
