@@ -34,3 +34,6 @@ The code and an empty cell are 35 MiB, and 256 connections with pipelines of 4 K
 
 The first version looked only after writes. A run that held 224 of 256 MiB under `HSET` then went to 281 in the reads that
 checked it, so it now looks while the size grows for any reason.
+
+That did not end those spikes: one command builds a large key's index faster than any look can answer, and still takes
+128 MiB to 146 for a moment. It would have to be built in pieces.
