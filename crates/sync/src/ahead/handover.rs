@@ -27,10 +27,11 @@ impl Handovers {
         &self.awaited
     }
 
-    /// Since when a new link is awaited here. Peers wait only where they were told to.
-    pub fn awaited_since(&self, border: &Border, is_for_peer: bool) -> Option<Duration> {
-        self.awaited.get(border).filter(|origin| !is_for_peer || origin.hops < HOPS_MAX)?;
-        self.awaited_since.get(border).copied()
+    /// Until when reads wait, if a new link is awaited here. Peers wait only where they were told to.
+    pub fn waits_until(&self, border: &Border, is_for_peer: bool, config: &AheadConfig) -> Option<Duration> {
+        let is_backlog = self.awaited.get(border)?.hops < HOPS_MAX;
+        let wait = if is_backlog { config.handover } else { config.arrival };
+        self.awaited_since.get(border).filter(|_| is_backlog || !is_for_peer).map(|since| *since + wait)
     }
 
     /// This cell has just reached the core. Its peers need not hear of that.
@@ -85,13 +86,13 @@ impl Handovers {
         for (span, since) in std::mem::take(&mut self.awaited_since) {
             for (span, origin) in entries_within(&self.awaited, &span) {
                 let is_backlog = origin.hops < HOPS_MAX;
-                if now > since + if is_backlog { config.handover_max } else { config.handover } {
+                if now > since + if is_backlog { config.handover_max } else { config.arrival } {
                     self.awaited.remove(span);
                 } else {
                     self.awaited_since.insert(span, since);
                 }
             }
         }
-        self.renewed.retain(|(at, ..)| now <= *at + config.handover);
+        self.renewed.retain(|(at, ..)| now <= *at + config.arrival);
     }
 }

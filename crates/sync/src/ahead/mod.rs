@@ -60,7 +60,9 @@ pub struct AheadConfig {
     pub wait_max: Duration,
     /// How long the backlog of a link that has ended still counts, since the link may only have flapped.
     pub linger: Duration,
-    /// How long reads wait for the first announcement of a link that is expected to take over a span.
+    /// How long reads wait for first announcements at a field cell that has reached the core.
+    pub arrival: Duration,
+    /// How long they wait for a link that is to take over a backlog. Forwarding gives up on a home not much later.
     pub handover: Duration,
     /// How long they are stale if that does not come.
     pub handover_max: Duration,
@@ -85,7 +87,8 @@ impl Default for AheadConfig {
             queue_time_max: Duration::from_secs(8),
             wait_max: Duration::from_millis(9500),
             linger: Duration::from_secs(5),
-            handover: Duration::from_secs(4),
+            arrival: Duration::from_secs(4),
+            handover: Duration::from_secs(2),
             handover_max: Duration::from_secs(20),
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,

@@ -135,7 +135,7 @@ impl Worker {
         drop(table);
         for (id, channel) in &mut self.channels {
             let others = |all| BTreeMap::iter(all).filter(|(other, _)| *other != id).map(|(_, spans)| spans);
-            let heard = others(&heard).chain([&awaited]);
+            let heard = others(&heard).chain(Some(&awaited).filter(|_| !links[id].link.is_uplink()));
             let announcement = channel.herald.update(links[id].link, heard, others(renewed), replica, now.uptime);
             announcement.into_iter().for_each(|announcement| channel.announce(announcement));
         }

@@ -243,7 +243,7 @@ fn reads_wait_while_a_ship_changes_homes() {
     // Other links begin meanwhile, and say nothing of the ship.
     let other = net.add_cell();
     net.connect(other, HOME);
-    net.run(Duration::from_secs(2));
+    net.run(Duration::from_secs(1));
     net.link(SHIP, FAR).set_spans(everything());
     let (freshness, payloads, took) = read(&mut net, HOME, &key);
     assert_eq!((freshness, payloads), (Freshness::Current, vec!["new".into()]));
@@ -259,6 +259,19 @@ fn reads_are_stale_while_a_backlog_finds_no_home() {
         net.run(Duration::from_secs(5));
         assert_eq!([HOME, FAR].map(|cell| read(&mut net, cell, &key).0), [Freshness::Stale; 2]);
     }
+}
+
+#[test]
+fn no_read_waits_for_a_home_that_has_left() {
+    let ([key], mut net) = (late(), Net::new(2, SHORT_HISTORY));
+    fill(&mut net, 1, "bulk", 200, 5000);
+    net.bytes_per_second = 50_000;
+    net.connect(0, 1);
+    net.run(Duration::from_secs(5));
+    assert!(net.cells[0].ahead.is_active());
+    net.link(1, 0).set_spans(Spans::new());
+    net.run(Duration::from_secs(1));
+    assert_eq!(read(&mut net, 0, &key), (Freshness::Current, vec![], Duration::ZERO));
 }
 
 #[test]

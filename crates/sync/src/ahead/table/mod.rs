@@ -124,8 +124,8 @@ impl Table {
             has_work |= self.sources.get_mut(&link).is_some_and(|source| source.note_miss(name.0, now));
             poll = worst([poll, self.require_of(link, &name, demand, now)].into_iter());
         }
-        if let Some(awaited_since) = self.handovers.awaited_since(&border, demand.from.is_some()) {
-            let waits = now < (awaited_since + self.config.handover).min(demand.since + self.config.wait_max);
+        if let Some(until) = self.handovers.waits_until(&border, demand.from.is_some(), &self.config) {
+            let waits = now < until.min(demand.since + self.config.wait_max);
             poll = if waits { Poll::Pending } else { Poll::Ready(Lag::Unknown) };
         }
         if let Some(waker) = demand.waker {
@@ -219,13 +219,14 @@ impl Table {
         let kept = shared.iter().flat_map(|span| entries_within(&source.pending, span));
         let (kept, mut dropped): (Pending, _) = (kept.collect(), source.pending.clone());
         kept.iter().for_each(|(span, _)| dropped.remove(span.clone()));
-        if neighbor.link.is_uplink() {
-            // A field cell's next home speaks for all other ships, also for those that it still waits for.
-            dropped =
-                dropped.into_iter().map(|(span, it)| (span, Origin { hops: it.hops, ..Origin::default() })).collect();
-        }
         if !dropped.is_empty() {
-            self.handovers.expect_other_than(link, dropped, now);
+            let awaited = dropped.into_iter().filter_map(|(span, origin)| match neighbor.link.is_uplink() {
+                // A field cell's next home speaks for all other ships, also for those that it still waits for.
+                true => Some((span, Origin { hops: origin.hops, ..Origin::default() })),
+                // A home hands over all that it has before it leaves, so no link need follow its own.
+                false => (!origin.ships.is_empty() || !origin.moving_ships.is_empty()).then_some((span, origin)),
+            });
+            self.handovers.expect_other_than(link, awaited.collect(), now);
             source.announce(kept, &Pending::new());
             let linked = self.sources.values().filter(|source| source.lost_at.is_none());
             linked.for_each(|source| self.handovers.note_pending(&source.pending));
