@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use cellmesh_harness::{Cluster, Tier, Traffic};
+use cellmesh_harness::{Cluster, Status, Tier, Traffic};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 use parking_lot::Mutex;
@@ -90,6 +90,7 @@ impl Drill {
         let dark_writes = backlog[1].writes.percentiles().count;
 
         self.announce("The links are back: merging under load");
+        let before = self.dark_statuses().await?;
         let merge = self.merge(dark_ns).await?;
 
         self.announce("Checking every key at every replica");
@@ -97,7 +98,7 @@ impl Drill {
         let checked = self.check_everything(patience).await?;
         let links = self.links(&merge).await?;
 
-        let reading_ahead = self.reading_ahead(&merge).await?;
+        let reading_ahead = self.reading_ahead(&merge, &before).await?;
 
         let both_ways = |traffic: Traffic| traffic.sent_bytes + traffic.received_bytes;
         let floor_bytes: u64 = links.iter().map(|link| both_ways(link.floor)).sum();
@@ -170,14 +171,21 @@ impl Drill {
         }
     }
 
-    async fn reading_ahead(&self, merge: &Merge) -> Result<ReadingAhead> {
+    async fn dark_statuses(&self) -> Result<Vec<Status>> {
         let status = async |cell: &String| self.cluster.connect(cell).await?.status().await;
-        let statuses = try_join_all(self.dark_names().iter().map(status)).await?;
-        let field = &merge.foreground[1];
+        try_join_all(self.dark_names().iter().map(status)).await
+    }
+
+    /// What reading ahead has done at the returning cells since they gave the statuses `before`.
+    async fn reading_ahead(&self, merge: &Merge, before: &[Status]) -> Result<ReadingAhead> {
+        let (after, field) = (self.dark_statuses().await?, &merge.foreground[1]);
+        let rise = |count: fn(&Status) -> u64| {
+            after.iter().map(count).sum::<u64>().saturating_sub(before.iter().map(count).sum())
+        };
         Ok(ReadingAhead {
-            fetched_reads: statuses.iter().map(|status| status.fetched_reads).sum(),
-            stale_reads: statuses.iter().map(|status| status.stale_reads).sum(),
-            fetch_bytes: statuses.iter().map(|status| status.fetch_bytes_sent + status.fetch_bytes_received).sum(),
+            fetched_reads: rise(|status| status.fetched_reads),
+            stale_reads: rise(|status| status.stale_reads),
+            fetch_bytes: rise(|status| status.fetch_bytes_sent + status.fetch_bytes_received),
             reads_checked: field.reads_checked,
             reads_behind: field.reads_behind,
             last_behind_seconds: Duration::from_nanos(field.last_behind_ns.saturating_sub(merge.return_ns))
