@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Tier};
 use cellmesh_replica::{Loading, Lsn};
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_sync::Freshness;
@@ -214,12 +214,19 @@ impl Home {
         }
         let keys = work.keys();
         let since = self.deferred_since.get(number).copied().unwrap_or(now.uptime);
-        let waits = work.reads().poll(&self.service, since, waker, now).is_pending()
+        let waits = (self.serves(&keys) && work.reads().poll(&self.service, since, waker, now).is_pending())
             || keys.iter().any(|key| self.deferred_keys.contains(key))
             || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
         self.deferred_since.extend(waits.then_some((*number, since)));
         self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
         waits
+    }
+
+    /// A cell that has given up a range hears no more of its backlog, so a read there would wait for its whole limit. The
+    /// peer would hold back all its other requests for the range meanwhile.
+    fn serves(&self, keys: &[Blob]) -> bool {
+        let view = self.service.executor.view.load();
+        keys.iter().all(|key| view.served.contains(&Border::before(Position::of(key))))
     }
 
     /// Returns false if the disk is behind and the ask has to wait.
@@ -296,6 +303,9 @@ impl Home {
         }
         let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
         let since = self.deferred_since.remove(&number).unwrap_or(now.uptime);
+        if !keys.is_empty() && !self.serves(&keys) {
+            return Err(Stop::NotServed);
+        }
         if let Some(reads) = (!keys.is_empty()).then(|| work.reads())
             && reads.poll(&self.service, since, Waker::noop(), now) != Poll::Ready(Freshness::Current)
         {
