@@ -12,6 +12,14 @@ missing deadline. No wake-up was lost. These waits had no end, or a late one. **
 | A home's disk is too far behind to take writes | For ever. | After 10 s such writes get `TRYAGAIN`, until the disk has caught up. |
 | A read fetches several keys ahead of a backlog | Each key had a limit, but answers went out of date in turn. | The read has a limit of its own: see [reading ahead](reading-ahead.md). |
 
+## One late answer holds up a range
+
+A route changes its home only when all that it sent has been answered. Drills with 12 core cells and no fault had 19 to 32
+refusals in three runs of seven. Printing the waiting routes showed one request out for over 4 s, and printing at the homes
+showed why: a read waited for a backlog in a range that its home had given up. Such a read is now refused at once and goes
+to the new home, and six runs had no refusal. A home that still serves can hold a read for a fetch too. If the route changes
+just then, its other requests still get `TRYAGAIN` after 3 s.
+
 ## Options
 
 - **One deadline for each request at the router** would cover all of these in a few lines. But a 50 MB value takes minutes on
