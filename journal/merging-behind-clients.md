@@ -68,11 +68,17 @@ A home has some twenty links and two turns, and each batch waits for a processor
 second, and a slow link can never make up the time that it stood dry. With short slices for clients, niceness has little left
 to add.
 
+The price shows on 2 cores, where a drill of 100 MB had a p99 of 220 ms at nice 4 and 67 to 137 ms at nice 10. In the default
+drill's burst of 3 s on 2 cores, clients are no better off than under 0.1.0. The slices gain less against 0.1.0 than the table
+above suggests, too: it had a p99 of 3.7 to 5.4 ms in the drill of 300 MB, before full links were compressed harder.
+
 ## Wrong guesses
 
 - **Lock hold times.** Pieces of 64 units and 128 KiB, a quarter of the size, left p99 the same (7.1 and 9.4 ms against 7.0).
 - **Too many windows.** Polling calm links on a common 40 ms tick while the CPU is short
   ([patch](alternatives/polls-on-a-grid.patch)) gave 44.1 and 43.8 s against 45.5 and 45.9 s, with a worse p99 in one.
+- **One flush thread.** Three memtables and two flushes at once gave an uncapped merge 289 to 310 MB/s against 244 to 292, on a
+  slow machine. That is hardly more than the noise, and takes memory.
 - **Compaction.** Ten files in level 0 instead of four gave 43.0 s against 41.4 s.
 
 ## Where the storm's time goes
