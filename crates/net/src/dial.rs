@@ -13,6 +13,7 @@ use cellmesh_crdt::CellId;
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::NetError;
@@ -51,9 +52,17 @@ impl Backoff {
     }
 }
 
-/// Returns the first attempt that succeeds. Dropping the future abandons all of them.
-pub(crate) async fn dial(network: &Arc<Shared>, peer: &CellId, backoff: &mut Backoff) -> Secured {
-    let (mut attempts, mut returned_at) = (JoinSet::new(), network.returned_at.subscribe());
+/// The attempts under way. Dropping it abandons them.
+pub(crate) type Attempts = JoinSet<Result<Result<Secured, NetError>, Elapsed>>;
+
+/// Returns the first attempt that succeeds.
+pub(crate) async fn dial(
+    network: &Arc<Shared>,
+    peer: &CellId,
+    backoff: &mut Backoff,
+    attempts: &mut Attempts,
+) -> Secured {
+    let mut returned_at = network.returned_at.subscribe();
     loop {
         if *returned_at.borrow_and_update() > Some(backoff.paused_at) {
             *backoff = Backoff::new();

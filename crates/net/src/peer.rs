@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
-use crate::dial::{Backoff, PAUSE_AFTER_REFUSAL, dial};
+use crate::dial::{Attempts, Backoff, PAUSE_AFTER_REFUSAL, dial};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
 use crate::network::Shared;
 use crate::{Link, NetError};
@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     wants: watch::Receiver<usize>,
     inbox: Inbox,
     backoff: Backoff,
+    /// The dials for a spare that were under way when the last link ended. They are ahead of any new one.
+    spare_attempts: Attempts,
 }
 
 /// The peer's connections to this cell, less those that it has given up since.
@@ -71,7 +73,14 @@ impl Peer {
         wants: watch::Receiver<usize>,
         incoming: mpsc::Receiver<Incoming>,
     ) -> Self {
-        Self { network, name, wants, inbox: Inbox { incoming, latest: None }, backoff: Backoff::new() }
+        Self {
+            network,
+            name,
+            wants,
+            inbox: Inbox { incoming, latest: None },
+            backoff: Backoff::new(),
+            spare_attempts: Attempts::new(),
+        }
     }
 
     pub(crate) async fn run(mut self) {
@@ -100,16 +109,22 @@ impl Peer {
 
     /// Waits for the peer to dial in, and dials it for as long as the link is wanted.
     async fn establish(&mut self) -> Result<Agreed, NetError> {
-        let mut was_wanted = false;
+        let (mut was_wanted, mut attempts) = (false, std::mem::take(&mut self.spare_attempts));
         loop {
             let wanted = *self.wants.borrow_and_update() > 0;
+            if !wanted {
+                attempts = Attempts::new();
+            }
             if !wanted && was_wanted {
                 self.network.forget_failure(&self.name);
             }
             was_wanted = wanted;
             tokio::select! {
                 secured = self.inbox.next() => return self.welcome(secured).await,
-                secured = dial(&self.network, &self.name, &mut self.backoff), if wanted => return self.greet(secured).await,
+                secured = dial(&self.network, &self.name, &mut self.backoff, &mut attempts), if wanted => {
+                    drop(attempts);
+                    return self.greet(secured).await;
+                }
                 true = async { self.wants.wait_for(|&wants| (wants > 0) != wanted).await.is_ok() } => {}
             }
         }
@@ -157,30 +172,39 @@ impl Peer {
         let connection =
             Connection::new(secured.stream, link.clone(), handlers.clone(), dialed, self.network.beat.clone());
         let (needs_spare, spare_needed) = watch::channel(false);
+        let mut attempts = Attempts::new();
         let (cause, replacement) = tokio::select! {
             // A link that is heard again wins over a spare that is ready at the same time.
             biased;
             Err(cause) = connection.run(&mut self.wants, needs_spare) => (cause, None),
             secured = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(secured))),
-            secured = dial_spare(&self.network, &self.name, spare_needed) => (NetError::Silent, Some(Replacement::Ours(secured))),
+            secured = dial_spare(&self.network, &self.name, spare_needed, &mut attempts) => (NetError::Silent, Some(Replacement::Ours(secured))),
         };
         self.network.link_down(&link, &handlers, &cause);
         if started.elapsed() >= HEALTHY_AFTER {
             self.backoff = Backoff::new();
         }
         self.backoff.failed();
+        if replacement.is_none() {
+            self.spare_attempts = attempts;
+        }
         replacement
     }
 }
 
 /// Dials whenever a spare connection is needed, and returns one that is secured while it still is.
-async fn dial_spare(network: &Arc<Shared>, peer: &CellId, mut needed: watch::Receiver<bool>) -> Secured {
+async fn dial_spare(
+    network: &Arc<Shared>,
+    peer: &CellId,
+    mut needed: watch::Receiver<bool>,
+    attempts: &mut Attempts,
+) -> Secured {
     while needed.wait_for(|&needed| needed).await.is_ok() {
         let mut backoff = Backoff::new();
         tokio::select! {
             biased;
-            _ = needed.changed() => {}
-            secured = dial(network, peer, &mut backoff) => return secured,
+            _ = needed.changed() => *attempts = Attempts::new(),
+            secured = dial(network, peer, &mut backoff, attempts) => return secured,
         }
     }
     pending().await

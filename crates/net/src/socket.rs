@@ -2,8 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::tcp_info::TcpInfo;
 
 /// Enough to keep a fast link busy between two writes.
 const UNSENT_BYTES_MAX: usize = 128 * 1024;
+/// With less, the kernel runs dry between two writes. BBR then takes the link for idle, and fills its queue to the brim.
+const UNSENT_BYTES_MIN: usize = 16 * 1024;
 /// What one system call may read while bytes pour in. TLS by itself asks for only 4 KiB at a time.
 const FLOOD_READ_BYTES: usize = 64 * 1024;
 /// A link with a shorter round trip counts as fast before its rate is known.
@@ -34,6 +36,7 @@ pub(crate) struct Traffic {
 pub(crate) struct Socket {
     stream: TcpStream,
     bbr: Option<Bbr>,
+    is_end_to_end: OnceLock<bool>,
     traffic: Arc<Traffic>,
     unsent_bytes_max: usize,
     /// What was read ahead. It exists only from a read that filled its buffer until the socket is empty.
@@ -47,14 +50,22 @@ impl Socket {
         stream.set_nodelay(true)?;
         SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX as u32)?;
         let bbr = Bbr::start(&stream);
-        Ok(Self { stream, bbr, traffic, unsent_bytes_max: UNSENT_BYTES_MAX, flood: None, progressed: false })
+        Ok(Self {
+            stream,
+            bbr,
+            is_end_to_end: OnceLock::new(),
+            traffic,
+            unsent_bytes_max: UNSENT_BYTES_MAX,
+            flood: None,
+            progressed: false,
+        })
     }
 
     /// Bytes that wait in the kernel can no longer be overtaken, so on a thin link few may. Returns how many to write
     /// at a time.
     pub(crate) fn fit_to(&mut self, pacer: &Pacer) -> io::Result<usize> {
         let bytes = if pacer.round_trip < NEARBY { UNSENT_BYTES_MAX } else { pacer.piece_bytes().next_power_of_two() };
-        let bytes = bytes.min(UNSENT_BYTES_MAX);
+        let bytes = bytes.clamp(UNSENT_BYTES_MIN, UNSENT_BYTES_MAX);
         if std::mem::replace(&mut self.unsent_bytes_max, bytes) != bytes {
             SockRef::from(&self.stream).set_tcp_notsent_lowat(bytes as u32)?;
         }
@@ -62,8 +73,13 @@ impl Socket {
     }
 
     /// Whether TCP runs all the way to the peer. A relay or satellite proxy acknowledges much sooner than the peer can.
+    /// It is judged once, since our own round trip later comes to include the queue.
     pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {
-        Ok(TcpInfo::of(&self.stream)?.least_round_trip * 2 >= round_trip)
+        if let Some(verdict) = self.is_end_to_end.get() {
+            return Ok(*verdict);
+        }
+        let least = TcpInfo::of(&self.stream)?.least_round_trip;
+        Ok(*self.is_end_to_end.get_or_init(|| least * 2 >= round_trip))
     }
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.
