@@ -49,3 +49,14 @@ anything.
 
 At first a link that nobody needed simply fell silent and closed. The status page could then not tell that from a ship
 going dark. A side that stops wanting a link now says so.
+
+## Silent, but repairing
+
+In merges at 600 ms with 1% loss, about one link in thirty was given up in mid-merge, which cost its cell 5 s and so set the
+time for all. A trace showed "the peer does not answer": after a burst of losses TCP delivered nothing in order for over 4 s,
+and the spare won. Longer timeouts would have slowed every real return. The kernel knows better, so before doubting a
+distant link the cell asks it whether packets still come, and whether they carry data or report a gap. Bare acknowledgements
+do not count, since a paused process's kernel sends those. No link was lost in the next runs.
+
+On the 800 ms link a cut of 6 s took 5.2 s to recover from, because the link timed out while its spare was in mid-handshake, and
+the spare was dropped with it. The dial now outlives the link.

@@ -45,6 +45,14 @@ Shares over 95.5% come from a repair that was pending when the count began.
 The cap first came from BBR's estimate, which bunched acknowledgements inflate. It now comes from the segments that the
 kernel counts as delivered, in or out of order.
 
+Capping only while the round trip shows a queue (`alternatives/cap-only-behind-a-queue.patch`) spares a new link a false
+plateau. Over four runs each, uploads gained half a second in their first ten and downloads nothing: merges took 60.7 to 62.3 s
+against 59.2 to 64.4 s, two at a time on 8 cores. It would never cap behind a very short queue, so it was left out.
+
+A later change cut the unsent bytes in the kernel to 8 KiB, so that fetches would wait less. Requests beside bulk then took 2.7 s
+instead of 1.2. The kernel ran dry between two writes, BBR marked its samples as limited by the application, and so it never left
+its start, with a window of three round trips. At least 16 KiB now wait there.
+
 ## The price
 
 A flow that never pauses does not let the queue drain for other BBR flows on its line, so they may overestimate their round

@@ -117,7 +117,7 @@ mod tests {
         let (mut bbr, mut delivered_segments) = (Bbr::new(start, 0), 0);
         let order = |&(second, kilobytes): &(u64, u32)| {
             delivered_segments += kilobytes;
-            let info = TcpInfo { segment_bytes: 1000, least_round_trip, delivered_segments };
+            let info = TcpInfo { segment_bytes: 1000, least_round_trip, delivered_segments, ..TcpInfo::default() };
             let order = bbr.decide(start + Duration::from_secs(second), &info)?;
             Some((order.cap_bytes_per_second.map(|cap| cap / 1000), order.restart))
         };

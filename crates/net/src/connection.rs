@@ -189,6 +189,7 @@ impl Connection {
                 self.flow.handle_ping_sent(now, wanted);
             }
             Due::Stalled => self.flow.handle_stall(),
+            Due::Doubtful | Due::Silent if self.stream.get_mut().0.is_repairing()? => self.flow.handle_progress(now),
             Due::Doubtful => self.flow.handle_doubt(),
             Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}
             Due::Silent => return Err(NetError::Silent),

@@ -21,6 +21,8 @@ use crate::tcp_info::TcpInfo;
 const UNSENT_BYTES_MAX: usize = 128 * 1024;
 /// With less, the kernel runs dry between two writes. BBR then takes the link for idle, and fills its queue to the brim.
 const UNSENT_BYTES_MIN: usize = 16 * 1024;
+/// While TCP repairs losses, packets come at least this often, beyond a round trip.
+const REPAIR_GAP_MAX: Duration = Duration::from_millis(1500);
 /// What one system call may read while bytes pour in. TLS by itself asks for only 4 KiB at a time.
 const FLOOD_READ_BYTES: usize = 64 * 1024;
 /// A link with a shorter round trip counts as fast before its rate is known.
@@ -37,6 +39,8 @@ pub(crate) struct Socket {
     stream: TcpStream,
     bbr: Option<Bbr>,
     is_end_to_end: OnceLock<bool>,
+    /// The segments that had come when [`Self::is_repairing`] last looked.
+    received_segments: u32,
     traffic: Arc<Traffic>,
     unsent_bytes_max: usize,
     /// What was read ahead. It exists only from a read that filled its buffer until the socket is empty.
@@ -54,6 +58,7 @@ impl Socket {
             stream,
             bbr,
             is_end_to_end: OnceLock::new(),
+            received_segments: 0,
             traffic,
             unsent_bytes_max: UNSENT_BYTES_MAX,
             flood: None,
@@ -80,6 +85,16 @@ impl Socket {
         }
         let least = TcpInfo::of(&self.stream)?.least_round_trip;
         Ok(*self.is_end_to_end.get_or_init(|| least * 2 >= round_trip))
+    }
+
+    /// Whether a distant peer is silent only because lost packets hold up the stream, in either direction. Bare
+    /// acknowledgements do not count, since the kernel of a paused process sends them too.
+    pub(crate) fn is_repairing(&mut self) -> io::Result<bool> {
+        let info = TcpInfo::of(&self.stream)?;
+        let has_received =
+            std::mem::replace(&mut self.received_segments, info.received_segments) != info.received_segments;
+        let is_recent = info.since_last_packet < REPAIR_GAP_MAX + info.least_round_trip;
+        Ok(info.least_round_trip >= NEARBY && is_recent && (has_received || info.peer_has_gap))
     }
 
     /// Fills the buffer by way of a larger one. Returns false if there is no flood, or it has ended.

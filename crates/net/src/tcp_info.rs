@@ -14,11 +14,17 @@ mod option {
     sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, super::Words);
 }
 
+#[derive(Default)]
 pub(crate) struct TcpInfo {
     pub(crate) segment_bytes: u32,
     pub(crate) least_round_trip: Duration,
     /// The segments that have reached the peer, in order or not. It wraps around.
     pub(crate) delivered_segments: u32,
+    /// The same for those that have come from it.
+    pub(crate) received_segments: u32,
+    /// Whether the peer has segments that wait behind a lost one.
+    pub(crate) peer_has_gap: bool,
+    pub(crate) since_last_packet: Duration,
 }
 
 impl TcpInfo {
@@ -28,6 +34,9 @@ impl TcpInfo {
             segment_bytes: words[4],
             least_round_trip: Duration::from_micros(words[37].into()),
             delivered_segments: words[48],
+            received_segments: words[38],
+            peer_has_gap: words[7] > 0,
+            since_last_packet: Duration::from_millis(words[14].into()),
         })
     }
 }
