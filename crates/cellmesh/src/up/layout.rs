@@ -16,8 +16,8 @@ use crate::CLIENT_PORT_DEFAULT;
 const CLUSTER_FILE: &str = "cluster.toml";
 const CORE_CELLS_DEFAULT: u16 = 3;
 const FIELD_CELLS_DEFAULT: u16 = 2;
-/// Below the ports that Linux gives to outgoing connections, so a port that is free now is still free at a restart.
-const SPARE_PORTS: Range<u16> = 20_000..32_000;
+/// Ports are drawn from the first of these that outgoing connections do not use, so that a free one stays free.
+const SPARE_PORTS: [Range<u16>; 2] = [20_000..32_000, 50_000..62_000];
 
 /// Provisions the folder if it is new, and returns the cluster that it holds.
 pub fn prepare(arguments: &Arguments) -> Result<ClusterFile> {
@@ -75,8 +75,9 @@ fn assign_ports(cluster: &mut ClusterFile, first_port: u16) -> Result<()> {
     let last_port = u16::try_from(usize::from(first_port) + cluster.cells.len() - 1);
     let client_ports = first_port..=last_port.context("the cells' ports would pass 65535; give a lower --port")?;
     let mut taken: BTreeSet<u16> = client_ports.clone().collect();
+    let spare_ports = spare_ports();
     let mut spare_port = || {
-        let mut draws = std::iter::repeat_with(|| rand::random_range(SPARE_PORTS)).take(SPARE_PORTS.len());
+        let mut draws = std::iter::repeat_with(|| rand::random_range(spare_ports.clone())).take(spare_ports.len());
         let port = draws.find(|&port| taken.insert(port) && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok());
         port.map(loopback).context("no free port is left for the cells' links")
     };
@@ -93,6 +94,13 @@ fn assign_ports(cluster: &mut ClusterFile, first_port: u16) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn spare_ports() -> Range<u16> {
+    let outgoing = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let ends: Vec<u16> = outgoing.split_whitespace().filter_map(|port| port.parse().ok()).collect();
+    let is_used = |ports: &Range<u16>| matches!(ends[..], [first, last] if first < ports.end && ports.start <= last);
+    SPARE_PORTS.iter().find(|ports| !is_used(ports)).unwrap_or(&SPARE_PORTS[0]).clone()
 }
 
 fn loopback(port: u16) -> Address {
