@@ -25,6 +25,9 @@ const SLOTS: u8 = 8;
 /// Surveys take at most this part of a link.
 const LINK_DIVISOR: u64 = 10;
 
+/// A new link shows far less than its rate, and a page that was paid for at that would stop surveys for minutes.
+const LINK_BYTES_PER_SECOND_MIN: u64 = 50_000;
+
 /// Fetches wait behind a page, so its marks take at most this long on the link.
 const PAGE_TIME: Duration = Duration::from_millis(40);
 const PAGE_MARKS_MIN: usize = 2048;
@@ -253,7 +256,7 @@ impl Surveyor {
 
     fn pay(&mut self, signal: Signal, path: Path, now: Duration) -> Signal {
         let bytes = crate::wire::encode(&signal).len() as u64;
-        let milliseconds = (1000 * bytes * LINK_DIVISOR).checked_div(path.bytes_per_second).unwrap_or(0);
+        let milliseconds = 1000 * bytes * LINK_DIVISOR / path.bytes_per_second.max(LINK_BYTES_PER_SECOND_MIN);
         self.paid_at = self.paid_at.max(now.saturating_sub(BURST)) + Duration::from_millis(milliseconds);
         signal
     }
