@@ -91,8 +91,10 @@ A seeded test holds each read that is called current against all overdue writes.
   answer keeps the peer's knowledge, and such a version ends it. Ending answers on any arriving version would have made
   every read of a hot key fetch.
 
-The fault suite found that while a slot moved, any new link in its span ended the wait for a ship's new home.
-Announcements now name their ships.
+The fault suite, with slots moving under a backlog on a machine short of CPU, failed on 7 of 12 seeds. Any new link in a
+span ended the wait for a ship's new home, so announcements now name their ships. And a wait that timed out went on as if
+the ship were dark, so it now counts as stale. After that no seed of 10 failed. Waiting in the same way for a *home* that
+leaves was a wrong guess: nothing follows it, and a cluster of 40 stalled for 4 s at each move.
 
 Earlier: the store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB. And orphans
 are merged after 10 s because at 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.
