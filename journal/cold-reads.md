@@ -30,7 +30,8 @@ This took three tries, since a block in the page cache is read in 10 µs and a h
 2. For 50 ms for each page read. A few evicted pages then made a `GET` on 30 million keys take 0.155 ms instead of 0.096.
 3. By the time spent in slow reads. Under the relief mix on a fast disk, with 1,200 reads a second reaching it, the readers
    took 0.3 of a core and the p99 was 3.0 ms. The release with no readers had 2.6 ms. So a wait now counts by its square,
-   which leaves short ones mostly to the command's thread.
+   to leave short ones to the command's thread. With 10 GiB stored that showed no gain: 2.2 cores against 2.0 before, in
+   builds that also differed otherwise. On a fast disk the hand-over is still a cost, and the likeliest thing to cut next.
 
 We had expected the mix on data beyond the page cache to need the readers. On a disk that answers in 150 µs it does not.
 They matter on a slow or saturated one, where the 94 ms above became 0.3 ms, and at a restart, which now takes 1.2 s.
