@@ -53,6 +53,11 @@ by one home while the home with its write was cut off, and three increments doub
 The price is that a cell which has lost a disk takes no new token for a key while one of that key's homes, or a neighbour
 that holds it, stays dark. Waiting for every holder too would mean waiting for 240 ships, so those are asked only if linked.
 
-One way around the rule is left, and showed in 1 of 45,000 seeds. A key that is read ahead comes on the fetch lane, with
-no receipts, and is merged if its source is then lost. There the receipts had been held up by a full disk. Sending them
+One way around the rule is left, and shows in about 1 of 10,000 seeds. A key that is read ahead comes on the fetch lane, with
+no receipts, and is merged if its source is then lost. Every failure that was shrunk has a full disk, which holds the receipts up while fetches go on. Sending them
 with each fetch would need an index of receipts by key, which is a third row for every token.
+
+## Order
+
+One seed in 60,000 showed an older bug. Pipelined tokens are bound to a home before they leave. When the home changed
+meanwhile, an early one was turned back to be bound anew while a later one ran. Now all that follow it are turned back too.
