@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::Client;
+use cellmesh_harness::{Client, ReplyExt, Status, render};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tokio::time::sleep;
@@ -124,7 +124,8 @@ impl Suite {
 
     pub async fn connect_caught_up(&self, cell: usize) -> Result<Client> {
         let mut client = self.connect(cell).await?;
-        ensure!(client.status().await?.caught_up, "{} has not caught up", self.cells[cell].name);
+        let status = client.run("MESH STATUS").await?;
+        ensure!(status.json::<Status>()?.caught_up, "{} has not caught up: {}", self.cells[cell].name, render(&status));
         client.run("MESH READS LOCAL").await?;
         Ok(client)
     }

@@ -296,10 +296,7 @@ impl<'a> Nemesis<'a> {
         self.suite.conditions.lock().outages.push((cell, round_start..round_end + START_GRACE));
         if usable.is_some() {
             // An old disk that reaches nobody may serve without knowing, so no link is cut until it has asked.
-            let is_current = || async {
-                ensure!(self.cluster.connect(name).await?.status().await?.caught_up, "it has not");
-                Ok(())
-            };
+            let is_current = || self.suite.connect_caught_up(cell);
             self.cluster.wait_for(&format!("{name} to catch up from an old disk"), is_current).await?;
         }
         Ok(backup.map_or(Ok(()), |backup| std::fs::remove_dir_all(backup.folder))?)
