@@ -51,9 +51,10 @@ waits holds up every pipeline of its cell. Four things made routes wait:
 | The new home took the old one's place in the list, so it could become the root that relays for all. | It goes last. |
 | One step could replace all three homes of a slot. On a full network none was left current. | A slot moves one copy at a time. |
 
-One kind of stall remains. While a 41st cell joined at peak, 25 of 40 cells each had a longest wait of 4.16 to 4.24 s, and the
-others under 0.6 s. So narrow a spread points to a timer, not to load. The read-ahead table waits 4 s for a successor when a link
-stops syncing a pending span, and when a home simply leaves, no successor may come.
+One kind of stall was found last. While a 41st cell joined at peak, 25 of 40 cells each had a longest wait of 4.16 to 4.24 s, and
+the others under 0.6 s. So narrow a spread points to a timer, not to load. The read-ahead table waited 4 s for a successor when a
+link stopped syncing a pending span, and when a home simply leaves, none may come. A core cell now waits only for field cells'
+backlogs. One machine could not confirm it: the hot spot stalled in none of 12 runs just before the change, and none of 8 after.
 
 ## What is left of the tail
 
