@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod access;
+mod backlogs;
 mod cold;
 mod commands;
 mod forwarding;

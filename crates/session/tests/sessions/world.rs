@@ -50,6 +50,7 @@ impl Host for NoHost {
 pub struct Cell {
     pub disk: MemoryDisk,
     pub replica: Arc<Replica>,
+    pub ahead: Arc<ReadAhead>,
     pub service: Arc<Service>,
     pub users: Vec<UserPlan>,
     /// Whether its log is kept from syncing.
@@ -112,17 +113,19 @@ impl World {
             rules: rules.into(),
             verify: Box::new(move |given| given == password.as_bytes()),
         });
+        let ahead = Arc::new(ReadAhead::new(Default::default(), replica.clone()));
         let setup = Setup {
             cell: name.into(),
             tier: tier_of(name),
             config: self.config,
             replica: replica.clone(),
-            ahead: Arc::new(ReadAhead::new(Default::default(), replica.clone())),
+            ahead: ahead.clone(),
             users: Users::new(accounts.collect()).unwrap(),
             host: Arc::new(NoHost),
         };
         let service = Service::new(setup).unwrap();
-        self.cells.insert(name, Cell { disk, replica, service, users, is_disk_stuck: false, homes: BTreeMap::new() });
+        let cell = Cell { disk, replica, ahead, service, users, is_disk_stuck: false, homes: BTreeMap::new() };
+        self.cells.insert(name, cell);
         self.tell_map(name);
         self.rejoin(name);
     }

@@ -1,0 +1,39 @@
+//! Forwarded reads at a home that waits for news of a backlog.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_map::Change;
+use cellmesh_sync::{Budget, Config, Link, Neighbor, Path};
+
+use crate::world::{CORES, FIELD, World};
+
+/// Gives a cell a new uplink that never says what it has pending, so that all its reads wait, and then are stale.
+fn await_backlog(world: &World, cell: &str) {
+    let link = Link::new(&"silent".into(), Config { shares_line: true, ..Config::default() }, &Budget::new(1 << 20));
+    let neighbor = Neighbor { id: 1, link: &link, path: Path::default() };
+    world.cells[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), world.now);
+}
+
+#[test]
+fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
+    for mode in ["MERGED", "STRICT"] {
+        let mut world = World::new();
+        let [first, second] = world.homes("k");
+        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        let (reader, writer) = (world.connect(FIELD), world.connect(FIELD));
+        assert_eq!(world.run(reader, &format!("MESH READS {mode}; INCR k")), "OK; 1");
+        world.replicate(first, second);
+        await_backlog(&world, first);
+        world.send(reader, "GET k");
+        world.pass(Duration::from_millis(200));
+        assert_eq!(world.take(reader), "");
+
+        world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
+        world.activate_all();
+        [first, FIELD].into_iter().for_each(|cell| world.tell_map(cell));
+        world.send(writer, "INCR k");
+        world.pass(world.config.route_wait);
+        assert_eq!([world.take(reader), world.take(writer)], ["1", "2"], "{mode}");
+    }
+}
