@@ -33,6 +33,4 @@ pub struct Counters {
     pub chunks_sent: u64,
     /// Frames that the peer rejected.
     pub frames_rejected: u64,
-    /// Times that the peer needed more to find a chunk's removals.
-    pub needs_answered: u64,
 }

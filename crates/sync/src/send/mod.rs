@@ -3,6 +3,7 @@
 //! Each place that both ends sync is in one of three states: waiting to hear what the peer knows, unswept, or
 //! followed in history. A chunk that is sent moves its span from the second to the third.
 
+mod batches;
 mod chunk;
 mod level;
 mod outlet;
@@ -17,14 +18,11 @@ mod window;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Border, Knowledge, Position, Span, Spans, probe};
 use cellmesh_replica::{Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
-use self::chunk::{Chunk, Room};
-use self::level::Means;
 use self::outlet::{Load, Outlet, Sealed};
 use self::report::Reports;
 use self::sweep::Sweep;
@@ -33,9 +31,9 @@ use self::timer::WindowTimer;
 use crate::budget::Share;
 use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
-use crate::spans::{Priorities, entries_within, overlay, within, without};
+use crate::spans::{Priorities, entries_within, within, without};
 use crate::wire::{FrameId, Malformed, Message, ToReceiver};
-use crate::{Config, Error, Lane, Pace, Path, Step, weight};
+use crate::{Config, Error, Lane, Pace, Path, Step};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
@@ -43,10 +41,6 @@ const WANT_FRESH: Duration = Duration::from_secs(2);
 /// A poll is light if it reads at most this many records, and packs at most this weight.
 const LIGHT_RECORDS_MAX: u64 = 512;
 const LIGHT_WEIGHT_MAX: usize = 12 << 10;
-/// How many times as long a batch may be when the cell is short of processors.
-const BATCH_STRETCH_MAX: f64 = 3.0;
-/// A link stops holding back the others on its line when its backlog is down to this.
-const HANDOVER_ROUND_TRIPS: u32 = 4;
 
 /// What the sending half is told between polls.
 pub(crate) enum Event {
@@ -231,7 +225,6 @@ impl Sender {
             }
             Event::Need(id, need) => {
                 let mut peer = self.peer.lock();
-                peer.counters.needs_answered += 1;
                 // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.
                 let Some(frame) = peer.sent_frame(id) else { return Ok(()) };
                 let set = frame.fingerprints.clone().ok_or(Malformed("symbols were asked of a frame that has none"))?;
@@ -266,163 +259,6 @@ impl Sender {
             self.told.set(span.clone(), Default::default());
             self.running.remove(span);
         }
-    }
-
-    fn try_to_load(
-        &mut self,
-        replica: &Replica,
-        path: Path,
-        credit_bytes: usize,
-        now: Duration,
-        step: &mut Step,
-    ) -> Result<Option<Load>, Error> {
-        if !self.has_backlog() || self.peer.lock().credit_used_bytes() >= credit_bytes {
-            self.share.set_pressing(None);
-            return Ok(None);
-        }
-        let (priority, mut load) = (self.next_priority(replica), None);
-        if self.config.shares_line && self.share.is_outranked(priority) {
-            probe!("sync: a link yielded its line to another");
-            step.again_at(now + self.config.retry);
-        } else if let Some(later) = self.outlet.blocked_until(&self.config, path, now) {
-            step.again_at(later);
-        } else {
-            load = self.load_batch(replica, path, credit_bytes, now, step)?;
-        }
-        // The next link takes some round trips to reach the line's rate, so it starts before this one ends.
-        let ends_soon = self.backlog_ends_at() < now + path.round_trip * HANDOVER_ROUND_TRIPS;
-        let fills_line = self.config.shares_line && self.outlet.bytes_per_second_max.is_none() && !ends_soon;
-        let priority = self.next_priority(replica);
-        self.share.set_pressing(priority.filter(|_| fills_line));
-        Ok(load)
-    }
-
-    fn next_priority(&mut self, replica: &Replica) -> Option<i64> {
-        self.plan_sweep(replica);
-        self.tail.queue.priority().max(self.sweep.next().map(|(_, priority)| priority))
-    }
-
-    fn load_batch(
-        &mut self,
-        replica: &Replica,
-        path: Path,
-        credit_bytes: usize,
-        now: Duration,
-        step: &mut Step,
-    ) -> Result<Option<Load>, Error> {
-        // A batch must last until the link's next turn, and each costs both ends a frame, a sync and many wake-ups.
-        let stretch = f64::from(self.share.slowdown() - 1.0).clamp(1.0, BATCH_STRETCH_MAX);
-        let stretched = Path { bytes_per_second: (path.bytes_per_second as f64 * stretch) as u64, ..path };
-        let weight_max = self.outlet.batch_weight(&self.config, stretched, credit_bytes);
-        let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
-        let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
-        self.sweep_is_next = !sweeps;
-        let mut load =
-            if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
-        // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
-        step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
-        load.is_sweep = sweeps;
-        load.add_closings(replica);
-        Ok(Some(load).filter(|load| !load.is_empty()))
-    }
-
-    fn plan_sweep(&mut self, replica: &Replica) {
-        let theirs = |span: &Span| expected(&self.peer, &self.told, span);
-        self.sweep.plan(&replica.published().knowledge, theirs, &self.tail.priorities);
-    }
-
-    /// Takes queued frames down to this priority.
-    fn load_tail(&mut self, weight_max: usize, priority_min: Option<i64>) -> Load {
-        let mut load = Load::default();
-        while load.weight() < weight_max
-            && self.tail.queue.priority() >= priority_min
-            && let Some((frame, weight)) = self.tail.queue.pop(weight_max)
-        {
-            let theirs = self.peer.lock().confirmed.least(&frame.span).join(&frame.base);
-            if theirs.covers(&frame.upto) {
-                continue;
-            }
-            let known_weight = || frame.keys.iter().map(|delta| weight::known(delta, &theirs)).sum::<usize>();
-            if weight > self.config.waste_bytes_free && theirs != frame.base && known_weight() > weight / 3 * 2 {
-                probe!("sync: the peer got a frame's items another way");
-                self.tail.abandon(&frame.span);
-                self.sweep.add(frame.span);
-            } else {
-                self.peer.lock().counters.tail_frames_sent += 1;
-                load.add(frame, weight);
-            }
-        }
-        load
-    }
-
-    fn load_chunks(&mut self, replica: &Replica, weight_max: usize) -> Result<Load, Error> {
-        let mut load = Load::default();
-        let mut room = Room { weight: weight_max, compared_items: self.config.compared_items_max };
-        let priority_min = self.tail.queue.priority();
-        while !room.is_used_up()
-            && let Some((span, _)) = self.sweep.next().filter(|(_, priority)| Some(*priority) >= priority_min)
-        {
-            let expected = self.expected(&span);
-            let snapshot = chunk::snapshot(replica, &span, &expected)?;
-            for (mut piece, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
-                if !base.covers(&upto) {
-                    let threads = self.share.threads_for(self.sweep.is_dense);
-                    let chunk = threads.get(|| Chunk::scan(&snapshot, piece, base, upto, &mut room))?;
-                    self.sweep.is_dense = room.is_used_up();
-                    piece = chunk.frame.span.clone();
-                    room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
-                    self.load_chunk(chunk, &mut load);
-                }
-                self.sweep.remove(piece.clone());
-                self.tail.follow(piece, snapshot.history_position());
-                if room.is_used_up() {
-                    break;
-                }
-            }
-        }
-        self.sweep.note_batch(&self.config);
-        Ok(load)
-    }
-
-    fn load_chunk(&mut self, chunk: Chunk, load: &mut Load) {
-        self.peer.lock().counters.chunks_sent += 1;
-        self.sweep.note_chunk(&chunk);
-        let weight = weight::of_frame(&chunk.frame);
-        if chunk.frame.base.meet(&chunk.frame.upto).is_empty() || planted::on(Bug::RevivedRemoval) {
-            load.add(chunk.frame, weight);
-        } else {
-            let symbols = self.sweep.symbols_for(&chunk);
-            load.add_compared(chunk.frame, weight, chunk.fingerprints, symbols);
-        }
-    }
-
-    fn seal(&mut self, load: Load) -> Sealed {
-        let (batch, flight) = load.seal(&mut self.told);
-        self.peer.lock().launch(flight);
-        batch
-    }
-
-    /// Packs and sends the batch that was last sealed, and does something else meanwhile.
-    fn send<T>(
-        &mut self,
-        batch: Sealed,
-        now: Duration,
-        step: &mut Step,
-        meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
-    ) -> T {
-        let Sealed { parcels, weight, is_sweep } = batch;
-        let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
-        let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
-        let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
-        let pack = || packer.pack(&{ parcels }, effort);
-        let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
-        self.outlet.packer = packer;
-        let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
-        self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
-        self.timer.note_sent(if is_sweep { 0 } else { message.len() });
-        self.peer.lock().note_packed(message.len());
-        step.messages.push((Lane::Bulk, message));
-        other
     }
 }
 
