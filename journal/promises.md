@@ -28,7 +28,7 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | **Counts and scans agree with the data** | suite `listings_are_complete` |
 | Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
 | Commands reply as Redis does | 177 public cases, at a core and at a field cell |
-| A full or damaged disk refuses clearly and loses no saved write that another cell has | `disks::` |
+| A full or damaged disk refuses clearly and loses no saved write that another cell has | `bad_disks::` |
 | Wrong clocks lose nothing | `clocks::` |
 | A copy older than the horizon doubles nothing, and lists what may be off | the simulator and the scenarios |
 | Backups, courier files, imports and exports are whole, and harmless twice | `operations::`, `transfer::` |

@@ -1,9 +1,7 @@
-//! Disks that are old, cloned, empty, full or damaged.
+//! Disks that are old, cloned or empty.
 
 use std::fs;
 use std::net::SocketAddr;
-use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -14,11 +12,9 @@ use cellmesh_harness::{
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use itertools::Itertools;
-use tokio::io::AsyncReadExt;
-use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
-use crate::data::{Crates, noise, run_when_ready};
+use crate::data::{Crates, run_when_ready};
 use crate::{cellmesh, plan, start};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -322,136 +318,6 @@ async fn a_token_waits_while_the_only_home_that_has_its_write_is_out_of_reach() 
         cluster.wait_for_reply_everywhere("GET stock", "2").await?;
     }
     Ok(())
-}
-
-/// Gives a provisioned cell a disk of 96 MiB, half of it taken by the file whose path is returned.
-///
-/// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
-async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBuf)> {
-    let (data, mount_point) = (cluster.folder(cell).join("data"), cluster.folder(cell).join("small"));
-    fs::create_dir(&mount_point)?;
-    let script = "mount -t tmpfs -o size=96m none \"$0\" && echo && read -r _";
-    let mut command = Command::new("unshare");
-    command.args(["-rm", "sh", "-c", script]).arg(&mount_point).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut holder = command.spawn()?;
-    holder.stdout.as_mut().context("no output")?.read_u8().await.context("this test needs user namespaces")?;
-    let disk = PathBuf::from(format!("/proc/{}/root{}", holder.id().context("no process")?, mount_point.display()));
-    _ = fs::remove_dir(&data);
-    symlink(&disk, data)?;
-    fs::write(disk.join("ballast"), vec![0; 48 << 20])?;
-    Ok((holder, disk.join("ballast")))
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_home_that_fills_up_while_merging_holds_up_no_other_and_catches_up_once_it_has_room() -> Result<()> {
-    let cluster = Cluster::provision(plan(3, 0)).await?;
-    let (_holder, ballast) = give_small_disk(&cluster, "core-1").await?;
-    cluster.serve_all().await?;
-    let crates = Crates { count: 1500, size_bytes: 20_000 };
-    let keys = (0..20).map(|number| format!("stock:{number}")).collect_vec();
-    crates.write(&cluster, "core-2").await?;
-    let is_full = || async {
-        let reply = cluster.connect("core-1").await?.call("SET probe 1").await?;
-        ensure!(render(&reply).contains("disk is full"), "{reply:?}");
-        Ok(())
-    };
-    cluster.wait_for("the disk to fill", is_full).await?;
-    // These fall in many slots, so the full home is the first home of some.
-    for key in &keys {
-        cluster.run("core-2", command!["INCR", key]).await?;
-    }
-    for key in &keys {
-        cluster.wait_for_reply("core-3", command!["GET", key], "1").await?;
-    }
-    crates.wait_for_all(&cluster, "core-3").await?;
-    fs::remove_file(ballast)?;
-    crates.wait_for_all(&cluster, "core-1").await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_full_disk_refuses_writes_serves_reads_and_keeps_what_it_saved() -> Result<()> {
-    const SIZE_BYTES: usize = 20_000;
-    let cluster = Cluster::provision(plan(1, 0)).await?;
-    let (_holder, ballast) = give_small_disk(&cluster, "core-1").await?;
-    cluster.serve_all().await?;
-
-    let (mut client, mut count) = (cluster.connect("core-1").await?, 0);
-    let refusal = loop {
-        match client.call(command!["SET", Crates::key(count), noise(count, SIZE_BYTES)]).await? {
-            reply if reply == Reply::OK => count += 1,
-            refusal => break render(&refusal),
-        }
-    };
-    assert!(count > 100 && refusal.contains("disk is full"), "after {count} writes: {refusal}");
-    let crates = Crates { count, size_bytes: SIZE_BYTES };
-    crates.check(&cluster, "core-1", |_| true).await?;
-    cluster.kill("core-1").await?;
-    cluster.serve("core-1").await?;
-    crates.wait_for_all(&cluster, "core-1").await?;
-    assert_eq!(cluster.run("core-1", command!["EXISTS", Crates::key(count)]).await?, "0");
-    fs::remove_file(ballast)?;
-    run_when_ready(&cluster, "core-1", "SET room again").await.map(drop)
-}
-
-fn files_under(folder: &Path) -> Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
-    }
-    Ok(files)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn damage_is_never_served_or_spread_and_is_refilled() -> Result<()> {
-    let cluster = start(3, 0).await?;
-    let crates = Crates { count: 300, size_bytes: 2000 };
-    crates.write(&cluster, "core-1").await?;
-    crates.wait_for_all(&cluster, "core-2").await?;
-    cluster.kill("core-1").await?;
-    let (victim, mut hit_count) = (noise(7, crates.size_bytes), 0);
-    for file in files_under(&cluster.folder("core-1").join("data"))? {
-        let mut bytes = fs::read(&file)?;
-        if let Some(offset) = bytes.windows(32).position(|window| window == &victim.as_bytes()[100..132]) {
-            bytes[offset] ^= 1;
-            fs::write(file, bytes)?;
-            hit_count += 1;
-        }
-    }
-    assert!(hit_count > 0);
-
-    cluster.serve("core-1").await?;
-    let first_answer = run_when_ready(&cluster, "core-1", &format!("GET {}", Crates::key(7))).await?;
-    ensure!(first_answer == victim, "core-1 served damage");
-    cluster.wait_until_caught_up().await?;
-    cluster.relay.isolate("core-1", Cut::Reset);
-    for cell in cluster.names() {
-        crates.wait_for_all(&cluster, &cell).await?;
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() -> Result<()> {
-    let cluster = start(4, 0).await?;
-    let crates = Crates { count: 100, size_bytes: 100 };
-    crates.write(&cluster, "core-1").await?;
-    cluster.wait_until_caught_up().await?;
-    cluster.stop("core-1").await?;
-    let data = cluster.folder("core-1").join("data");
-    fs::write(data.join("store/CURRENT"), "damaged")?;
-
-    cluster.serve("core-1").await?;
-    // A cell listens before it opens its data, and answers only afterwards.
-    cluster.run("core-1", "PING").await?;
-    assert!(data.join("store.damaged").is_dir());
-    let is_whole = async || {
-        let status = cluster.run("core-1", "MESH STATUS").await?;
-        ensure!(status.contains("damaged_spans\":0"), "{status}");
-        Ok(())
-    };
-    cluster.wait_for("the damage to be refilled", is_whole).await?;
-    crates.wait_for_all(&cluster, "core-1").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
