@@ -53,7 +53,7 @@ reads at 14 Mbit/s, 3,759 fetched without it and 2,770 to 2,960 with it; at 2 Mb
 
 With 1% loss at 600 ms, field read p99 was 23.8 s, though no fetch may take 10. A home asked five ships for a hot key, and
 by the time that the slowest had answered, the first one's answer was out of date. Reads in a pipeline did the same to each
-other. Now a read needs only what was current when it came. p99 fell to 9.6 s, and stale reads from 3,008 to 1,583.
+other. Now a read needs only what was current when it came. p99 fell to 9.6 s.
 
 What is left is the link. A fetch waits in the queue that frames keep on the way, twice in each direction.
 
@@ -78,7 +78,7 @@ shatter the knowledge. So its state moves to disk.
 | drop the others, and refuse the sessions that saw them | A ship that is only dark again, which is common, would cost its readers three days of `TRYAGAIN`. |
 | merge them only once the source is known to be lost | No cell knows that of a ship which was restored and then attached elsewhere. |
 | raise the knowledge over the whole span | The lost disk's writes would be taken for removed if it turned up. |
-| merge them all | Chosen. After about 10,000, each field link carried 65 kB/s while their range was written, in frames that touched nothing. Such frames are now joined. |
+| merge them all | Chosen. After about 10,000, each field link carried 65 kB/s while their range was written, in frames that touched nothing. Such frames are now joined, which leaves 0.3 kB/s. |
 
 ## What tests found
 
@@ -93,8 +93,12 @@ A seeded test holds each read that is called current against all overdue writes.
 
 The fault suite, with slots moving under a backlog on a machine short of CPU, failed on 7 of 12 seeds. Any new link in a
 span ended the wait for a ship's new home, so announcements now name their ships. And a wait that timed out went on as if
-the ship were dark, so it now counts as stale. After that no seed of 10 failed. Waiting in the same way for a *home* that
+the ship were dark, so it now counts as stale. After that 1 of 18 runs failed, on a core cell's write that was 12 s late at another: cores announce only after 30 s, so that
+overloaded homes are not made to fetch. A shorter time was not measured. Waiting in the same way for a *home* that
 leaves was a wrong guess: nothing follows it, and a cluster of 40 stalled for 4 s at each move.
+
+In one run behind an hour's backlog no filter formed. The likely cause, not reproduced, is that a first page was paid for at
+the rate of a link that had only just begun. That rate now has a floor, and four later runs formed theirs.
 
 Earlier: the store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB. And orphans
 are merged after 10 s because at 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.
