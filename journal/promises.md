@@ -10,7 +10,7 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | It survives power loss, since the reply follows the sync | the suite with `--against`, on machines with slow disks |
 | After `WAIT 1` it survives the loss of one disk | suite `saved_writes_survive` |
 | All replicas give one value within 60 s, and it is the merge of the saved writes | suite `replicas_agree`; `merge_table::` for each rule |
-| A removal or an expiry stays | suite `removals_stay` |
+| A removal or an expiry stays, **also that of a large key; a long life or `PERSIST` changes no read** | suite `removals_stay` |
 | **An assignment to a counter takes the increments that it saw, and no others** | suite, on keys that are reset |
 | An increment counts once: whole numbers, fields, scores, **floats and numbers in documents** | suite `increments_count_once` |
 | `MESH ONCE` applies once across crashes and moves, **and across a restored or emptied disk** | the same |
@@ -27,6 +27,7 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | **All of this holds in large collections, also for reads by score or incoming edge** | suite, on members of keys with over 16,000 |
 | **Counts and scans agree with the data** | suite `listings_are_complete` |
 | Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
+| **A cell that is retired and admitted within the horizon loses nothing, and a courier's file does no harm under load** | suite, as faults |
 | Commands reply as Redis does | 177 public cases, at a core and at a field cell |
 | A full or damaged disk refuses clearly and loses no saved write that another cell has | `bad_disks::` |
 | Wrong clocks lose nothing | `clocks::` |
@@ -36,7 +37,7 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | A subscriber hears of each change or is closed | `clients::a_subscriber` |
 | What 0.1.0 stored opens whole | `releases::` |
 
-Not checked under random faults: `MESH RETIRE` and `ADMIT`, `MESH CONFLICTS`, notifications, the order of `MESH PRIORITY`,
+Not checked under random faults: `MESH CONFLICTS`, notifications, the order of `MESH PRIORITY`,
 that a write to a held key never waits on a link for less than 20 s, that the balancer keeps a transaction's tag whole, and
 that a forwarded transaction is whole to a concurrent reader. A client cannot tell which home ran that last one.
 
@@ -56,6 +57,7 @@ that a forwarded transaction is whole to a concurrent reader. A client cannot te
 | --- | --- | --- |
 | `reads_are_right_or_counted` | real, in 0.1.0: strict reads lacked writes 13 s after the link returned | in the first round |
 | `increments_count_once`, `repeats_get_the_first_reply` | real, in 0.1.0: a token was forgotten by a restore | at the first restore |
+| its tally of default reads | planted: `stale_reads` never rose | in the first round |
 | `transactions_are_whole` | planted: a transaction's last write ran 1 ms early | in the second round |
 | `removals_stay` on counters | planted: no cut on another writer's run | within 40 s |
 | large collections | planted: the rank index kept one removed member in seven | in the first round or two |
@@ -63,6 +65,18 @@ that a forwarded transaction is whole to a concurrent reader. A client cannot te
 | `requests_are_answered` | planted: one transaction slept for 25 s | in the first round |
 
 These bugs were planted by hand and are not in the code.
+
+## What the runs found
+
+| finding | outcome |
+| --- | --- |
+| After a wipe, and after all replicas had agreed, up to 22 of some thousand old tokens ran again. Four of four runs with two copies. | Receipts had gone only to homes. They now go to holders and couriers too. |
+| A wiped field cell refilled from the home that lacked its last writes, and repeats doubled them. | The check was first narrowed to repeats after agreement, since the docs named this limit. That was the wrong way round: the cell now refuses tokens until it has every home's receipts, and the check is whole again. |
+| Strict reads lacked a ship's dark writes while its slot moved. Once in 35 backlogs at the usual rate, and in most runs at twice that rate on 4 cores. | Announcements now name the ships that a new home waits for. Too little CPU is the best way to find such races. |
+| With too little CPU, strict reads lacked another core cell's write of 12 to 17 s before. | Open. The docs allow 30 s there, and the check still demands 10. |
+| A restored field cell served everything, but did not say `caught_up` in 60 s of load. Once in over 100 restores. | Open, and the cause is unknown. The suite now prints the status. |
+| A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: by hand, on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
+| Requests without a reply for 20 s, seen once before 0.2.0. | Never seen again. A pipeline's reads could each wait 9 s in turn, which may have been it; they now share one limit. |
 
 ## Earlier changes to tests, reviewed
 
