@@ -1,12 +1,14 @@
 //! Receipts: which write a client's token stood for, so that a cell which has the write knows a repeat of it.
 //!
 //! A receipt is saved in its write's own record, and links send it ahead of the first frame that may carry the write.
-//! So it needs no sync of its own: a home whose knowledge covers a dot has that dot's receipt.
+//! A key that is fetched comes with its receipts. So they need no sync of their own: a home whose knowledge covers a
+//! dot has that dot's receipt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Position};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Frame, Knowledge, Position};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -17,6 +19,8 @@ const BY_DOT: &[u8] = b"receipt1/dot/";
 /// Then the token's fingerprint and the position, so that a cell can speak only for its own keys.
 /// Only for writes that ran elsewhere: those that ran here have their replies.
 const BY_TOKEN: &[u8] = b"receipt1/token/";
+/// Then the position and the dot, so that a fetch finds the receipts of one key. The value is the token.
+const BY_POSITION: &[u8] = b"receipt1/position/";
 /// The name that a receipt has in its write's record, which is encoded before the write has its dot.
 const OF_THIS_WRITE: &[u8] = b"receipt1/this";
 
@@ -100,11 +104,21 @@ fn name_of(dot: Dot) -> Blob {
     [BY_DOT, &dot.actor.0.to_be_bytes(), &dot.sequence.to_be_bytes()].concat().into()
 }
 
+fn name_at(position: Position, dot: Dot) -> Blob {
+    [BY_POSITION, &position.0.to_be_bytes(), &name_of(dot)[BY_DOT.len()..]].concat().into()
+}
+
+/// The dot that a name ends with.
+fn dot_in(name: &[u8]) -> Dot {
+    let dot = name.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
+    Dot { actor: Actor((dot >> 64) as u64), sequence: dot as u64 }
+}
+
 fn as_receipts(page: Vec<(Dot, Saved)>) -> Vec<Receipt> {
     page.into_iter().map(|(dot, Saved { position, token, .. })| Receipt { dot, position, token }).collect()
 }
 
-fn decode(value: &[u8]) -> Result<Saved, StorageError> {
+fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
     Ok(postcard::from_bytes(value)?)
 }
 
@@ -127,11 +141,12 @@ impl Replica {
     }
 
     /// Files the receipt among a write's notes under the write's dot.
-    pub(crate) fn file_receipt(&self, notes: &mut [Note], dot: Dot) {
+    pub(crate) fn file_receipt(&self, notes: &mut Vec<Note>, dot: Dot) {
         if let Some(note) = notes.last_mut().filter(|note| *note.name == *OF_THIS_WRITE)
-            && let Some(Ok(saved)) = note.value.as_deref().map(decode)
+            && let Some(Ok(saved)) = note.value.as_deref().map(decode::<Saved>)
         {
             note.name = name_of(dot);
+            notes.push(Note::encoding(&name_at(saved.position, dot), &saved.token));
             self.receipts.write().add(dot, saved.token.taker);
         }
     }
@@ -143,6 +158,7 @@ impl Replica {
             [
                 Note::encoding(&name_of(dot), &Saved { seconds, position, token }),
                 Note::encoding(&token.note_name(position), &()),
+                Note::encoding(&name_at(position, dot), &token),
             ]
         });
         self.put_notes(notes.collect())?;
@@ -186,6 +202,29 @@ impl Replica {
         self.saved_receipts(dot, false, count_max).map(as_receipts)
     }
 
+    /// Up to so many receipts of the writes to one position that a frame has beyond its base.
+    pub fn receipts_at(&self, position: Position, frame: &Frame, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
+        let [base, upto] = [&frame.base, &frame.upto].map(|known| vec![(frame.span.clone(), known.clone())].into());
+        let (mut receipts, mut next_actor) = (Vec::new(), Actor(0));
+        for (after, last) in self.receipt_stretches(&base, &upto, None) {
+            let from = name_at(position, Dot { sequence: after.sequence + 1, ..after });
+            let [of_position, of_actor] = [1, 2].map(|words| &from[..BY_POSITION.len() + words * size_of::<u64>()]);
+            // Few of the actors have written any one key, so one look skips most of them.
+            if next_actor <= after.actor {
+                let Some((name, _)) = self.notes(of_position, &from, 1)?.pop() else { break };
+                next_actor = dot_in(&name).actor;
+            }
+            if next_actor == after.actor && receipts.len() < count_max {
+                let count = (count_max - receipts.len()).min((last - after.sequence) as usize);
+                for (name, token) in self.notes(of_actor, &from, count)? {
+                    let receipt = Receipt { dot: dot_in(&name), position, token: decode(&token)? };
+                    receipts.extend(Some(receipt).filter(|receipt| receipt.dot.sequence <= last));
+                }
+            }
+        }
+        Ok(receipts)
+    }
+
     /// As [`Notes::has_receipt`], for keys that need not be served here.
     pub fn has_receipt(&self, token: Token, positions: &[Position]) -> Result<bool, Refusal> {
         let has_receipt = Notes::new(self, positions).has_receipt(token);
@@ -209,10 +248,7 @@ impl Replica {
     fn saved_receipts(&self, from: Dot, is_of_actor: bool, count_max: usize) -> Result<Vec<(Dot, Saved)>, Refusal> {
         let from = name_of(from);
         let prefix = &from[..BY_DOT.len() + if is_of_actor { size_of::<u64>() } else { 0 }];
-        let read = |(name, value): (Blob, Blob)| {
-            let name = name.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
-            Ok((Dot { actor: Actor((name >> 64) as u64), sequence: name as u64 }, decode(&value)?))
-        };
+        let read = |(name, value): (Blob, Blob)| Ok((dot_in(&name), decode(&value)?));
         self.notes(prefix, &from, count_max)?.into_iter().map(read).collect()
     }
 
@@ -255,11 +291,10 @@ impl Replica {
         for actor in actors {
             let first = Dot { actor, sequence: 0 };
             if self.saved_receipts(first, true, 1)?.first().is_some_and(is_old) {
-                let page = self.saved_receipts(first, true, count_max - deletions.len() / 2)?;
-                let names = page
-                    .into_iter()
-                    .take_while(is_old)
-                    .flat_map(|(dot, saved)| [name_of(dot), saved.token.note_name(saved.position)]);
+                let page = self.saved_receipts(first, true, count_max - deletions.len() / 3)?;
+                let names = page.into_iter().take_while(is_old).flat_map(|(dot, Saved { position, token, .. })| {
+                    [name_of(dot), token.note_name(position), name_at(position, dot)]
+                });
                 deletions.extend(names.map(|name| Note { name, value: None }));
             }
         }

@@ -297,6 +297,11 @@ impl Link {
         self.config.shares_line
     }
 
+    /// Whether it leads from a core cell to a field cell.
+    pub(crate) fn is_to_holder(&self) -> bool {
+        self.config.is_to_holder
+    }
+
     pub(crate) fn outlook(&self) -> Outlook {
         let (spans, peer) = (self.spans(), self.peer.lock());
         Outlook {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Spans};
+use cellmesh_crdt::{Border, CellId, Dot, Frame, Knowledge, Spans};
 use cellmesh_replica::{Receipt, Refusal, Replica, Taker};
 use parking_lot::Mutex;
 
@@ -15,13 +15,17 @@ use crate::{Config, Error, Lane, Path, Step};
 const QUEUED_BYTES_MAX: usize = 256 << 10;
 const QUEUE_POLL: Duration = Duration::from_millis(20);
 /// What a receipt takes on the wire.
-const RECEIPT_BYTES: f64 = 32.0;
+pub(crate) const RECEIPT_BYTES: usize = 32;
 /// A field cell is sent the receipts of other cells' clients up to this share of its link, and this many at once. A hot
 /// key with tokens would otherwise cost every holder's link bytes for each increment.
 const LINK_SHARE: f64 = 0.05;
 const ALLOWANCE_MAX: f64 = 4096.0;
 /// The rate that is assumed for a link that has carried too little to tell.
 const BYTES_PER_SECOND_MIN: u64 = 32 << 10;
+
+/// The most receipts that come with a fetched key, and the most that a holder is sent with one.
+const FETCHED_MAX: usize = 1 << 16;
+const FETCHED_BY_HOLDER_MAX: usize = 256;
 
 /// Holds a sender's batches back until their receipts have left.
 pub(crate) struct Escort {
@@ -80,7 +84,7 @@ impl Escort {
         self.told.join(&peer.confirmed);
         drop(peer);
         let (left, since) = self.allowance;
-        let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES;
+        let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES as f64;
         self.allowance = ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(ALLOWANCE_MAX), uptime);
         self.only_of = self.spared_holder(replica);
         self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
@@ -139,6 +143,25 @@ impl Escort {
             && receipt.is_in(&self.goal)
             && !receipt.is_in(&self.told)
     }
+}
+
+/// The receipts that must go with a fetched key, since the peer may merge it. None if they cannot be read or do not fit.
+///
+/// As with batches, a holder is spared most of those of a hot key, unless this is an only home.
+pub(crate) fn of_fetch(
+    frame: &Frame,
+    is_to_holder: bool,
+    room_bytes: usize,
+    replica: &Replica,
+) -> Option<Vec<Receipt>> {
+    let read = |count_max| replica.receipts_at(frame.keys[0].position, frame, count_max).ok();
+    if !replica.has_receipts() {
+        return Some(Vec::new());
+    } else if is_to_holder && !replica.is_only_home() {
+        return read(FETCHED_BY_HOLDER_MAX);
+    }
+    let count_max = FETCHED_MAX.min(room_bytes / RECEIPT_BYTES);
+    read(count_max + 1).filter(|receipts| receipts.len() <= count_max)
 }
 
 /// Saves a peer's receipts, which may speak only for the spans that the link has synced. Returns false if the disk is full.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Frame, Key, Knowledge, Now, Spans, Vector, probe};
-use cellmesh_replica::Access;
+use cellmesh_replica::{Access, Receipt};
 
 use super::announce::{Announcement, HOPS_MAX, Herald, Pending, add};
 use super::kept::Kept;
@@ -17,6 +17,7 @@ use super::survey::{Inquirer, Signal, Surveyor};
 use super::table::{Ask, Demand};
 use super::wire::{Codec, News, Note, Touched};
 use super::{Lag, Neighbor, ReadAhead};
+use crate::receipts::{self, RECEIPT_BYTES};
 use crate::spans::{entries_within, without};
 use crate::wire::{Malformed, span_set};
 use crate::{Error, Path};
@@ -143,7 +144,10 @@ impl Channel {
         self.asked.take(&key).ok_or(Malformed("a fetch was answered but never asked"))?;
         let lag = match note {
             Note::Same(lag) => lag,
-            Note::State(lag) if is_shared && turn.absorb(&fetched) => lag,
+            Note::State(_, receipts) if receipts.iter().any(|it| it.position != fetched.delta().position) => {
+                return Err(Malformed("a receipt lies outside its key"));
+            }
+            Note::State(lag, receipts) if is_shared && turn.absorb(&fetched, &receipts) => lag,
             _ => Lag::Unknown,
         };
         let Frame { base, upto, .. } = &fetched.frame;
@@ -183,7 +187,7 @@ impl Channel {
     }
 
     /// Answers the requests whose keys this cell has from its other peers.
-    pub fn serve(&mut self, &Neighbor { id, path, .. }: &Neighbor, turn: &mut Turn) {
+    pub fn serve(&mut self, &Neighbor { id, link, path }: &Neighbor, turn: &mut Turn) {
         let config = &turn.ahead.config;
         let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
         let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
@@ -199,8 +203,10 @@ impl Channel {
                     return Some((Note::Same(lag), Frame { upto: mine.frame.upto, ..bare(key.clone(), base.clone()) }));
                 }
                 let frame = mine.for_peer(base.clone());
-                room_bytes = room_bytes.checked_sub(wire_bytes(&frame))?;
-                Some((Note::State(lag), frame))
+                let left_bytes = room_bytes.checked_sub(wire_bytes(&frame))?;
+                let receipts = receipts::of_fetch(&frame, link.is_to_holder(), left_bytes, &turn.ahead.replica)?;
+                room_bytes = left_bytes.saturating_sub(receipts.len() * RECEIPT_BYTES);
+                Some((Note::State(lag, receipts), frame))
             });
             self.keys.push(answer.unwrap_or_else(|| (Note::Refused, bare(key.clone(), base.clone()))));
             self.is_followed = true;
@@ -252,11 +258,18 @@ impl Turn<'_> {
     }
 
     /// Joins a peer's answer into the overlay. Returns whether reads now show it.
-    fn absorb(&mut self, theirs: &Fetched) -> bool {
+    fn absorb(&mut self, theirs: &Fetched, receipts: &[Receipt]) -> bool {
         let (ReadAhead { replica, table, .. }, name, bytes_max) =
             (self.ahead, &theirs.delta().key, self.key_bytes_max());
         if !table.lock().is_pending(&theirs.frame.span) || replica.add_closings(&theirs.closings).is_err() {
             return false;
+        }
+        // They are logged before the key can be merged or passed on.
+        if !receipts.is_empty() {
+            probe!("sync: a fetch brought receipts");
+            if replica.add_receipts(receipts).is_err() {
+                return false;
+            }
         }
         let joined = self.with_key(name, |key, has_state| {
             let mine = Fetched::of(name, key, replica, bytes_max)?;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cellmesh_crdt::{Frame, RING, overlap};
-use cellmesh_replica::Replica;
+use cellmesh_replica::{Receipt, Replica};
 use serde::{Deserialize, Serialize};
 
 use super::Lag;
@@ -14,14 +14,14 @@ use crate::Error;
 use crate::wire::{self, Batch, Compressor, Decompressor, Effort, FrameCodec, Malformed, Parcel};
 
 /// What is said about one key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Note {
     /// Send the key, unless you have this digest for it. The frame's `base` is what I know of it.
     Ask { digest: [u8; 8], hops: u8 },
     /// I have nothing for you. The frame's `upto` is what I know of the key.
     Same(Lag),
-    /// The frame is the key.
-    State(Lag),
+    /// The frame is the key. The receipts are those of its writes beyond the `base`.
+    State(Lag, Vec<Receipt>),
     /// The link cannot bring it in time, or I cannot read it.
     Refused,
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Position, Spans};
 use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Token};
 use cellmesh_sync::{AheadConfig, Freshness, Pace};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -56,17 +57,19 @@ fn pieces(net: &Net, cell: usize) -> usize {
     net.cells[cell].replica.published().knowledge.iter().count()
 }
 
+fn wait_for_fetch(net: &mut Net, cell: usize, key: &str) -> Freshness {
+    loop {
+        match net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock()) {
+            Poll::Ready(freshness) => return freshness,
+            Poll::Pending => net.tick(),
+        }
+    }
+}
+
 /// Reads as a client does. Returns how fresh the answer is, its payloads, and how long it took.
 fn read(net: &mut Net, cell: usize, key: &str) -> (Freshness, Vec<Blob>, Duration) {
-    let started = net.now;
-    loop {
-        if let Poll::Ready(freshness) =
-            net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock())
-        {
-            return (freshness, net.oracle.read(&net.cells[cell], net.clock(), key), net.now - started);
-        }
-        net.tick();
-    }
+    let (started, freshness) = (net.now, wait_for_fetch(net, cell, key));
+    (freshness, net.oracle.read(&net.cells[cell], net.clock(), key), net.now - started)
 }
 
 #[test]
@@ -105,6 +108,42 @@ fn a_write_replaces_what_its_cell_has_read_ahead() {
     net.set(HOME, &key, b"from the home");
     net.catch_up();
     assert_eq!(read(&mut net, SHIP, &key).1, [Blob::from("from the home")]);
+}
+
+fn token(number: usize) -> Token {
+    Token::new(&"ship".into(), &number.to_be_bytes())
+}
+
+/// Writes a key at the ship with each of these tokens, behind the backlog and its receipts.
+fn write_with_tokens(net: &mut Net, key: &str, numbers: std::ops::Range<usize>) {
+    for number in numbers {
+        let written = net.cells[SHIP].replica.execute(&[key.as_bytes()], Access::Write, net.clock(), |keys, notes| {
+            keys[0].put(b"", b"", 1, number.to_string().as_bytes().into());
+            notes.put_receipt(token(number));
+        });
+        written.expect("the ship takes writes");
+    }
+}
+
+#[test]
+fn a_fetched_key_brings_its_own_receipts_or_is_stale() {
+    let [fetched, unread, hot] = late();
+    // The link needs 20 s for the hot key's receipts, and sends them first.
+    let mut net = returning_ship(|net| {
+        write_with_tokens(net, &hot, 10..50_000);
+        write_with_tokens(net, &unread, 0..1);
+        write_with_tokens(net, &fetched, 1..4);
+    });
+    let has_receipt = |net: &Net, cell: usize, key: &str, number| {
+        net.cells[cell].replica.has_receipt(token(number), &[Position::of(key.as_bytes())]) == Ok(true)
+    };
+    assert!(!has_receipt(&net, HOME, &fetched, 1));
+    assert_eq!(wait_for_fetch(&mut net, FAR, &fetched), Freshness::Current);
+    for cell in [HOME, FAR] {
+        assert!((1..4).all(|number| has_receipt(&net, cell, &fetched, number)));
+        assert!(!has_receipt(&net, cell, &unread, 0));
+    }
+    assert_eq!(wait_for_fetch(&mut net, HOME, &hot), Freshness::Stale);
 }
 
 #[test]
