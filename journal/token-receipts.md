@@ -53,9 +53,31 @@ by one home while the home with its write was cut off, and three increments doub
 The price is that a cell which has lost a disk takes no new token for a key while one of that key's homes, or a neighbour
 that holds it, stays dark. Waiting for every holder too would mean waiting for 240 ships, so those are asked only if linked.
 
-One way around the rule is left, and shows in about 1 of 10,000 seeds. A key that is read ahead comes on the fetch lane, with
-no receipts, and is merged if its source is then lost. Every failure that was shrunk has a full disk, which holds the receipts up while fetches go on. Sending them
-with each fetch would need an index of receipts by key, which is a third row for every token.
+## A key that is read ahead
+
+Six of 60,000 seeds still doubled a retry, each with a full disk and a lost one. The rule was kept by the bulk lane alone.
+A fetched key came on the fetch lane with no receipts, and was merged once its source was lost. The cell's knowledge then
+covered the write, so no link would ever send it the receipt, and the wiped cell asked for its receipts in vain. The full disk
+only widens the gap: it holds receipts up while fetches go on. A slow link does the same.
+
+| option | verdict |
+| --- | --- |
+| Merge a fetched key only once the bulk lane has brought its receipts | They never come if the source is lost, and a write to the key would wait on a link. |
+| Answer no fetch until the link's receipts are saved | A million tokens are 32 MB, so two minutes of stale reads at 2 Mbit/s. |
+| Search the backlog's receipts for each fetch | No new row, but each fetch reads them all. |
+| Look up the dots of the key's live versions | A counter's last increment hides all its earlier ones. |
+| A third row for each token, by position and dot, and the key's receipts in each answer (chosen) | A fetch reads only its own. The log record is unchanged, since the row is made from the receipt. |
+
+Only the last was built, and what the row costs was not timed. The asker logs the receipts before it keeps the key, so a cell
+that passes the fetch on has them too. A key with more receipts than the link carries in 8 s is refused, and the read
+counts as stale. A holder gets 256 at most, for the reason above.
+
+Two failing seeds were shrunk and run with 100 timings each: 24 and 87 doubled before, and none after. A seed that passes
+after a change shows little by itself, since any change shifts its timing.
+
+A transaction has one receipt, at the first key that it changed, so its other keys can still travel without it. That is from
+reading the code: the simulator's tokens have one key. Closing it needs a receipt with several positions, of which each link
+may speak only for some.
 
 ## Order
 
