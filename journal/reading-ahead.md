@@ -102,3 +102,10 @@ the rate of a link that had only just begun. That rate now has a floor, and four
 
 Earlier: the store's size estimate leaves out what it has not flushed, so 30 MB of backlog showed as 135 kB. And orphans
 are merged after 10 s because at 20 s, four simulator seeds in 110,000 still had replicas that differed when checked.
+
+## Core links announce as soon as the others
+
+Core cells announced a backlog only after 30 s, for fear that fetches would feed an overload. The fault suite, short of CPU,
+then found strict reads that lacked another core cell's write of 12 to 17 s before. Three homes on two cores each took the mix
+as fast as they could for 40 s, one of them paused for 14 s. With 30 s they answered 210,000 and 223,000 requests a second, and
+with 6 s 222,000 and 204,000; all four runs were level within 6 s of the end of the load. So the exception went.

@@ -82,15 +82,9 @@ impl Config {
     /// The defaults for a link from a cell of one tier to a cell of another.
     pub fn between(own: Tier, peer: Tier, core_pace: Pace) -> Self {
         match (own, peer) {
-            // A backlog between homes mostly means that they are overloaded, and fetches would add to that.
             (Tier::Core, Tier::Core) => {
-                // They also pass on all that field cells bring, so their shares stay larger.
-                Self {
-                    pace: core_pace,
-                    long_backlog: Duration::from_secs(30),
-                    share_bytes_min: 2 << 20,
-                    ..Self::default()
-                }
+                // Homes pass on all that field cells bring, so their shares stay larger.
+                Self { pace: core_pace, share_bytes_min: 2 << 20, ..Self::default() }
             }
             _ => Self {
                 pace: Pace::FIELD,
