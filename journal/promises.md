@@ -76,7 +76,7 @@ These bugs were planted by hand and are not in the code.
 | With too little CPU, strict reads lacked another core cell's write of 12 to 17 s before. | Open. The docs allow 30 s there, and the check still demands 10. |
 | A restored field cell served everything, but did not say `caught_up` in 60 s of load. Once in over 100 restores. | Open, and the cause is unknown. The suite now prints the status. |
 | A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: by hand, on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
-| Requests without a reply for 20 s, seen once before 0.2.0. | Never seen again. A pipeline's reads could each wait 9 s in turn, which may have been it; they now share one limit. |
+| A pipeline got no reply for 28 s, once in about 60 runs. The same had been seen once before 0.2.0, with nothing logged. | Its session's write had gone with a wiped disk, so it was owed `TRYAGAIN` after four round trips. One link had been opened across the end of a cut, and sessions kept the 3.5 s of that handshake as its round trip. The first guess, that each command waits 3 s in turn, did not survive a trial by hand. |
 
 ## Earlier changes to tests, reviewed
 
