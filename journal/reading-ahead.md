@@ -107,5 +107,5 @@ are merged after 10 s because at 20 s, four simulator seeds in 110,000 still had
 
 Core cells announced a backlog only after 30 s, for fear that fetches would feed an overload. The fault suite, short of CPU,
 then found strict reads that lacked another core cell's write of 12 to 17 s before. Three homes on two cores each took the mix
-as fast as they could for 40 s, one of them paused for 14 s. With 30 s they answered 210,000 and 223,000 requests a second, and
-with 6 s 222,000 and 204,000; all four runs were level within 6 s of the end of the load. So the exception went.
+as fast as they could for 40 s, one of them paused for 14 s. With 30 s they answered 210,000 to 225,000 requests a second, and
+with 6 s 204,000 to 222,000, in three runs each. They were level 30 s, and 29 to 34 s, after the pause. So the exception went.
