@@ -33,7 +33,7 @@ the next, which took an uncapped merge from 193 to 326 MB/s.
 
 We had expected `SCHED_IDLE` to be free, since it uses every idle moment. But foreground work batches when it is kept
 waiting and spreads out when it is not, so it took all that the merge gave up. With RocksDB starved too, writes stalled
-behind flushes. None of these reaches twice calm, and merge time is what users wait for, so nice 10 won this round.
+behind flushes. None of these reaches twice calm, and merge time is what users wait for, so nice 10 was chosen at first.
 
 ## Time slices
 

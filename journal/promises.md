@@ -1,6 +1,6 @@
 # What is promised, and what checks it
 
-The list was drawn up from the brief, the interface and the docs, before reading the product's code, and then compared
+The list was drawn up from the requirements and the docs, before reading the product's code, and then compared
 with the fault suite. *Suite* means a check of every recorded request under load and faults. Bold marks what the suite did
 not check before 0.2.0. A name with `::` is a test on real cells, which tries one case.
 
@@ -64,7 +64,7 @@ that a forwarded transaction is whole to a concurrent reader. A client cannot te
 | `listings_are_complete` | planted: `SCAN` skipped one key in a hundred | at the end of the run |
 | `requests_are_answered` | planted: one transaction slept for 25 s | in the first round |
 
-These bugs were planted by hand and are not in the code.
+These bugs were planted for these runs only, and are not in the code.
 
 ## What the runs found
 
@@ -73,12 +73,12 @@ These bugs were planted by hand and are not in the code.
 | After a wipe, and after all replicas had agreed, up to 22 of some thousand old tokens ran again. Four of four runs with two copies. | Receipts had gone only to homes. They now go to holders and couriers too. |
 | A wiped field cell refilled from the home that lacked its last writes, and repeats doubled them. | The check was first narrowed to repeats after agreement, since the docs named this limit. That was the wrong way round: the cell now refuses tokens until it has every home's receipts, and the check is whole again. |
 | Strict reads lacked a ship's dark writes while its slot moved. Once in 35 backlogs at the usual rate, and in most runs at twice that rate on 4 cores. | Announcements now name the ships that a new home waits for. Too little CPU is the best way to find such races. |
-| With too little CPU, strict reads lacked another core cell's write of 12 to 17 s before. | Open. The docs allow 30 s there, and the check still demands 10. |
+| With too little CPU, strict reads lacked another core cell's write of 12 to 17 s before. | Core cells announced a backlog only after 30 s, and [now do after 6](reading-ahead.md#core-links-announce-as-soon-as-the-others). The check still demands 10. |
 | A restored field cell served everything, but did not say `caught_up` in 60 s of load. Once in over 100 restores. | Open, and the cause is unknown. The suite now prints the status. |
-| A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: by hand, on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
-| A pipeline got no reply for 28 s, once in about 60 runs. The same had been seen once before 0.2.0, with nothing logged. | Its session's write had gone with a wiped disk, so it was owed `TRYAGAIN` after four round trips. One link had been opened across the end of a cut, and sessions kept the 3.5 s of that handshake as its round trip. The first guess, that each command waits 3 s in turn, did not survive a trial by hand. |
+| A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: in a trial on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
+| A pipeline got no reply for 28 s, once in about 60 runs. The same had been seen once before 0.2.0, with nothing logged. | Its session's write had gone with a wiped disk, so it was owed `TRYAGAIN` after four round trips. One link had been opened across the end of a cut, and sessions kept the 3.5 s of that handshake as its round trip. The first guess, that each command waits 3 s in turn, did not survive a trial. |
 
-## Earlier changes to tests, reviewed
+## Did earlier changes weaken a test?
 
 | change | verdict |
 | --- | --- |
