@@ -1,6 +1,7 @@
 //! One client connection: bytes in, bytes out.
 
 mod ahead;
+mod arrivals;
 mod cold;
 mod data;
 mod replies;
@@ -16,6 +17,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 pub(crate) use ahead::{ReadMode, Reads};
+use arrivals::Arrivals;
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Reply, RequestParser};
@@ -35,6 +37,7 @@ pub struct Connection {
     session: Session,
     parser: RequestParser,
     cold: Cold,
+    arrivals: Arrivals,
     /// Requests that have not run yet, from `input_start` on.
     input: Vec<u8>,
     input_start: usize,
@@ -57,11 +60,12 @@ impl Connection {
         if is_over_limit {
             session.close_with(&Reply::error("ERR max number of clients reached"));
         }
-        let (parser, cold, input) = Default::default();
+        let (parser, cold, arrivals, input) = Default::default();
         Self {
             session,
             parser,
             cold,
+            arrivals,
             input,
             input_start: 0,
             needs_input: true,
@@ -76,13 +80,15 @@ impl Connection {
     /// Call it again when `waker` is woken, when the returned uptime has come, and when [`Self::sent`] says so.
     pub fn poll(&mut self, bytes: &[u8], waker: &Waker, now: Now) -> Option<Duration> {
         self.session.begin_turn(waker, now);
+        let used;
         if self.input.is_empty() {
-            let used = self.run(bytes, waker, now);
+            used = self.run(bytes, waker, now);
             self.input.extend_from_slice(&bytes[used..]);
         } else {
             let mut input = std::mem::take(&mut self.input);
             input.extend_from_slice(bytes);
-            self.input_start += self.run(&input[self.input_start..], waker, now);
+            used = self.run(&input[self.input_start..], waker, now);
+            self.input_start += used;
             // Moving the rest only when it is the smaller half keeps a long pipeline linear.
             if self.input_start >= input.len() / 2 {
                 input.drain(..std::mem::take(&mut self.input_start));
@@ -91,7 +97,8 @@ impl Connection {
                 self.input = input;
             }
         }
-        let wake_at = self.session.end_turn(waker, now);
+        let received_at = self.arrivals.end_turn(bytes.len(), used, now.uptime);
+        let wake_at = self.session.end_turn(received_at, waker, now);
         self.charge();
         let gives_up_at =
             self.ended_at.filter(|_| self.session.has_task()).map(|at| at + self.session.service.config.linger);

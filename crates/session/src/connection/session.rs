@@ -165,7 +165,7 @@ impl Session {
         }
     }
 
-    pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+    pub(super) fn end_turn(&mut self, received_at: Duration, waker: &Waker, now: Now) -> Option<Duration> {
         if !self.once_batch.is_empty() {
             self.start_once_batch(waker, now);
         }
@@ -182,7 +182,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            self.service.letters.deliver(vec![Letter::Jobs(Submission { session, user, protocol, mailbox, jobs })]);
+            let submission = Submission { session, user, protocol, mailbox, jobs, received_at };
+            self.service.letters.deliver(vec![Letter::Jobs(submission)]);
         }
         self.replies.end_batch();
         self.wake_at

@@ -18,6 +18,8 @@ use crate::work::Work;
 
 /// TCP, TLS and the cells' greeting, with one to spare.
 const ROUND_TRIPS_PER_DIAL: u32 = 5;
+/// A link's round trip is that of its handshake, which an outage may have held up. A satellite's is 0.6 s.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 const ROUTES_PER_TICK: usize = 4;
 const TICKS_MAX: usize = 50;
 /// A link that keeps stalling and recovering would otherwise have a read sent for ever.
@@ -55,7 +57,8 @@ impl Answers {
 }
 
 impl Router {
-    pub fn handle_link_up(&mut self, facts: LinkFacts, now: Now) {
+    pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
+        facts.round_trip = facts.round_trip.min(ROUND_TRIP_MAX);
         self.handle_link_down(&facts.peer, now);
         let peer = self.peer_index(&facts.peer);
         self.peers[peer].ledgers.start_link();

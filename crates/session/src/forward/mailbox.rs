@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use cellmesh_resp::Protocol;
 use parking_lot::{Mutex, MutexGuard};
@@ -24,6 +25,8 @@ pub(crate) struct Submission {
     pub protocol: Protocol,
     pub mailbox: Arc<Mailbox>,
     pub jobs: Vec<(Ticket, Job)>,
+    /// The uptime by which their commands had all been received.
+    pub received_at: Duration,
 }
 
 /// One session's outcomes that it has yet to take.

@@ -51,6 +51,9 @@ pub(super) struct Session {
     unfinished_count: usize,
     /// Whether one of those was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
+    /// The starts of the ranges that it has lately waited for in vain, and when it was last refused.
+    refused_ranges: BTreeSet<Position>,
+    refused_at: Duration,
     /// Outcomes that go to the mailbox when the router is unlocked.
     outcomes: Vec<(Ticket, Outcome)>,
     mailbox: Arc<Mailbox>,
@@ -120,13 +123,16 @@ impl Router {
         }
     }
 
-    fn submit(&mut self, Submission { session: id, user, protocol, mailbox, jobs }: Submission, now: Now) {
+    fn submit(&mut self, submission: Submission, now: Now) {
+        let Submission { session: id, user, protocol, mailbox, jobs, received_at } = submission;
         let session = self.sessions.entry(id).or_insert_with(|| Session {
             user: user.clone(),
             trails: BTreeMap::new(),
             stream: 0,
             unfinished_count: 0,
             is_turned_back: false,
+            refused_ranges: BTreeSet::new(),
+            refused_at: Duration::ZERO,
             outcomes: Vec::new(),
             mailbox,
         });
@@ -136,12 +142,24 @@ impl Router {
         }
         session.unfinished_count += jobs.len();
         session.user = user;
+        if now.uptime >= session.refused_at + self.config.route_wait {
+            session.refused_ranges.clear();
+        }
+        let was_refused = !session.refused_ranges.is_empty();
         for (ticket, job) in jobs {
-            let (order, since) = (self.next_number(), now.uptime);
+            // A pipeline comes in parts, and each would wait anew. One that is only long must keep its whole wait.
+            let since = if was_refused && self.follows_refusal(id, &job) { received_at } else { now.uptime };
+            let order = self.next_number();
             let request = Request { job, session: id, ticket, protocol, order, since, loss_count: 0 };
             self.place(request, now);
         }
         self.advance_spanning(now);
+    }
+
+    /// Whether the job is for one range, which its session has just waited for in vain.
+    fn follows_refusal(&self, session: SessionId, job: &Job) -> bool {
+        let [index] = self.routes_of(job)[..] else { return false };
+        self.sessions[&session].refused_ranges.contains(&self.routes[index].stretch.start)
     }
 
     pub(super) fn take_deliveries(&mut self) -> Vec<Delivery> {
@@ -337,6 +355,15 @@ impl Router {
 
     pub(super) fn fail(&mut self, request: &Request, failure: Failure) {
         self.finish(request, Outcome::Failed(failure));
+    }
+
+    /// Fails a request that has waited on this route for as long as it may.
+    pub(super) fn time_out(&mut self, request: &Request, index: usize, failure: Failure, now: Now) {
+        if let Some(session) = self.sessions.get_mut(&request.session) {
+            session.refused_ranges.insert(self.routes[index].stretch.start);
+            session.refused_at = now.uptime;
+        }
+        self.fail(request, failure);
     }
 
     pub(super) fn peer_index(&mut self, name: &CellId) -> PeerIndex {

@@ -283,7 +283,7 @@ impl Router {
                     self.expire_refused(index, now);
                 }
             } else if has_waited {
-                self.fail(&request, failure.clone());
+                self.time_out(&request, index, failure.clone(), now);
             } else {
                 held_sessions.insert(request.session);
                 self.park(request);
@@ -296,7 +296,7 @@ impl Router {
         let wait = self.config.route_wait;
         let parked = &mut self.routes[index].parked;
         let expired: Vec<_> = parked.extract_if(.., |_, request| now.uptime >= request.since + wait).collect();
-        expired.iter().for_each(|(_, request)| self.fail(request, Failure::Loading));
+        expired.iter().for_each(|(_, request)| self.time_out(request, index, Failure::Loading, now));
     }
 
     /// How long a request may wait on this route, and what it is told then.

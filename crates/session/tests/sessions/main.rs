@@ -11,4 +11,5 @@ mod fuzz;
 mod limits;
 mod notifications;
 mod once;
+mod waits;
 mod world;

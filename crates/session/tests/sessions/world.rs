@@ -69,6 +69,8 @@ pub struct World {
     /// The cells whose messages are lost.
     pub muted: BTreeSet<&'static str>,
     pub message_count: usize,
+    /// The round trip that new links report.
+    pub handshake: Duration,
     links: BTreeMap<u64, [&'static str; 2]>,
     clients: Vec<(Connection, Vec<u8>, VecDeque<Reply>)>,
     counter: u64,
@@ -91,9 +93,10 @@ impl World {
         for spec in specs {
             map.apply(&Change::Announce { spec, disk: DiskId(1), replaces: 0 }).unwrap();
         }
-        let (cells, muted, links, clients) = Default::default();
+        let (cells, muted, handshake, links, clients) = Default::default();
         let now = Now { uptime: Duration::from_secs(100), unix_ms: 1_000_000 };
-        let mut world = Self { config, map, now, cells, muted, message_count: 0, links, clients, counter: 0 };
+        let mut world =
+            Self { config, map, now, cells, muted, message_count: 0, handshake, links, clients, counter: 0 };
         world.activate_all();
         for name in CORES.into_iter().chain([FIELD]) {
             world.start(name, MemoryDisk::default(), users.to_vec());
@@ -190,7 +193,7 @@ impl World {
             for (near, far) in [(name, other), (other, name)] {
                 let (cell, tier) = (self.cells.get_mut(near).unwrap(), tier_of(far));
                 cell.homes.insert(far, Home::new(cell.service.clone(), far.into(), tier));
-                let facts = LinkFacts { id: self.counter, peer: far.into(), tier, round_trip: Duration::ZERO };
+                let facts = LinkFacts { id: self.counter, peer: far.into(), tier, round_trip: self.handshake };
                 cell.service.handle_link_up(facts, self.now);
             }
         }

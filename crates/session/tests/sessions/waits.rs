@@ -1,0 +1,57 @@
+//! How long a pipeline waits for a range that no replica is current for.
+
+use std::time::Duration;
+
+use cellmesh_map::Change;
+use itertools::Itertools;
+
+use crate::world::{Client, FIELD, STEP, World};
+
+/// A session whose cell has begun to hold `{new}k`, and lacks the session's own write to it.
+fn session_ahead_of_its_cell(world: &mut World) -> Client {
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "INCR {new}k"), "1");
+    world.map.apply(&Change::Hold(FIELD.into(), "{new}".parse().unwrap())).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+    client
+}
+
+#[test]
+fn a_pipeline_waits_once_for_a_range_and_a_retry_waits_anew() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));
+    // A write with a token starts only when all before it have ended.
+    let pipeline = (0..4).map(|token| format!("GET {{new}}k; MESH ONCE t{token} INCR {{new}}k")).join(";");
+    world.send(client, &format!("{pipeline}; INCR other"));
+    world.pass(world.config.route_wait + STEP * 100);
+    assert_eq!(world.take(client), "-TRYAGAIN; ".repeat(8) + "1");
+
+    world.send(client, "INCR {new}k");
+    world.pass(world.config.route_wait / 2);
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(client, 1), "2");
+}
+
+#[test]
+fn a_command_that_is_late_in_a_long_pipeline_has_its_whole_wait() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));
+    world.send(client, "GET {new}k; WAIT 5 10000; INCR {new}k");
+    assert!(world.receive(client, 2).starts_with("-TRYAGAIN"));
+    world.pass(world.config.route_wait / 2);
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(client, 1), "2");
+}
+
+#[test]
+fn a_handshake_that_was_held_up_does_not_stretch_every_later_wait() {
+    let mut world = World::new();
+    world.isolate(FIELD);
+    world.handshake = Duration::from_secs(5);
+    world.rejoin(FIELD);
+    let client = session_ahead_of_its_cell(&mut world);
+    world.send(client, "GET {new}k");
+    world.pass(world.config.route_wait + Duration::from_secs(4) + STEP * 10);
+    assert_eq!(world.take(client), "-TRYAGAIN");
+}
