@@ -94,7 +94,7 @@ impl Ahead {
     }
 
     /// Since when the next command has waited, by itself or behind others.
-    fn waits_since(&mut self) -> Option<Duration> {
+    pub(super) fn waits_since(&mut self) -> Option<Duration> {
         while self.started.pop_front_if(|(end, _)| *end <= self.command_start).is_some() {}
         self.started.front().map(|(_, since)| *since)
     }

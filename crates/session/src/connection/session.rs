@@ -66,6 +66,8 @@ pub(crate) struct Session {
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
     outbox: Vec<(Ticket, Job)>,
+    /// Since when the last of them was held up by a fetch, if it was.
+    held_since: Option<Duration>,
     /// It exists once the router knows the session.
     mailbox: Option<Arc<Mailbox>>,
     outstanding_count: usize,
@@ -94,6 +96,7 @@ impl Session {
             task: None,
             task_step: 0,
             outbox: Vec::new(),
+            held_since: None,
             mailbox: None,
             outstanding_count: 0,
             is_closing: false,
@@ -182,7 +185,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let submission = Submission { session, user, protocol, mailbox, jobs, received_at };
+            let submission =
+                Submission { session, user, protocol, mailbox, jobs, received_at, held_since: self.held_since };
             self.service.letters.deliver(vec![Letter::Jobs(submission)]);
         }
         self.replies.end_batch();
@@ -291,6 +295,7 @@ impl Session {
             _ => {}
         }
         self.outstanding_count += 1;
+        self.held_since = self.ahead.waits_since();
         self.outbox.push((ticket, job));
     }
 

@@ -35,7 +35,7 @@ pub struct Home {
     deferred: VecDeque<Ask<'static>>,
     /// The keys of those that were deferred or found still waiting in this poll.
     deferred_keys: BTreeSet<Blob>,
-    /// When each of them was first deferred, by its number.
+    /// When each of them began to wait, by its number.
     deferred_since: BTreeMap<u64, Duration>,
     /// The read from the disk that the next asks wait for, and how many of them it is for.
     loading: (Option<Arc<Loading>>, usize),
@@ -87,6 +87,11 @@ impl Batch {
         self.positions.extend_from_slice(&ran.positions);
         self.reply(ran.dot, |message| write(&ran.reply, message))
     }
+}
+
+/// When a request that has just come began to wait.
+fn began_at(waited_ms: u16, now: Now) -> Duration {
+    now.uptime.saturating_sub(Duration::from_millis(waited_ms.into()))
 }
 
 impl Home {
@@ -208,12 +213,12 @@ impl Home {
     /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,
     /// or it could be told that a write which is only waiting never came.
     fn must_defer(&mut self, ask: &Ask, waker: &Waker, now: Now) -> bool {
-        let Ask::Run { number, work, .. } = ask else { return false };
+        let Ask::Run { number, waited_ms, work, .. } = ask else { return false };
         if !self.service.executor.ahead.is_active() && self.deferred.is_empty() {
             return false;
         }
         let keys = work.keys();
-        let since = self.deferred_since.get(number).copied().unwrap_or(now.uptime);
+        let since = self.deferred_since.get(number).copied().unwrap_or(began_at(*waited_ms, now));
         let waits = (self.serves(&keys) && work.reads().poll(&self.service, since, waker, now).is_pending())
             || keys.iter().any(|key| self.deferred_keys.contains(key))
             || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
@@ -248,9 +253,9 @@ impl Home {
             Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => {
                 (number, Some(Answer::NotServed))
             }
-            Ask::Run { number, epoch, login, resp3, work } => {
+            Ask::Run { number, waited_ms, epoch, login, resp3, work } => {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-                let answer = match self.run_work((*number, work), *login, protocol, batch, now) {
+                let answer = match self.run_work((*number, *waited_ms, work), *login, protocol, batch, now) {
                     Ok(answer) => answer,
                     Err(Stop::Busy) => {
                         if now.uptime < *self.busy_since.get_or_insert(now.uptime) + self.service.config.disk_wait {
@@ -279,7 +284,7 @@ impl Home {
     /// The answer, unless it comes later.
     fn run_work(
         &mut self,
-        (number, work): (u64, &Work),
+        (number, waited_ms, work): (u64, u16, &Work),
         login: Option<u16>,
         protocol: Protocol,
         batch: &mut Batch,
@@ -302,7 +307,7 @@ impl Home {
             return Ok(None);
         }
         let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
-        let since = self.deferred_since.remove(&number).unwrap_or(now.uptime);
+        let since = self.deferred_since.remove(&number).unwrap_or(began_at(waited_ms, now));
         if !keys.is_empty() && !self.serves(&keys) {
             return Err(Stop::NotServed);
         }

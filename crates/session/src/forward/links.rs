@@ -179,7 +179,11 @@ impl Router {
         now: Now,
     ) -> Result<Option<Request>, WireError> {
         let is_direct = matches!(request.job.goal, Goal::Ask(_));
+        let has_outwaited_fetch = !request.job.is_write && now.uptime >= request.began_at + self.config.fetch_wait;
         for index in self.routes_of(&request.job) {
+            if has_outwaited_fetch {
+                self.note_vain_wait(&request, index, now);
+            }
             let route = &mut self.routes[index];
             route.in_flight -= 1;
             let is_refusal = matches!(answer, Answer::NotServed);

@@ -27,6 +27,8 @@ pub(crate) struct Submission {
     pub jobs: Vec<(Ticket, Job)>,
     /// The uptime by which their commands had all been received.
     pub received_at: Duration,
+    /// Since when the last of them was held up by a fetch at this cell, if it was.
+    pub held_since: Option<Duration>,
 }
 
 /// One session's outcomes that it has yet to take.

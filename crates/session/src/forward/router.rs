@@ -38,6 +38,8 @@ pub(super) struct Request {
     pub order: u64,
     /// When it began to wait for a server.
     pub since: Duration,
+    /// When it began to wait for anything, a fetch at this cell included.
+    pub began_at: Duration,
     /// How often it was sent and got no answer.
     pub loss_count: u8,
 }
@@ -51,9 +53,9 @@ pub(super) struct Session {
     unfinished_count: usize,
     /// Whether one of those was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
-    /// The starts of the ranges that it has lately waited for in vain, and when it was last refused.
-    refused_ranges: BTreeSet<Position>,
-    refused_at: Duration,
+    /// The starts of the ranges that it has lately waited for in vain, and when the last such wait ended.
+    vain_ranges: BTreeSet<Position>,
+    vain_at: Duration,
     /// Outcomes that go to the mailbox when the router is unlocked.
     outcomes: Vec<(Ticket, Outcome)>,
     mailbox: Arc<Mailbox>,
@@ -124,15 +126,15 @@ impl Router {
     }
 
     fn submit(&mut self, submission: Submission, now: Now) {
-        let Submission { session: id, user, protocol, mailbox, jobs, received_at } = submission;
+        let Submission { session: id, user, protocol, mailbox, jobs, received_at, held_since } = submission;
         let session = self.sessions.entry(id).or_insert_with(|| Session {
             user: user.clone(),
             trails: BTreeMap::new(),
             stream: 0,
             unfinished_count: 0,
             is_turned_back: false,
-            refused_ranges: BTreeSet::new(),
-            refused_at: Duration::ZERO,
+            vain_ranges: BTreeSet::new(),
+            vain_at: Duration::ZERO,
             outcomes: Vec::new(),
             mailbox,
         });
@@ -142,24 +144,24 @@ impl Router {
         }
         session.unfinished_count += jobs.len();
         session.user = user;
-        if now.uptime >= session.refused_at + self.config.route_wait {
-            session.refused_ranges.clear();
+        if now.uptime >= session.vain_at + self.config.route_wait {
+            session.vain_ranges.clear();
         }
-        let was_refused = !session.refused_ranges.is_empty();
+        let has_waited = !session.vain_ranges.is_empty();
         for (ticket, job) in jobs {
             // A pipeline comes in parts, and each would wait anew. One that is only long must keep its whole wait.
-            let since = if was_refused && self.follows_refusal(id, &job) { received_at } else { now.uptime };
-            let order = self.next_number();
-            let request = Request { job, session: id, ticket, protocol, order, since, loss_count: 0 };
+            let since = if has_waited && self.follows_vain_wait(id, &job) { received_at } else { now.uptime };
+            let (order, began_at) = (self.next_number(), held_since.unwrap_or(since).min(since));
+            let request = Request { job, session: id, ticket, protocol, order, since, began_at, loss_count: 0 };
             self.place(request, now);
         }
         self.advance_spanning(now);
     }
 
     /// Whether the job is for one range, which its session has just waited for in vain.
-    fn follows_refusal(&self, session: SessionId, job: &Job) -> bool {
+    fn follows_vain_wait(&self, session: SessionId, job: &Job) -> bool {
         let [index] = self.routes_of(job)[..] else { return false };
-        self.sessions[&session].refused_ranges.contains(&self.routes[index].stretch.start)
+        self.sessions[&session].vain_ranges.contains(&self.routes[index].stretch.start)
     }
 
     pub(super) fn take_deliveries(&mut self) -> Vec<Delivery> {
@@ -322,7 +324,7 @@ impl Router {
         let stream = if request.job.work.has_token() { 0 } else { session.stream };
         let user = self.executor.is_field().then_some(&*session.user);
         let link = self.peers[peer].link.as_mut().expect("a route is open only while its link is up");
-        link.send(request, stream, epoch, user);
+        link.send(request, stream, epoch, user, now.uptime);
     }
 
     fn run_here(&mut self, request: Request, now: Now) -> bool {
@@ -359,11 +361,15 @@ impl Router {
 
     /// Fails a request that has waited on this route for as long as it may.
     pub(super) fn time_out(&mut self, request: &Request, index: usize, failure: Failure, now: Now) {
-        if let Some(session) = self.sessions.get_mut(&request.session) {
-            session.refused_ranges.insert(self.routes[index].stretch.start);
-            session.refused_at = now.uptime;
-        }
+        self.note_vain_wait(request, index, now);
         self.fail(request, failure);
+    }
+
+    pub(super) fn note_vain_wait(&mut self, request: &Request, index: usize, now: Now) {
+        if let Some(session) = self.sessions.get_mut(&request.session) {
+            session.vain_ranges.insert(self.routes[index].stretch.start);
+            session.vain_at = now.uptime;
+        }
     }
 
     pub(super) fn peer_index(&mut self, name: &CellId) -> PeerIndex {

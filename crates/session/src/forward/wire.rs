@@ -73,6 +73,8 @@ pub(super) enum Ask<'a> {
     /// Once a home has refused one request of an epoch it refuses the rest, so none overtakes an earlier one.
     Run {
         number: u64,
+        /// How long it has waited already, at its own cell and at other homes. A wait for a fetch is that much shorter.
+        waited_ms: u16,
         epoch: Option<u64>,
         login: Option<u16>,
         resp3: bool,

@@ -37,3 +37,42 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
         assert_eq!([world.take(reader), world.take(writer)], ["1", "2"], "{mode}");
     }
 }
+
+/// Lets time pass while new uplinks keep coming, so that the cell's reads wait for as long as any may.
+fn stall_fetches(world: &mut World, cell: &str, time: Duration) {
+    let turn = Duration::from_millis(500);
+    for _ in 0..time.as_millis() / turn.as_millis() {
+        world.cells[cell].ahead.poll(Vec::new(), &[], Waker::noop(), world.now);
+        await_backlog(world, cell);
+        world.pass(turn);
+    }
+}
+
+#[test]
+fn a_read_that_waited_for_a_fetch_at_its_own_cell_waits_only_the_rest_at_a_home() {
+    let mut world = World::new();
+    let ([home, _], reader) = (world.homes("{own}k"), world.connect(FIELD));
+    assert_eq!(world.run(reader, "MESH READS STRICT"), "OK");
+    await_backlog(&world, FIELD);
+    world.send(reader, "GET {own}k; GET {own}j");
+    world.pass(Duration::from_secs(3));
+
+    world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
+    world.tell_map(FIELD);
+    stall_fetches(&mut world, home, Duration::from_secs(6));
+    assert_eq!(world.take(reader), "");
+    stall_fetches(&mut world, home, Duration::from_secs(1));
+    assert_eq!(world.take(reader), "-TRYAGAIN; -TRYAGAIN");
+}
+
+#[test]
+fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
+    let mut world = World::new();
+    let ([home, _], reader) = (world.homes("k"), world.connect(FIELD));
+    assert_eq!(world.run(reader, "MESH READS STRICT"), "OK");
+    world.send(reader, &["GET k"; 100].join(";"));
+    stall_fetches(&mut world, home, Duration::from_secs(9));
+    assert_eq!(world.take(reader), "");
+    stall_fetches(&mut world, home, Duration::from_secs(1));
+    assert_eq!(world.take(reader), ["-TRYAGAIN"; 100].join("; "));
+}
