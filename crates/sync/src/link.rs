@@ -322,11 +322,13 @@ impl Link {
     ///
     /// It is judged over calls that come at most two seconds apart, and is false for their first three seconds.
     pub fn keeps_up(&self, replica: &Replica, now: Now) -> bool {
+        // A window that takes several batches is reported as a backlog for a moment.
+        const TRICKLE_BYTES: u64 = 16 << 10;
         let (spans, published) = (self.spans(), replica.published());
         let shared =
             |knowledge: &Knowledge| Vec::from_iter(spans.iter().flat_map(|span| knowledge.pieces(span))).into();
         let (peer, mut steadiness) = (self.peer.lock(), self.steadiness.lock());
-        if peer.wanted != spans || peer.incoming.bytes > 0 || peer.outgoing.bytes > 0 {
+        if peer.wanted != spans || peer.incoming.bytes.max(peer.outgoing.bytes) > TRICKLE_BYTES {
             steadiness.end_run();
             return false;
         }
