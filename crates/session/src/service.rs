@@ -52,7 +52,6 @@ pub(crate) struct Counts {
     pub commands: AtomicU64,
     pub forwarded: AtomicU64,
     pub served_for_peers: AtomicU64,
-    pub stale_reads: AtomicU64,
 }
 
 impl Service {
@@ -135,7 +134,7 @@ impl Service {
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("attached", json!(view.attached)),
-            ("stale_reads", json!(counts.stale_reads.load(Ordering::Relaxed))),
+            ("stale_reads", json!(self.executor.stale_reads.load(Ordering::Relaxed))),
             ("fetched_reads", json!(ahead.fetches)),
             ("fetch_bytes_sent", json!(ahead.bytes_sent)),
             ("fetch_bytes_received", json!(ahead.bytes_received)),

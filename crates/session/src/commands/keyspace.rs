@@ -50,7 +50,7 @@ impl Walk {
         let page = self.join_pages(port).await?;
         // A backlog's keys cannot be fetched without their names.
         if page.is_stale {
-            mode.answer_stale(&port.service).map_err(str::to_owned)?;
+            mode.answer_stale(&port.service.executor).map_err(str::to_owned)?;
         }
         Ok(page)
     }

@@ -13,8 +13,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Next, Session};
-use crate::Service;
-use crate::work::Work;
+use crate::work::{Executor, Work};
 
 /// What a session's reads do when a backlog may hold a newer value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +31,9 @@ impl ReadMode {
     }
 
     /// Counts a read that is about to be stale, or returns the error that stands in for it.
-    pub fn answer_stale(self, service: &Service) -> Result<(), &'static str> {
+    pub fn answer_stale(self, executor: &Executor) -> Result<(), &'static str> {
         match self {
-            Self::Merged => _ = service.counts.stale_reads.fetch_add(1, Ordering::Relaxed),
+            Self::Merged => _ = executor.stale_reads.fetch_add(1, Ordering::Relaxed),
             Self::Local => (),
             Self::Strict => {
                 return Err("TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time");
@@ -59,13 +58,21 @@ impl Reads {
     }
 
     /// Fetches the keys where a backlog may hold something newer.
-    pub fn poll(&self, service: &Service, since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
+    pub fn poll(&self, executor: &Executor, since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
         if self.mode == ReadMode::Local {
             return Poll::Ready(Freshness::Current);
         }
-        match service.executor.ahead.poll_current_as_of(&self.names(), since, waker, now) {
+        match executor.ahead.poll_current_as_of(&self.names(), since, waker, now) {
             Poll::Pending if self.is_beside_write => Poll::Ready(Freshness::Stale),
             poll => poll,
+        }
+    }
+
+    /// For work that runs now: counts it if it is not current, or returns the error that stands in for it.
+    pub fn admit(&self, executor: &Executor, since: Duration, now: Now) -> Result<(), &'static str> {
+        match self.poll(executor, since, Waker::noop(), now) {
+            Poll::Ready(Freshness::Current) => Ok(()),
+            _ => self.mode.answer_stale(executor),
         }
     }
 }
@@ -113,7 +120,7 @@ impl Session {
                 self.ahead.is_waiting = true;
                 Some(Next::Later)
             }
-            _ => self.ahead.mode.answer_stale(&self.service).err().map(|error| Reply::error(error).into()),
+            _ => self.ahead.mode.answer_stale(&self.service.executor).err().map(|error| Reply::error(error).into()),
         }
     }
 

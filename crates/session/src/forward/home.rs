@@ -9,7 +9,6 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Tier};
 use cellmesh_replica::{Loading, Lsn};
 use cellmesh_resp::{Protocol, Reply};
-use cellmesh_sync::Freshness;
 use itertools::Itertools;
 
 use super::wire::{self, Answer, Ask, Item, Sight, WireError};
@@ -219,7 +218,7 @@ impl Home {
         }
         let keys = work.keys();
         let since = self.deferred_since.get(number).copied().unwrap_or(began_at(*waited_ms, now));
-        let waits = (self.serves(&keys) && work.reads().poll(&self.service, since, waker, now).is_pending())
+        let waits = (self.serves(&keys) && work.reads().poll(&self.service.executor, since, waker, now).is_pending())
             || keys.iter().any(|key| self.deferred_keys.contains(key))
             || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
         self.deferred_since.extend(waits.then_some((*number, since)));
@@ -311,10 +310,8 @@ impl Home {
         if !keys.is_empty() && !self.serves(&keys) {
             return Err(Stop::NotServed);
         }
-        if let Some(reads) = (!keys.is_empty()).then(|| work.reads())
-            && reads.poll(&self.service, since, Waker::noop(), now) != Poll::Ready(Freshness::Current)
-        {
-            reads.mode.answer_stale(&self.service).map_err(str::to_owned)?;
+        if !keys.is_empty() {
+            work.reads().admit(executor, since, now).map_err(str::to_owned)?;
         }
         let answer = if let Work::Command(request) | Work::Read(request, _) = work {
             batch.add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message))

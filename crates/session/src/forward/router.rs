@@ -17,6 +17,7 @@ use super::route::{Holder, Own, Phase, Route, Server};
 use super::{Failure, Goal, Job, Letter, Mailbox, Outcome, STREAMS, Submission, Table, Ticket};
 use crate::Config;
 use crate::access::User;
+use crate::connection::Reads;
 use crate::work::{Executor, Stop, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
@@ -266,7 +267,9 @@ impl Router {
         }
         let [index] = self.routes_of(&request.job)[..] else { return self.spanning.push_back(request) };
         match &self.routes[index] {
-            Route { phase: Phase::Open { server, gap: None }, parked, .. } if parked.is_empty() => {
+            Route { phase: Phase::Open { server, gap: None }, parked, .. }
+                if parked.is_empty() && !self.awaits_fetch(&request, *server, now) =>
+            {
                 self.dispatch(request, *server, now);
             }
             route => {
@@ -327,8 +330,22 @@ impl Router {
         link.send(request, stream, epoch, user, now.uptime);
     }
 
+    /// Whether a read that is to run here waits for a fetch. Its connection has only fetched the keys that were local.
+    pub(super) fn awaits_fetch(&self, request: &Request, server: Server, now: Now) -> bool {
+        let poll = |reads: Reads| reads.poll(&self.executor, request.began_at, Waker::noop(), now);
+        server == Server::Here && self.reads_ahead(request).map(poll).is_some_and(|poll| poll.is_pending())
+    }
+
+    fn reads_ahead(&self, request: &Request) -> Option<Reads> {
+        self.executor.ahead.is_active().then(|| request.job.work.reads())
+    }
+
     fn run_here(&mut self, request: Request, now: Now) -> bool {
         if !self.sessions.contains_key(&request.session) {
+            return true;
+        }
+        if let Some(Err(error)) = self.reads_ahead(&request).map(|it| it.admit(&self.executor, request.began_at, now)) {
+            self.fail(&request, Failure::Refused(error.into()));
             return true;
         }
         match self.executor.run_own(&request.job, request.protocol, now) {

@@ -277,6 +277,7 @@ impl Router {
             if let Some(server) = server
                 && !held_sessions.contains(&request.session)
                 && self.is_current_for(&request, index)
+                && (has_waited || !self.awaits_fetch(&request, server, now))
             {
                 if !self.dispatch(request, server, now) {
                     waiting.by_ref().for_each(|request| self.park(request));

@@ -30,6 +30,7 @@ pub(crate) struct Executor {
     pub table: ArcSwap<Table>,
     /// The id of the newest session.
     pub last_session: AtomicU64,
+    pub stale_reads: AtomicU64,
 }
 
 impl Deref for Executor {
@@ -111,7 +112,14 @@ impl Executor {
     pub fn new(setup: Setup) -> Result<Self, Refusal> {
         let view = ArcSwap::from_pointee(View::empty(setup.cell.clone()));
         let tokens = Tokens::open(setup.replica.clone(), setup.config.token_life)?;
-        Ok(Self { setup, tokens, view, table: ArcSwap::from_pointee(Table::empty()), last_session: AtomicU64::new(0) })
+        Ok(Self {
+            setup,
+            tokens,
+            view,
+            table: ArcSwap::from_pointee(Table::empty()),
+            last_session: AtomicU64::new(0),
+            stale_reads: AtomicU64::new(0),
+        })
     }
 
     pub fn is_field(&self) -> bool {

@@ -76,3 +76,31 @@ fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
     stall_fetches(&mut world, home, Duration::from_secs(1));
     assert_eq!(world.take(reader), ["-TRYAGAIN"; 100].join("; "));
 }
+
+#[test]
+fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
+    for (mode, expected, stale_reads) in [("MERGED", "1", 1), ("STRICT", "-TRYAGAIN", 0), ("LOCAL", "1", 0)] {
+        let mut world = World::new();
+        let [first, second] = world.homes("k");
+        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        let (reader, writer) = (world.connect(third), world.connect(third));
+        assert_eq!(world.run(reader, &format!("MESH READS {mode}; INCR k")), "OK; 1");
+        let holds_write = |home: &&str| world.cells[home].replica.published().history.end > 0;
+        let home = [first, second].into_iter().find(holds_write).unwrap();
+
+        // The new home lacks what its client has seen, so the read is with the router when the range becomes local.
+        world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
+        world.activate_all();
+        world.tell_map(third);
+        await_backlog(&world, third);
+        world.send(reader, "GET k");
+        world.replicate(home, third);
+        world.pass(Duration::from_millis(200));
+        assert_eq!(world.run(writer, "SET {k}other 1"), "OK");
+        let early = world.take(reader);
+        assert_eq!(early.is_empty(), mode != "LOCAL", "{mode} got {early}");
+        world.pass(world.config.route_wait);
+        assert_eq!(early + &world.take(reader), expected, "{mode}");
+        assert_eq!(world.cells[third].service.status()["stale_reads"], stale_reads, "{mode}");
+    }
+}
