@@ -97,6 +97,31 @@ the ship were dark, so it now counts as stale. After that 1 of 18 runs failed, o
 overloaded homes are not made to fetch. A shorter time was not measured. Waiting in the same way for a *home* that
 leaves was a wrong guess: nothing follows it, and a cluster of 40 stalled for 4 s at each move.
 
+Cores then announced after 6 s too, and a `STRICT` read still lacked a returning cell's dark write, 12 to 17 s after it
+was back. The handover's timer, hop counts and early answers were all suspected, and all wrongly. A trace of every
+announcement and every check showed that the failing reads had never been checked. A connection fetches the keys that are
+local to it, and a home fetches for forwarded reads. A read that went to the router and then ran at its own cell did
+neither. That happens when its range has just come to the cell, and for as long as its route has a gap.
+
+| option | outcome |
+| --- | --- |
+| check wherever a job runs | Connections would check and count twice. On paper. |
+| count or refuse it at once | Every new link is pending for a moment, so a plain move would refuse clients. On paper. |
+| hold the route until the fetch ends | Other sessions' writes would wait on a link. On paper. |
+| hold only its session, for the route's own wait at most | Chosen. A read over several ranges does not wait, and is stale if it is pending. |
+
+With four suites on eight cores of a loaded machine (`--seed 2256 --only backlog,split,move,hold,drain --rate 8000
+--duration 20s`), 3 of 13 traced runs failed before, and 0 of 35 untraced ones after. Two of the three were this fault.
+The third was a core cell's write, 11 s late at a field cell that had heard of nothing pending, and it is not fixed. Each
+link allows 6 s, and the suite 10 s in all.
+
+The trace showed two more things, both left as they are:
+
+- If a slot moves just as a ship catches up in it, no later announcement names that ship, and the wait for it runs its
+  whole 20 s. Each further move can start it again. Reads there are stale or refused for nothing.
+- Such a wait gains hops with each move, up to the limit at which nothing is passed on. What a cell owes in that span
+  keeps those hops, which could hide it from a third cell. No failure was traced to that.
+
 In one run behind an hour's backlog no filter formed. The likely cause, not reproduced, is that a first page was paid for at
 the rate of a link that had only just begun. That rate now has a floor, and four later runs formed theirs.
 
