@@ -134,3 +134,7 @@ Core cells announced a backlog only after 30 s, for fear that fetches would feed
 then found strict reads that lacked another core cell's write of 12 to 17 s before. Three homes on two cores each took the mix
 as fast as they could for 40 s, one of them paused for 14 s. With 30 s they answered 210,000 to 225,000 requests a second, and
 with 6 s 204,000 to 222,000, in three runs each. They were level 30 s, and 29 to 34 s, after the pause. So the exception went.
+
+Six seconds were still too many. A core write reaches a field cell over two links, so it could be 12 s late with nothing
+announced, and the suite allows 10. It found one of 11 s in 13 runs short of CPU. Links now announce after 4 s, which with a
+fetched key's 5 s of trust stays under 10. The price is that backlogs of 4 to 6 s now make reads fetch.

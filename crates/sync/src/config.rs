@@ -72,7 +72,7 @@ impl Default for Config {
             retry: Duration::from_millis(50),
             report_every: Duration::from_secs(1),
             retell_every: Duration::from_secs(8),
-            long_backlog: Duration::from_secs(6),
+            long_backlog: Duration::from_secs(4),
             compressor_idle: Duration::from_secs(10),
         }
     }
