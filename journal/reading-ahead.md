@@ -112,8 +112,8 @@ neither. That happens when its range has just come to the cell, and for as long 
 
 With four suites on eight cores of a loaded machine (`--seed 2256 --only backlog,split,move,hold,drain --rate 8000
 --duration 20s`), 3 of 13 traced runs failed before, and 0 of 35 untraced ones after. Two of the three were this fault.
-The third was a core cell's write, 11 s late at a field cell that had heard of nothing pending, and it is not fixed. Each
-link allows 6 s, and the suite 10 s in all.
+The third was a core cell's write, 11 s late at a field cell that had heard of nothing pending, and that took a change of its own: each
+link allowed 6 s, and the suite 10 s in all.
 
 The trace showed two more things, both left as they are:
 
