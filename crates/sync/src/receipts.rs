@@ -86,8 +86,7 @@ impl Escort {
         let (left, since) = self.allowance;
         let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES as f64;
         self.allowance = ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(ALLOWANCE_MAX), uptime);
-        self.only_of = self.spared_holder(replica);
-        self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
+        self.plan_reads(replica);
         self.held = step.messages.extract_if(.., |message| is_bulk(message)).collect();
         self.send_page(&mut step, replica)?;
         if self.is_holding() {
@@ -123,14 +122,19 @@ impl Escort {
             step.send(Lane::Bulk, &Message::Receipts(receipts));
         }
         if self.is_holding() && self.only_of != self.spared_holder(replica) {
-            self.only_of = self.spared_holder(replica);
-            self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
+            self.plan_reads(replica);
         }
         if !self.is_holding() {
             self.told.join(&std::mem::take(&mut self.goal));
             step.messages.append(&mut self.held);
         }
         Ok(())
+    }
+
+    /// Decides whose receipts the peer is sent, and lists the stretches to read for them.
+    fn plan_reads(&mut self, replica: &Replica) {
+        self.only_of = self.spared_holder(replica);
+        self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
     }
 
     /// The holders of an only home are all that could give its receipts back, so they are never spared.

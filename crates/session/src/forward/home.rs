@@ -307,10 +307,10 @@ impl Home {
         }
         let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
         let since = self.deferred_since.remove(&number).unwrap_or(began_at(waited_ms, now));
-        if !keys.is_empty() && !self.serves(&keys) {
-            return Err(Stop::NotServed);
-        }
         if !keys.is_empty() {
+            if !self.serves(&keys) {
+                return Err(Stop::NotServed);
+            }
             work.reads().admit(executor, since, now).map_err(str::to_owned)?;
         }
         let answer = if let Work::Command(request) | Work::Read(request, _) = work {
