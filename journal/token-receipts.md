@@ -83,19 +83,3 @@ may speak only for some.
 
 One seed in 60,000 showed an older bug. Pipelined tokens are bound to a home before they leave. When the home changed
 meanwhile, an early one was turned back to be bound anew while a later one ran. Now all that follow it are turned back too.
-
-## Open: a repeat makes held keys wait
-
-The fault suite once saw a field cell refuse nine requests for keys that it held, after 3.4 s, with all links up and slots
-moving (seed 4006). Reading the router gave two guesses, a request held behind its own session's fetch and a gap that a map
-change does not inherit. Neither explained two sessions failing together.
-
-Tracing every time that a field cell leaves its own replica showed one way in, about 50 times in eight runs of two
-minutes. A token that was bound to a home is recalled from that home. Its answer counts as seen by the cell's clients, so the
-route closes until sync has brought all that the home knew of the range. Some waits passed 200 ms. None reached a refusal, so
-this is not proven to be the cause of 4006.
-
-| option | outcome |
-| --- | --- |
-| ignore the answer's knowledge | A client could be told of a write and then not read it. On paper. |
-| keep the route open, and hold the repeat's reply until the cell has the write | Only that session waits. On paper, and the one to build. |

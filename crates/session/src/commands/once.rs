@@ -4,8 +4,10 @@
 //! when the first says, from the same disk, that it never ran the write.
 
 use std::collections::BTreeSet;
+use std::task::Waker;
+use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Now, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Now, probe};
 use cellmesh_replica::{Lsn, Token};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -134,8 +136,9 @@ impl Batch {
             port.sleep(port.service.config.tick).await;
         }
         let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
+        let mut time_left = port.service.config.route_wait;
         for (token, job) in &self.writes {
-            let earlier = earlier_reply(&port, token, job).await;
+            let earlier = earlier_reply(&port, token, job, &mut time_left).await;
             lsn = lsn.max(earlier.as_ref().map_or(lsn, |(_, lsn)| *lsn));
             outcomes.push(earlier.map(|(reply, _)| reply).transpose());
         }
@@ -148,14 +151,19 @@ impl Batch {
 }
 
 /// The reply of an earlier try, if there was one that ran, and the place in the log that it waits for.
-async fn earlier_reply(port: &Port, token: &Blob, job: &Job) -> Result<(Option<Blob>, Lsn), Failure> {
+async fn earlier_reply(
+    port: &Port,
+    token: &Blob,
+    job: &Job,
+    time_left: &mut Duration,
+) -> Result<(Option<Blob>, Lsn), Failure> {
     let executor = &port.service.executor;
     let (recalled, lsn) = executor.tokens.recall(&executor.cell, token, port.protocol, &executor.view.load())?;
     if let Recalled::Reply(reply) = recalled {
         return Ok((Some(reply), lsn));
     }
     if let Some(binding) = executor.tokens.binding(token)? {
-        if let Some(reply) = recall(port, token, job, binding).await? {
+        if let Some(reply) = recall(port, token, job, binding, time_left).await? {
             return Ok((Some(reply), Lsn::default()));
         }
         executor.tokens.unbind(token)?;
@@ -204,15 +212,36 @@ async fn send(port: &Port, writes: Vec<&(Blob, Job)>) -> Vec<Result<Blob, Failur
 }
 
 /// What the cell that a token was bound to replied, or none if the write surely did not run.
-async fn recall(port: &Port, token: &Blob, job: &Job, binding: Binding) -> Result<Option<Blob>, Failure> {
+async fn recall(
+    port: &Port,
+    token: &Blob,
+    job: &Job,
+    binding: Binding,
+    time_left: &mut Duration,
+) -> Result<Option<Blob>, Failure> {
     if binding.cell == port.service.executor.cell {
         return Ok(None);
     }
     probe!("session: a token is recalled from another cell");
     let work = Work::Recall { token: token.clone(), positions: job.positions.to_vec() };
-    match port.fetch(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell) }).await {
-        Ok(Recalled::Reply(reply)) => Ok(Some(reply)),
+    match port.fetch(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) }).await {
+        Ok(Recalled::Reply(reply)) => await_write(port, job, &binding.cell, time_left).await.map(|()| Some(reply)),
         Ok(Recalled::Missing(disk)) if disk.is_some() && disk == binding.disk => Ok(None),
         Ok(Recalled::Missing(_)) | Err(_) => Err(Failure::Uncertain),
     }
+}
+
+/// Waits until a field cell has a write that `home` ran on keys that it holds by now, or the client could not read it.
+async fn await_write(port: &Port, job: &Job, home: &CellId, time_left: &mut Duration) -> Result<(), Failure> {
+    let (executor, keys) = (&port.service.executor, job.work.keys());
+    let reported = port.service.router().reported_of_held(home, &job.positions);
+    while !reported.iter().all(|(span, known)| executor.knowledge_shown(span).covers(span, known)) {
+        probe!("session: a repeat waits for its write");
+        let now = port.now();
+        // Behind a backlog, only a fetch can bring it in time.
+        let _ = executor.ahead.poll_current(&keys.iter().map(Blob::as_ref).collect_vec(), Waker::noop(), now);
+        port.sleep(port.service.config.tick).await;
+        *time_left = time_left.checked_sub(port.now().uptime - now.uptime).ok_or(Failure::Uncertain)?;
+    }
+    Ok(())
 }

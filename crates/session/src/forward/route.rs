@@ -48,12 +48,19 @@ pub(super) struct Route {
     pub parked: BTreeMap<u64, Request>,
     /// How many requests were sent and wait for an answer.
     pub in_flight: usize,
-    /// The server that a request over several ranges needs.
-    pub wish: Option<Server>,
+    pub wish: Option<Wish>,
     /// Whether a replica that the map lists as active has refused, so that the map alone is not to be trusted.
     pub was_refused: bool,
     pub survey: Survey,
     pub detour: Option<Detour>,
+}
+
+/// The server that a request over several ranges needs.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wish {
+    pub server: Server,
+    /// The order of that request.
+    pub order: u64,
 }
 
 /// A core cell's route opened on another home than its best. Were it to stay there, each restart would leave the
@@ -84,7 +91,7 @@ pub(super) enum Phase {
 ///
 /// The sessions that saw it must wait. The others go on. A route to a field cell counts as having a gap too, so that
 /// it keeps looking for a home.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Gap {
     /// All that other replicas had answered when the route opened.
     pub answered: Knowledge,
@@ -121,20 +128,32 @@ impl Route {
 
     /// Stays on the server of the route that this one was, or was a part of, if that server still serves it. A move
     /// changes a replica list four times, and all of a cell's pipelines wait while one route looks for a server.
-    pub fn inherit(&mut self, old: &Self, takes_detours: bool) {
-        let Phase::Open { server, gap: None } = old.phase else { return };
+    pub fn inherit(&mut self, old: &Self, is_field: bool) {
+        let Phase::Open { server, gap } = &old.phase else { return };
+        if gap.is_some() && !(is_field && *server == Server::Here) {
+            return;
+        }
         let is_active_home = |peer| self.holders.contains(&Holder { peer, is_home: true, is_active: true });
-        match server {
+        match *server {
             Server::Here if self.own == Own::Serves => {}
             Server::Peer(peer) if self.own == Own::Nothing && is_active_home(peer) => {
                 // If the server refuses a request that is under way, it must refuse the later ones too.
                 self.epoch = old.epoch;
                 let detour = old.detour.unwrap_or(Detour { review_at: Duration::ZERO, length: Duration::from_secs(1) });
-                self.detour = (takes_detours && self.holders[0].peer != peer).then_some(detour);
+                self.detour = (!is_field && self.holders[0].peer != peer).then_some(detour);
             }
             _ => return,
         }
-        self.phase = Phase::Open { server, gap: None };
+        let (span, server) = (self.stretch.span(), *server);
+        let gap = gap.as_ref().map(|gap| Gap { answered: gap.answered.within(&span), ..gap.clone() });
+        if gap.is_some() {
+            self.survey.sights.clone_from(&old.survey.sights);
+        }
+        self.phase = Phase::Open { server, gap };
+    }
+
+    pub fn wished(&self) -> Option<Server> {
+        self.wish.map(|wish| wish.server)
     }
 
     pub fn server(&self) -> Option<Server> {

@@ -1,11 +1,11 @@
 //! Takes the requests that connections cannot run themselves, and gives each an outcome.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, planted};
 use cellmesh_map::{Map, Range, Status, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
@@ -18,7 +18,7 @@ use super::{Failure, Goal, Job, Letter, Mailbox, Outcome, STREAMS, Submission, T
 use crate::Config;
 use crate::access::User;
 use crate::connection::Reads;
-use crate::work::{Executor, Stop, Work};
+use crate::work::{Executor, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
@@ -54,6 +54,8 @@ pub(super) struct Session {
     unfinished_count: usize,
     /// Whether one of those was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
+    /// The order of those that have keys in several ranges. A split can make one so, with later ones close behind it.
+    pub spanning: BTreeSet<u64>,
     /// The starts of the ranges that it has lately waited for in vain, and when the last such wait ended.
     vain_ranges: BTreeSet<Position>,
     vain_at: Duration,
@@ -74,7 +76,7 @@ pub(crate) struct Router {
     /// The routes that need the timer.
     pub(super) unsettled: BTreeSet<usize>,
     /// Requests whose keys lie in several ranges, oldest first.
-    pub(super) spanning: VecDeque<Request>,
+    pub(super) spanning: BTreeMap<u64, Request>,
     /// Requests for a named cell whose link is being dialed.
     pub(super) direct: Vec<Request>,
     /// Only ever looked up, so its order reaches no output.
@@ -105,7 +107,7 @@ impl Router {
             peer_indexes: BTreeMap::new(),
             routes: vec![Route::new(Stretch::RING, Own::Loading, Vec::new(), 0)],
             unsettled: BTreeSet::new(),
-            spanning: VecDeque::new(),
+            spanning: BTreeMap::new(),
             direct: Vec::new(),
             sessions: HashMap::default(),
             wants_changed: false,
@@ -134,6 +136,7 @@ impl Router {
             stream: 0,
             unfinished_count: 0,
             is_turned_back: false,
+            spanning: BTreeSet::new(),
             vain_ranges: BTreeSet::new(),
             vain_at: Duration::ZERO,
             outcomes: Vec::new(),
@@ -187,18 +190,17 @@ impl Router {
     /// Follows a new map, or a change in what this cell serves.
     pub fn handle_view(&mut self, view: &View, now: Now) {
         let Some(map) = &view.map else { return };
-        let mut placed: Vec<_> = map.ranges().map(|range| self.route_for(range, map, view)).collect();
-        let mut homeless = Vec::new();
+        let (mut placed, mut homeless) = (Vec::new(), Vec::new());
         for index in 0..self.routes.len() {
-            let stretch = self.routes[index].stretch;
-            let first = placed.partition_point(|route| route.stretch.end < stretch.start);
+            // A route's borders stay, also if restored voters have forgotten them. So each route has one forerunner.
+            let (stretch, first) = (self.routes[index].stretch, placed.len());
+            placed.extend(map.ranges_in(stretch).map(|range| self.route_for(range, stretch, map, view)));
             let (old, new) = (&self.routes[index], &placed[first]);
             if (old.stretch, old.own, &old.holders) == (new.stretch, new.own, &new.holders) {
                 std::mem::swap(&mut self.routes[index], &mut placed[first]);
                 continue;
             }
-            let heirs = placed[first..].iter_mut().take_while(|route| stretch.encloses(route.stretch));
-            heirs.for_each(|heir| heir.inherit(old, !self.executor.is_field()));
+            placed[first..].iter_mut().for_each(|heir| heir.inherit(old, self.executor.is_field()));
             if let Some(server) = old.server() {
                 self.note_answered(index, server);
             }
@@ -212,7 +214,7 @@ impl Router {
         self.advance_all(now);
     }
 
-    fn route_for(&mut self, range: &Range, map: &Map, view: &View) -> Route {
+    fn route_for(&mut self, range: &Range, within: Stretch, map: &Map, view: &View) -> Route {
         let preferred = view.homes(range.stretch.start);
         let mut members: Vec<_> = range.members().iter().filter(|member| member.cell != view.cell).collect();
         members.retain(|member| map.cell(&member.cell).is_some_and(|cell| !cell.is_retired()));
@@ -230,7 +232,8 @@ impl Router {
             start if view.loading.contains(&start) => Own::Loading,
             _ => Own::Nothing,
         };
-        Route::new(range.stretch, own, holders, self.next_number())
+        let stretch = Stretch { start: range.stretch.start.max(within.start), end: range.stretch.end.min(within.end) };
+        Route::new(stretch, own, holders, self.next_number())
     }
 
     fn recount_in_flight(&mut self) {
@@ -244,6 +247,11 @@ impl Router {
         let (starts, local) = self.routes.iter().map(|route| (route.stretch.start, route.is_local())).unzip();
         let table = Table { starts, local };
         if table != *self.table {
+            let is_lost = |route: &Route| {
+                route.own == Own::Serves && self.table.is_local(route.stretch.start) && !route.is_local()
+            };
+            let is_checked = planted::ENABLED && self.executor.is_field();
+            assert!(!(is_checked && self.routes.iter().any(is_lost)), "a field cell has left its own replica");
             self.table = Arc::new(table);
             self.executor.table.store(self.table.clone());
         }
@@ -265,10 +273,12 @@ impl Router {
             self.direct.push(request);
             return self.advance_direct(now);
         }
-        let [index] = self.routes_of(&request.job)[..] else { return self.spanning.push_back(request) };
+        let [index] = self.routes_of(&request.job)[..] else { return self.park(request) };
         match &self.routes[index] {
             Route { phase: Phase::Open { server, gap: None }, parked, .. }
-                if parked.is_empty() && !self.awaits_fetch(&request, *server, now) =>
+                if parked.is_empty()
+                    && !self.follows_spanning(&request)
+                    && !self.awaits_fetch(&request, *server, now) =>
             {
                 self.dispatch(request, *server, now);
             }
@@ -288,7 +298,8 @@ impl Router {
             self.routes[index].parked.insert(request.order, request);
             self.unsettled.insert(index);
         } else {
-            self.spanning.push_back(request);
+            self.sessions.entry(request.session).and_modify(|session| _ = session.spanning.insert(request.order));
+            self.spanning.insert(request.order, request);
         }
     }
 
@@ -350,10 +361,8 @@ impl Router {
         }
         match self.executor.run_own(&request.job, request.protocol, now) {
             Ok(outcome) => self.finish(&request, outcome),
-            Err(stop) => {
-                if matches!(stop, Stop::NotServed) {
-                    self.routes_of(&request.job).into_iter().for_each(|index| self.leave(index));
-                }
+            // The disk is behind, or a view is about to say that the range has gone.
+            Err(_) => {
                 self.park(request);
                 return false;
             }
@@ -368,11 +377,15 @@ impl Router {
                 self.answered_sessions.push(request.session);
             }
             session.unfinished_count -= 1;
+            session.spanning.remove(&request.order);
             session.outcomes.push((request.ticket, outcome));
         }
     }
 
     pub(super) fn fail(&mut self, request: &Request, failure: Failure) {
+        let is_local = || self.routes_of(&request.job).iter().all(|index| self.routes[*index].is_local());
+        let is_checked = planted::ENABLED && failure == Failure::Behind;
+        assert!(!(is_checked && is_local()), "a request was refused for ranges that are open here");
         self.finish(request, Outcome::Failed(failure));
     }
 

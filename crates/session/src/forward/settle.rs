@@ -4,13 +4,15 @@
 //! 2. Ask the replicas in reach what they know.
 //! 3. Open on one that covers all that this cell's clients were answered, as far as any cell in reach has it.
 //! 4. If that leaves a [`Gap`], hold back only the sessions that may have seen into it, and keep asking.
+//!
+//! A field cell's own replica is never left while it serves, because writes to held keys must not wait on a link.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Border, CellId, Knowledge, Now, Span, overlap, probe};
+use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Span, overlap, probe};
 
 use super::Failure;
 use super::ledger::meet;
@@ -65,8 +67,16 @@ impl Router {
         }
     }
 
+    /// Whether the route is open on a field cell's own replica. Only a view can end that.
+    fn is_held(&self, index: usize) -> bool {
+        self.executor.is_field() && self.routes[index].server() == Some(Server::Here)
+    }
+
     /// Stops using the route's server, and forgets what was learnt for it.
     pub(super) fn leave(&mut self, index: usize) {
+        if self.is_held(index) {
+            return;
+        }
         let epoch = self.next_number();
         let route = &mut self.routes[index];
         let server = route.server();
@@ -161,7 +171,7 @@ impl Router {
         let route = &self.routes[index];
         // Forwarding would raise what this cell must cover before it answers, perhaps by days of backlog.
         let waits_for_own_disk = route.own == Own::Loading && now.uptime < self.config.loading_wait;
-        let is_served_here = route.wish.unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves;
+        let is_served_here = route.wished().unwrap_or(Server::Here) == Server::Here && route.own == Own::Serves;
         if is_served_here && (self.executor.is_field() || route.wish.is_some() || self.awaits_best(route, now)) {
             return vec![Server::Here];
         }
@@ -175,7 +185,7 @@ impl Router {
         let holders = linked().filter(serves).filter(|holder| holder.is_home || (needs_field && !is_served_here));
         let holders = holders.take(self.choice_count(route, now));
         let servers = holders.map(|holder| Server::Peer(holder.peer));
-        let servers = servers.filter(|server| !waits_for_own_disk && route.wish.is_none_or(|wish| wish == *server));
+        let servers = servers.filter(|server| !waits_for_own_disk && route.wished().is_none_or(|wish| wish == *server));
         is_served_here.then_some(Server::Here).into_iter().chain(servers).collect()
     }
 
@@ -253,7 +263,7 @@ impl Router {
         if !is_field_peer && known.covers_all(&gap.answered) {
             self.routes[index].phase = Phase::Open { server, gap: None };
             self.publish_table();
-        } else if (is_field_peer && is_home_back()) || !known.covers_all(&self.needed(index, &gap.answered)) {
+        } else if (is_field_peer && is_home_back()) || (!self.is_held(index) && self.can_fill(index, gap, &known)) {
             probe!("session: a cell in reach can fill a gap");
             self.leave(index);
         } else {
@@ -266,6 +276,11 @@ impl Router {
         }
     }
 
+    /// Whether a cell in reach has some of the gap beyond `known`.
+    fn can_fill(&self, index: usize, gap: &Gap, known: &Knowledge) -> bool {
+        !known.covers_all(&self.needed(index, &gap.answered))
+    }
+
     /// Dispatches the parked requests that can go, and fails those that have waited long enough.
     fn release(&mut self, index: usize, now: Now) {
         let mut held_sessions = BTreeSet::new();
@@ -274,8 +289,9 @@ impl Router {
         while let Some(request) = waiting.next() {
             let server = self.routes[index].server();
             let has_waited = now.uptime >= request.since + wait;
-            if let Some(server) = server
-                && !held_sessions.contains(&request.session)
+            if held_sessions.contains(&request.session) || self.follows_spanning(&request) {
+                self.park(request);
+            } else if let Some(server) = server
                 && self.is_current_for(&request, index)
                 && (has_waited || !self.awaits_fetch(&request, server, now))
             {
@@ -309,7 +325,9 @@ impl Router {
         let is_dialing = peers().any(|peer| peer.is_dialing(now.uptime));
         let is_served = route.own == Own::Serves || route.survey.sights.values().any(|sight| sight.serves);
         match route.own {
-            _ if route.gap().is_some() => (self.config.gap_wait + on_links, Failure::OutOfReach),
+            _ if route.gap().is_some_and(|gap| !self.can_fill(index, gap, &gap.known)) => {
+                (self.config.gap_wait + on_links, Failure::OutOfReach)
+            }
             _ if is_served || route.in_flight > 0 => (self.config.route_wait + on_links, Failure::Behind),
             Own::Loading => (self.config.route_wait.max(self.config.loading_wait), Failure::Loading),
             _ if slowest.is_some() => (self.config.route_wait + on_links, Failure::Loading),
@@ -369,6 +387,16 @@ impl Router {
 
     fn own_knowledge(&self, index: usize) -> Knowledge {
         self.executor.knowledge_shown(&self.routes[index].stretch.span())
+    }
+
+    /// What `writer` has reported of those of the positions that this cell holds. No route waits for that, so a
+    /// session must do so before it is shown an answer of that cell.
+    pub fn reported_of_held(&mut self, writer: &CellId, positions: &[Position]) -> Knowledge {
+        let (peer, mut known) = (self.peer_index(writer), Knowledge::default());
+        for &at in positions.iter().filter(|at| self.is_held(self.route_at(**at))) {
+            self.peers[peer].ledgers.add_to(&mut known, &Border::around(at..=at));
+        }
+        known
     }
 
     /// The part of `wanted` that `writer` knew when it answered.

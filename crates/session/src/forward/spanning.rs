@@ -1,41 +1,64 @@
 //! Requests that need one cell for keys in several ranges: transactions, and writes such as `RENAME`.
 //!
 //! The ranges may have different servers. The oldest such request then moves them all to one cell that holds them,
-//! by the same rules as any other change of server.
+//! by the same rules as any other change of server. One whose ranges have the same server waits for no other.
 
 use cellmesh_crdt::{Now, probe};
 
 use super::Failure;
-use super::route::{Own, Server};
+use super::route::{Own, Server, Wish};
 use super::router::{Request, Router};
 
 impl Router {
     pub(super) fn advance_spanning(&mut self, now: Now) {
-        while let Some(request) = self.spanning.pop_front() {
-            let indexes = self.routes_of(&request.job);
-            let goes_on = match self.gather_routes(&request, &indexes, now) {
-                Ok(None) => return self.spanning.push_front(request),
-                Ok(Some(server)) => self.dispatch(request, server, now),
-                Err(failure) => {
-                    self.fail(&request, failure);
-                    true
-                }
+        let mut is_oldest = true;
+        for request in std::mem::take(&mut self.spanning).into_values() {
+            let (indexes, order) = (self.routes_of(&request.job), request.order);
+            let verdict = match self.shared_server(&request, &indexes) {
+                _ if self.follows_spanning(&request) || self.follows_parked(&request, &indexes) => Ok(None),
+                None if is_oldest => self.gather_routes(&request, &indexes, now),
+                shared => Ok(shared),
             };
+            match verdict {
+                Ok(None) => {
+                    is_oldest = false;
+                    self.park(request);
+                    continue;
+                }
+                Ok(Some(server)) => _ = self.dispatch(request, server, now),
+                Err(failure) => self.fail(&request, failure),
+            }
             for index in indexes {
                 let route = &mut self.routes[index];
-                route.wish = None;
-                if route.own == Own::Serves && route.server() != Some(Server::Here) {
+                let was_wished = route.wish.take_if(|wish| wish.order == order).is_some();
+                if was_wished && route.own == Own::Serves && route.server() != Some(Server::Here) {
                     self.leave(index);
                     self.unsettled.insert(index);
                 }
             }
-            if !goes_on {
-                return;
-            }
         }
     }
 
-    /// The server that all these routes are open on, once there is one.
+    /// Whether an earlier request of its session has keys in several ranges, and has not ended.
+    pub(super) fn follows_spanning(&self, request: &Request) -> bool {
+        let first = self.sessions.get(&request.session).and_then(|session| session.spanning.first());
+        first.is_some_and(|first| *first < request.order)
+    }
+
+    /// Whether an earlier request of its session waits on one of these routes.
+    fn follows_parked(&self, request: &Request, indexes: &[usize]) -> bool {
+        let mut earlier = indexes.iter().flat_map(|index| self.routes[*index].parked.range(..request.order));
+        earlier.any(|(_, other)| other.session == request.session)
+    }
+
+    /// The server that all these routes are open on, if it is current for the request.
+    fn shared_server(&self, request: &Request, indexes: &[usize]) -> Option<Server> {
+        let server = self.routes[indexes[0]].server();
+        let is_ready = |index: &usize| self.routes[*index].server() == server && self.is_current_for(request, *index);
+        server.filter(|_| indexes.iter().all(is_ready))
+    }
+
+    /// Moves the routes to one server, and returns it once they are all open on it.
     fn gather_routes(&mut self, request: &Request, indexes: &[usize], now: Now) -> Result<Option<Server>, Failure> {
         let patience = indexes.iter().map(|index| self.patience(*index, now).0).max().unwrap_or_default();
         let has_waited = now.uptime >= request.since + patience.max(self.config.route_wait);
@@ -44,21 +67,19 @@ impl Router {
             return Ok(None);
         }
         let Some(server) = self.common_server(indexes, now)? else { return Ok(None) };
-        if has_waited {
-            return Err(Failure::Behind);
-        }
         for &index in indexes {
             let route = &mut self.routes[index];
-            route.wish = Some(server);
-            if route.server().is_some_and(|present| present != server) {
+            route.wish = Some(Wish { server, order: request.order });
+            if !has_waited && route.server().is_some_and(|present| present != server) {
                 probe!("session: a transaction moves a route");
                 self.leave(index);
             }
             self.advance(index, now);
         }
-        let is_ready =
-            |index: &usize| self.routes[*index].server() == Some(server) && self.is_current_for(request, *index);
-        Ok(indexes.iter().all(is_ready).then_some(server))
+        match self.shared_server(request, indexes) {
+            None if has_waited => Err(Failure::Behind),
+            shared => Ok(shared),
+        }
     }
 
     /// The best cell in reach that holds all the ranges, or none while links are being dialed.
@@ -84,7 +105,7 @@ impl Router {
         common.sort_by_cached_key(|peer| {
             let server = Some(Server::Peer(*peer));
             let has_refused = routes().any(|route| route.survey.sights.get(peer).is_some_and(|sight| !sight.serves));
-            (has_refused, routes().filter(|route| route.wish.or(route.server()) != server).count())
+            (has_refused, routes().filter(|route| route.wished().or(route.server()) != server).count())
         });
         if let Some(peer) = common.iter().find(|peer| self.peers[**peer].link.is_some()) {
             return Ok(Some(Server::Peer(*peer)));

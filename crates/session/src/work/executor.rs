@@ -184,6 +184,8 @@ impl Executor {
             }
             Work::Script(script) => self.run_script(script, caller, protocol, now),
             Work::Recall { token, positions } => {
+                // A field cell that holds the keys by now waits for the write.
+                self.host.hurry();
                 let (recalled, lsn) = self.tokens.recall(caller.cell, token, protocol, &self.view.load())?;
                 Ok(Ran::value(&recalled, lsn, positions))
             }

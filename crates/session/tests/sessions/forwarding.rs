@@ -330,6 +330,18 @@ fn a_pipeline_keeps_its_order_when_its_home_hears_of_a_move_first() {
 }
 
 #[test]
+fn a_command_that_a_split_cuts_in_two_keeps_its_place() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "GET {far}j"), "nil");
+    world.send(client, "SET {far}j 1; MSET {far}j 2 {far}k 2; GET {far}j; GET {far}k");
+    let at = Position::of(b"{far}j").max(Position::of(b"{far}k"));
+    world.map.apply(&Change::Split { slot: world.slot_of("{far}j"), at }).unwrap();
+    world.tell_map(FIELD);
+    assert_eq!(world.receive(client, 4), "OK; OK; 2; 2");
+}
+
+#[test]
 fn a_field_cell_answers_for_the_core_only_while_no_home_can() {
     let mut world = World::new();
     let homes = world.homes("{own}k");

@@ -8,6 +8,7 @@ mod cold;
 mod commands;
 mod forwarding;
 mod fuzz;
+mod held;
 mod limits;
 mod notifications;
 mod once;

@@ -1,0 +1,99 @@
+//! Once a field cell serves a range, only a session's own past can hold up a request for it.
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Change;
+
+use crate::world::{Client, FIELD, STEP, World};
+
+fn hold(world: &mut World, what: &str) {
+    world.map.apply(&Change::Hold(FIELD.into(), what.parse().unwrap())).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+}
+
+/// Puts two keys of one slot in different ranges.
+fn split_between(world: &mut World, keys: [&str; 2]) {
+    let at = keys.map(|key| Position::of(key.as_bytes())).into_iter().max().unwrap();
+    world.map.apply(&Change::Split { slot: world.slot_of(keys[0]), at }).unwrap();
+    world.tell_map(FIELD);
+}
+
+/// The replies that come without a wait.
+fn run_at_once(world: &mut World, client: Client, commands: &str) -> String {
+    world.send(client, commands);
+    world.pass(STEP * 4);
+    world.take(client)
+}
+
+#[test]
+fn a_recalled_token_holds_up_only_its_own_reply() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
+    world.restart(FIELD);
+    hold(&mut world, "{new}");
+    let (repeater, other) = (world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(repeater, "MESH ONCE t INCR {new}k"), "-UNCERTAIN", "the cell lacks the write");
+    world.send(repeater, "MESH ONCE t INCR {new}k; GET {new}k");
+    world.pass(STEP * 20);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j; INCRBY {new}k 10"), "1; 10");
+    split_between(&mut world, ["{new}j", "{new}k"]);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
+
+    assert_eq!(world.take(repeater), "");
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(repeater, 2), "1; 11");
+}
+
+#[test]
+fn a_home_that_returns_with_a_sessions_write_holds_up_only_that_session() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    let (writer, other) = (world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(writer, "INCR {new}k"), "1");
+    world.isolate(home);
+    hold(&mut world, "{new}");
+    assert_eq!(world.run(other, "INCR {new}j"), "1");
+
+    world.rejoin(home);
+    world.send(writer, "INCR {new}k");
+    world.pass(world.config.route_wait / 2);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
+    split_between(&mut world, ["{new}j", "{new}k"]);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "3");
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(writer, 1), "2");
+}
+
+#[test]
+fn a_transaction_on_held_keys_passes_one_that_waits_for_other_cells() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    let apart = world.key_where(|key| world.homes(key).contains(&second) && !world.homes(key).contains(&first));
+    let (far, near) = (world.connect(FIELD), world.connect(FIELD));
+    assert_eq!(world.run(far, "INCR k"), "1");
+    world.send(far, &format!("MULTI; INCR k; INCR {apart}; EXEC"));
+    world.step();
+    // It is with the router when its ranges become local.
+    world.send(near, "MULTI; INCR {new}j; INCR {own}j; EXEC");
+    hold(&mut world, "{new}");
+    world.pass(STEP * 4);
+    assert_eq!([world.take(near), world.take(far)], ["OK; QUEUED; QUEUED; [1 1]", "OK; QUEUED; QUEUED"]);
+}
+
+#[test]
+fn a_held_range_stays_open_when_the_map_forgets_a_border() {
+    let mut world = World::new();
+    let [home, _] = world.homes("{new}k");
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
+    world.restart(FIELD);
+    hold(&mut world, "{new}");
+    let whole = world.map.clone();
+    split_between(&mut world, ["{new}j", "{new}k"]);
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "-UNCERTAIN");
+    world.map = whole;
+    world.tell_map(FIELD);
+    let client = world.connect(FIELD);
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
+    assert_eq!(world.run_at(home, "GET {new}j"), "nil");
+}
