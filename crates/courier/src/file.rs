@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
-pub(crate) const VERSION: u8 = 1;
+/// Format 1 had no receipts.
+pub(crate) const VERSION: u8 = 2;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
 const RECORD_BYTES_MAX: u32 = 1 << 30;
@@ -28,18 +29,28 @@ pub struct Label {
     pub field_cell: CellId,
     /// The cell that wrote it.
     pub writer: CellId,
-    /// Must be random, and never used for another file.
-    pub salt: [u8; 32],
+    salt: [u8; 32],
+    /// It stands before the label, and the file's key depends on it too.
+    #[serde(skip)]
+    version: u8,
 }
 
 impl Label {
+    /// For a new file. The salt must be random, and never used for another file.
+    pub fn new(field_cell: CellId, writer: CellId, salt: [u8; 32]) -> Self {
+        Self { field_cell, writer, salt, version: VERSION }
+    }
+
     /// Reads the start of a file. Nothing vouches for the label until a [`Reader`] has opened a record.
     pub fn read(input: &mut impl Read) -> Result<Self, Error> {
         let mut start = [0; MAGIC.len() + 1];
         input.read_exact(&mut start)?;
         match start {
             [magic @ .., _] if magic != *MAGIC => Err(Error::Foreign),
-            [.., VERSION] => postcard::from_bytes(&read_record(input, LABEL_BYTES_MAX)?).map_err(|_| Error::Damaged),
+            [.., version @ 1..=VERSION] => {
+                let label = postcard::from_bytes(&read_record(input, LABEL_BYTES_MAX)?).map_err(|_| Error::Damaged)?;
+                Ok(Self { version, ..label })
+            }
             [.., version] => Err(Error::Version(version)),
         }
     }
@@ -68,7 +79,8 @@ struct Seal {
 impl Seal {
     fn new(courier_key: &[u8], label: &Label) -> Self {
         let secret = Salt::new(HKDF_SHA256, &label.to_bytes()).extract(courier_key);
-        let key = secret.expand(&[MAGIC, &[VERSION]], &AES_256_GCM).expect("one key is not too long for HKDF").into();
+        let key =
+            secret.expand(&[MAGIC, &[label.version]], &AES_256_GCM).expect("one key is not too long for HKDF").into();
         Self { key: LessSafeKey::new(key), records: 0 }
     }
 
@@ -90,7 +102,7 @@ impl<W: Write> Writer<W> {
     /// Writes the label.
     pub fn new(mut output: W, courier_key: &[u8], label: &Label) -> Result<Self, Error> {
         output.write_all(MAGIC)?;
-        output.write_all(&[VERSION])?;
+        output.write_all(&[label.version])?;
         write_record(&mut output, &label.to_bytes())?;
         Ok(Self { output, seal: Seal::new(courier_key, label) })
     }

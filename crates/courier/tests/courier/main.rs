@@ -39,7 +39,7 @@ impl Cell {
 
     fn pack(&self) -> Vec<u8> {
         self.0.settle().unwrap();
-        let label = Label { field_cell: "ship".into(), writer: "ship".into(), salt: [7; 32] };
+        let label = Label::new("ship".into(), "ship".into(), [7; 32]);
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
         let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
         chunks(&self.0, &snapshot, &spans, SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
@@ -159,4 +159,22 @@ fn a_file_hides_its_data_and_any_changed_byte_is_noticed() {
     let mut input = &file[..];
     let label = Label::read(&mut input).unwrap();
     assert!(matches!(Reader::new(input, b"another ship's key", &label).read(), Err(Error::Damaged)));
+}
+
+/// The file was written by 0.1.0, and is never made again.
+#[test]
+fn a_file_of_the_first_release_is_read_and_new_files_have_a_later_format() {
+    const VERSION_AT: usize = 16;
+    let (old, depot) = (include_bytes!("release-0.1.0.courier"), Cell::new(2));
+    depot.unpack(old).unwrap();
+    let replies = ["GET stock", "SCARD crew", "HGET depot city"].map(|line| depot.run(line));
+    assert_eq!(replies, [Reply::bulk("7"), Reply::Integer(2), Reply::bulk("Mombasa")]);
+    assert_eq!(depot.0.closings_of(Position::of(b"stock"), b"stock").len(), 1);
+
+    let mut new = depot.pack();
+    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 2));
+    new[VERSION_AT] = 1;
+    assert!(matches!(depot.unpack(&new), Err(Error::Damaged)));
+    new[VERSION_AT] = 3;
+    assert!(matches!(depot.unpack(&new), Err(Error::Version(3))));
 }

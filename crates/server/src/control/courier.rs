@@ -68,7 +68,7 @@ impl Control {
         let me = self.folder.settings()?.cell().clone();
         let field_cell = field_cell.or_else(|| (me.tier == Tier::Field).then(|| me.name.clone()));
         let field_cell = field_cell.context("a core cell must be told which field cell the file is for, with --for")?;
-        let mut errand = self.errand(Label { field_cell, writer: me.name, salt: rand::random() })?;
+        let mut errand = self.errand(Label::new(field_cell, me.name, rand::random()))?;
         // A field cell also hands over what it is leaving.
         let spans = match me.tier {
             Tier::Field => [RING.clone()].into_iter().collect(),
