@@ -68,6 +68,8 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
+    // As with a single read, a token does nothing here.
+    let token = token.filter(|_| transaction.reads.is_beside_write);
     let has_room = session.is_local(&transaction.positions) || session.replies.has_room_for_read();
     if !has_room || !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
         session.transaction = Some(transaction);
@@ -79,7 +81,7 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
         return Ok(next);
     }
     let job = transaction.into_job(true, token.clone());
-    Ok(match token.filter(|_| job.is_write) {
+    Ok(match token {
         Some(token) => once::start(session, token, job, now),
         None => session.run_job(job, now),
     })

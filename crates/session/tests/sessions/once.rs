@@ -36,6 +36,17 @@ fn a_repeat_returns_the_first_reply_here_and_forwarded() {
 }
 
 #[test]
+fn a_transaction_that_only_reads_keeps_its_place_whatever_its_token() {
+    let mut world = World::new();
+    assert_eq!(world.run_at(FIELD, "INCR k"), "1");
+    // It takes this many for sessions to reach the other streams.
+    for value in 1..300 {
+        let replies = world.run_at(FIELD, "MULTI; GET k; MESH ONCE t EXEC; INCR k");
+        assert_eq!(replies, format!("OK; QUEUED; [{value}]; {}", value + 1));
+    }
+}
+
+#[test]
 fn a_repeat_speaks_its_own_connections_protocol() {
     let mut world = World::new();
     assert_eq!(world.run_at(FIELD, "MESH ONCE t ZINCRBY k 2 m"), "2");

@@ -228,6 +228,8 @@ impl World {
             }
         }
         self.message_count += messages.len();
+        // Streams keep no order between them.
+        messages.sort_by_key(|(.., message)| Direction::of(message) == Ok(Direction::Asks(0)));
         for (from, to, message) in messages.into_iter().filter(|(from, ..)| !self.muted.contains(from)) {
             let cell = self.cells.get_mut(to).unwrap();
             match Direction::of(&message).unwrap() {
