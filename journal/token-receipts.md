@@ -34,8 +34,16 @@ refills lost homes, and the home that gets a write that way is never sent its re
 | --- | --- |
 | only its own | doubles a retry after one cut and one wipe |
 | all | exact, but 20,000 tokens a second on a shared key are 5 Mbit/s on every ship's link, ahead of its data |
-| those that some home has not confirmed | exact and cheap, but a home hears confirmations only from its neighbours in the tree |
-| all, up to a twentieth of the link, and then only its own (chosen) | exact until tokens outrun the link |
+| all, up to a twentieth of the link, and then only its own | The first choice. Once tokens outrun the link, one cut and one wipe double a retry again. |
+| beyond that share, those that any home lacks | Outlives any loss short of all homes. But a home hears only its neighbours in the tree, and one home that is down floods every ship. |
+| beyond that share, a mark that says "receipts up to these dots are missing" | Outlives any loss. But a cell that cannot fill a mark must refuse every new token on that range for 7 days, and marks must be stored, relayed and expired. A mark that arrives after the cell has asked protects nothing, where a receipt does. |
+| beyond that share, a mark for each key and taker | Narrower, but making it means reading every receipt for every holder: 1.6 million rows a second for 20,000 tokens and 80 holders. |
+| beyond that share, those that no second home has confirmed (chosen) | A spared receipt has been on two core disks. It replaced a special case for a range with one home. |
+
+The three in the middle were judged on paper. Under steady load the newest receipts are always unconfirmed, so a batch waits
+for the second home, which takes one round trip in the core. After one wait of a second it stops waiting until that home
+has caught up, or a home that is cut off would send one batch a second. The simulator's case for this doubles a retry when
+the wait and the extra receipts are taken out.
 
 A receipt has no reply, so the retry gets `UNCERTAIN` and not the first answer. Replies can be megabytes.
 
@@ -70,14 +78,37 @@ only widens the gap: it holds receipts up while fetches go on. A slow link does 
 
 Only the last was built, and what the row costs was not timed. The asker logs the receipts before it keeps the key, so a cell
 that passes the fetch on has them too. A key with more receipts than the link carries in 8 s is refused, and the read
-counts as stale. A holder gets 256 at most, for the reason above.
+counts as stale. Beyond 256, a holder is spared by the rule above.
 
 Two failing seeds were shrunk and run with 100 timings each: 24 and 87 doubled before, and none after. A seed that passes
 after a change shows little by itself, since any change shifts its timing.
 
-A transaction has one receipt, at the first key that it changed, so its other keys can still travel without it. That is from
-reading the code: the simulator's tokens have one key. Closing it needs a receipt with several positions, of which each link
-may speak only for some.
+## A write with several keys
+
+It had one receipt, at the first key that it changed. But its keys travel apart: a holder may hold only the second. Once the
+simulator gave tokens to transactions, 17 of 3,000 seeds doubled a retry.
+
+| option | verdict |
+| --- | --- |
+| One receipt with all the positions | Smaller, but each link may speak only for some, so it must be cut and joined again. |
+| One receipt for the span from the first key to the last | A fetch could not find it by position. |
+| A receipt at each changed key (chosen) | The rules stay as they are. One dot can now fill many pages, so readers resume from a dot and a position. |
+
+## What stays open: a write on a disk that nobody can ask
+
+A cell loses its disk, and its write lives only on a dark ship or on that disk. The retry meets two worlds that look the same
+from every cell in reach: in one the write is gone, and in the other it comes back next week. Applying it is wrong in the second,
+and refusing it means refusing every new token too, since those look the same again.
+
+| option | verdict |
+| --- | --- |
+| Wait for every holder | One of 240 ships is always dark, so the cell takes no token for days. It does nothing for a disk that turns up. |
+| Wait for the holders that were attached to the lost disk | Only that disk knew them, and a third of the ships are likely among them. |
+| Give no holder a write until a second home has it | Closes the ship's half. But a depot that is cut off from the core could not serve its ships, and knowledge has no holes, so writes with no token would wait too. |
+| Cancel one write when two receipts of one token meet | A counter keeps a sum for each writer, so every receipt would have to carry its amounts. Each replica that saw both would cancel, so the cancelling needs a dot of its own that all agree on. It would be wrong after a `SET` that had seen one of the two, and a `ZPOPMIN` or a transaction has no inverse. Clients would also have read the double meanwhile. |
+| Drop the late write | It was saved, and later writes of the same actor may rest on it. |
+
+None was built. It takes the loss of a disk that no other core cell or neighbour had caught up with.
 
 ## Order
 

@@ -58,7 +58,6 @@ impl Mesh {
         let name = self.name().clone();
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
-        self.replica.set_only_home(map.ranges_of(&name).any(|(range, _)| range.active_homes().eq([&name])));
         let has_disk = self.own_map().is_some();
         if !has_disk && map.cell(&name).is_some_and(|cell| cell.announced > 0) {
             self.doubt_tokens();

@@ -3,9 +3,9 @@
 use std::io::Read;
 use std::time::Duration;
 
-use cellmesh_crdt::{Dot, Knowledge, Spans};
+use cellmesh_crdt::{Knowledge, Spans};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
-use cellmesh_replica::Receipt;
+use cellmesh_replica::{Receipt, ReceiptCursor};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
@@ -73,10 +73,10 @@ pub(crate) enum Message {
     Outcome(u64, Result<Version, ProposalError>),
     /// Answers to roll calls, on their way to the keepers.
     Reports(Vec<rounds::Report>),
-    /// Send me the receipts of my own clients' writes, from this dot on.
-    Recall(Dot),
+    /// Send me the receipts of my own clients' writes, from this place on.
+    Recall(ReceiptCursor),
     /// Some of those, and where to go on if there may be more.
-    Receipts(Vec<Receipt>, Option<Dot>),
+    Receipts(Vec<Receipt>, Option<ReceiptCursor>),
 }
 
 /// A request for a replica's knowledge of one map range.

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Actor, CellId, Dot, Spans, Tier};
+use cellmesh_crdt::{CellId, Spans, Tier};
 use cellmesh_map::{Cell, Map, Range};
-use cellmesh_replica::{Receipt, Taker};
+use cellmesh_replica::{Receipt, ReceiptCursor, Taker};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,6 @@ use crate::message::Message;
 
 /// The receipts that one poll reads for a peer, and about the most in one answer.
 const PAGE_RECEIPTS: usize = 4096;
-const FIRST_DOT: Dot = Dot { actor: Actor(0), sequence: 0 };
 
 /// What a cell notes while it may have forgotten tokens.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +32,7 @@ impl Doubt {
 }
 
 /// A search for a peer's receipts: where it goes on, and what it has found.
-pub(crate) struct Search(Dot, Vec<Receipt>);
+pub(crate) struct Search(ReceiptCursor, Vec<Receipt>);
 
 impl Mesh {
     /// The cells that this one's lost writes can have gone to, and that have not answered yet.
@@ -84,13 +83,13 @@ impl Mesh {
                 unasked.push(cell.clone());
             }
         }
-        unasked.iter().for_each(|cell| self.send(cell, &Message::Recall(FIRST_DOT)));
+        unasked.iter().for_each(|cell| self.send(cell, &Message::Recall(ReceiptCursor::default())));
         if self.unheard_witnesses(&map).is_empty() && self.peers.values().all(|peer| !peer.is_asked_for_receipts) {
             self.notebook.state.doubt = None;
         }
     }
 
-    pub(crate) fn on_recall(&mut self, from: &CellId, start: Dot) {
+    pub(crate) fn on_recall(&mut self, from: &CellId, start: ReceiptCursor) {
         self.peer_mut(from).search = Some(Search(start, Vec::new()));
     }
 
@@ -101,7 +100,7 @@ impl Mesh {
             Ok(page) => page,
             Err(refusal) => return self.close(cell, refusal.to_string()),
         };
-        let next = page.get(PAGE_RECEIPTS - 1).map(|last| Dot { sequence: last.dot.sequence + 1, ..last.dot });
+        let next = page.get(PAGE_RECEIPTS - 1).map(ReceiptCursor::after);
         found.extend(page.into_iter().filter(|receipt| receipt.taker() == Taker::of(cell)));
         match next.filter(|_| found.len() < PAGE_RECEIPTS) {
             Some(next) => {
@@ -112,7 +111,7 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn on_receipts(&mut self, from: &CellId, mut receipts: Vec<Receipt>, next: Option<Dot>) {
+    pub(crate) fn on_receipts(&mut self, from: &CellId, mut receipts: Vec<Receipt>, next: Option<ReceiptCursor>) {
         let Some(map) = self.map().filter(|_| self.peers[from].is_asked_for_receipts) else { return };
         // A field cell may speak only for its own keys.
         if self.peers[from].tier == Tier::Field {

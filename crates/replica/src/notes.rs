@@ -6,6 +6,7 @@ use std::mem::take;
 use std::ops::{Bound, ControlFlow};
 
 use cellmesh_crdt::{Blob, Position};
+use itertools::{EitherOrBoth, Itertools};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -51,6 +52,23 @@ impl UnstoredNotes {
     pub fn record(&mut self, notes: Vec<Note>, lsn: Lsn) {
         self.changed.extend(notes.into_iter().map(|note| (note.name, note.value)));
         self.lsn = lsn;
+    }
+
+    /// The changes between two names, as far as it takes to find so many that are not deletions.
+    fn first(&self, from: &[u8], until: &[u8], count_max: usize) -> Values {
+        let bounds = (Bound::Included(from), Bound::Excluded(until));
+        let [newer, older] = [&self.changed, &self.cut].map(|values| values.range::<[u8], _>(bounds));
+        let (mut first, mut count) = (Values::new(), 0);
+        for (name, value) in
+            newer.merge_join_by(older, |newer, older| newer.0.cmp(older.0)).map(EitherOrBoth::into_left)
+        {
+            if count == count_max {
+                break;
+            }
+            count += usize::from(value.is_some());
+            first.insert(name.clone(), value.clone());
+        }
+        first
     }
 
     pub fn cut(&mut self) {
@@ -121,23 +139,25 @@ impl Replica {
 
     /// The first notes, in order of name, that have this prefix and are not before `from`.
     pub fn notes(&self, prefix: &[u8], from: &[u8], count_max: usize) -> Result<Vec<(Blob, Blob)>, Refusal> {
-        let from = from.max(prefix);
-        let unstored = self.notes.lock();
-        let mut found: Values = [&unstored.cut, &unstored.changed]
-            .into_iter()
-            .flat_map(|values| {
-                let later = values.range::<[u8], _>((Bound::Included(from), Bound::Unbounded));
-                later
-                    .take_while(|(name, _)| name.starts_with(prefix))
-                    .map(|(name, value)| (name.clone(), value.clone()))
-            })
-            .collect();
-        drop(unstored);
-        let mut stored_count = 0;
-        let rows = &row_key(from)[..]..&[ROW_PREFIX + 1][..];
+        let end = prefix.iter().rposition(|byte| *byte < u8::MAX).expect("a prefix starts with text");
+        self.notes_between(from.max(prefix), &[&prefix[..end], &[prefix[end] + 1]].concat(), count_max)
+    }
+
+    /// The first notes, in order of name, from one name on and before another.
+    pub(crate) fn notes_between(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        count_max: usize,
+    ) -> Result<Vec<(Blob, Blob)>, Refusal> {
+        if from >= until {
+            return Ok(Vec::new());
+        }
+        let (mut found, mut stored_count) = (self.notes.lock().first(from, until, count_max), 0);
+        let rows = &row_key(from)[..]..&row_key(until)[..];
         let scanned = self.cache.backing.store.scan(Table::Meta, rows, &mut |row, value| {
             let name = &row[1..];
-            if stored_count == count_max || !name.starts_with(prefix) {
+            if stored_count == count_max {
                 return Ok(ControlFlow::Break(()));
             }
             stored_count += usize::from(found.entry(name.into()).or_insert_with(|| Some(value.into())).is_some());

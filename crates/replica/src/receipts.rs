@@ -1,28 +1,28 @@
 //! Receipts: which write a client's token stood for, so that a cell which has the write knows a repeat of it.
 //!
-//! A receipt is saved in its write's own record, and links send it ahead of the first frame that may carry the write.
-//! A key that is fetched comes with its receipts. So they need no sync of their own: a home whose knowledge covers a
-//! dot has that dot's receipt.
+//! A write has a receipt at each key that it changed, since its keys travel apart. They are saved in the write's own
+//! record, and links send them ahead of the first frame that may carry the write. A key that is fetched comes with its
+//! receipts. So they need no sync of their own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Frame, Knowledge, Position};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Position, RING, Span, Vector};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Note, Notes, Refusal, Replica, StorageError};
 
-/// Then the dot. The digit is the version of the format.
+/// Then the dot and the position. The digit is the version of the format.
 const BY_DOT: &[u8] = b"receipt1/dot/";
 /// Then the token's fingerprint and the position, so that a cell can speak only for its own keys.
 /// Only for writes that ran elsewhere: those that ran here have their replies.
 const BY_TOKEN: &[u8] = b"receipt1/token/";
 /// Then the position and the dot, so that a fetch finds the receipts of one key. The value is the token.
 const BY_POSITION: &[u8] = b"receipt1/position/";
-/// The name that a receipt has in its write's record, which is encoded before the write has its dot.
-const OF_THIS_WRITE: &[u8] = b"receipt1/this";
+/// Then the position. It is the name that a receipt has in its write's record, which is encoded before the write has its dot.
+const OF_THIS_WRITE: &[u8] = b"receipt1/this/";
 
 /// Stands for the cell that a client gave a token to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ impl Token {
     }
 
     fn note_name(self, position: Position) -> Blob {
-        [BY_TOKEN, &self.fingerprint.to_be_bytes(), &position.0.to_be_bytes()].concat().into()
+        name_under(BY_TOKEN, [self.fingerprint, position.0])
     }
 }
 
@@ -60,10 +60,43 @@ impl Token {
 pub struct Receipt {
     /// The write.
     pub dot: Dot,
-    /// Where its first key lies.
+    /// Where one of the keys that it changed lies.
     pub position: Position,
     /// Its token.
     pub token: Token,
+}
+
+/// A place in the order of all receipts, which is by dot and then by position. The default is the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptCursor([u64; 3]);
+
+const END: ReceiptCursor = ReceiptCursor([u64::MAX; 3]);
+
+impl ReceiptCursor {
+    fn at(dot: Dot, position: Position) -> Self {
+        Self([dot.actor.0, dot.sequence, position.0])
+    }
+
+    fn before(actor: Actor, sequence: u64) -> Self {
+        Self([actor.0, sequence, 0])
+    }
+
+    /// The place just after a receipt.
+    pub fn after(receipt: &Receipt) -> Self {
+        let (position, carry) = receipt.position.0.overflowing_add(1);
+        Self([receipt.dot.actor.0, receipt.dot.sequence.saturating_add(carry.into()), position])
+    }
+
+    fn note_name(self) -> Blob {
+        name_under(BY_DOT, self.0)
+    }
+}
+
+/// A stretch of one actor's receipts that is still to be read.
+#[derive(Clone, Copy, Debug)]
+pub struct UnreadReceipts {
+    from: ReceiptCursor,
+    until: ReceiptCursor,
 }
 
 /// The value of a note under [`BY_DOT`].
@@ -71,7 +104,6 @@ pub struct Receipt {
 struct Saved {
     /// The cell's running time.
     seconds: u64,
-    position: Position,
     token: Token,
 }
 
@@ -79,7 +111,8 @@ struct Saved {
 #[derive(Default)]
 pub(crate) struct ReceiptIndex {
     seconds: u64,
-    is_only_home: bool,
+    /// What some other core cell has been seen to have on its disk.
+    copied: Knowledge,
     actors: BTreeMap<Actor, Latest>,
 }
 
@@ -100,22 +133,13 @@ impl ReceiptIndex {
     }
 }
 
-fn name_of(dot: Dot) -> Blob {
-    [BY_DOT, &dot.actor.0.to_be_bytes(), &dot.sequence.to_be_bytes()].concat().into()
+fn name_under<const N: usize>(prefix: &[u8], words: [u64; N]) -> Blob {
+    [prefix, words.map(u64::to_be_bytes).as_flattened()].concat().into()
 }
 
-fn name_at(position: Position, dot: Dot) -> Blob {
-    [BY_POSITION, &position.0.to_be_bytes(), &name_of(dot)[BY_DOT.len()..]].concat().into()
-}
-
-/// The dot that a name ends with.
-fn dot_in(name: &[u8]) -> Dot {
-    let dot = name.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
-    Dot { actor: Actor((dot >> 64) as u64), sequence: dot as u64 }
-}
-
-fn as_receipts(page: Vec<(Dot, Saved)>) -> Vec<Receipt> {
-    page.into_iter().map(|(dot, Saved { position, token, .. })| Receipt { dot, position, token }).collect()
+/// The words that a name ends with.
+fn words_in<const N: usize>(name: &[u8]) -> [u64; N] {
+    name.as_rchunks().1.last_chunk().map_or([0; N], |words| words.map(u64::from_be_bytes))
 }
 
 fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
@@ -123,7 +147,7 @@ fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
 }
 
 impl Notes<'_> {
-    /// Gives the command's write a receipt, if it changes anything.
+    /// Gives the command's write a receipt at each key that it changes.
     pub fn put_receipt(&mut self, token: Token) {
         self.receipt = Some(token);
     }
@@ -135,30 +159,39 @@ impl Notes<'_> {
 }
 
 impl Replica {
-    /// The note for the record of a write.
+    /// The note for one key in the record of a write.
     pub(crate) fn receipt_note(&self, token: Token, position: Position) -> Note {
-        Note::encoding(OF_THIS_WRITE, &Saved { seconds: self.receipts.read().seconds, position, token })
+        Note::encoding(
+            &name_under(OF_THIS_WRITE, [position.0]),
+            &Saved { seconds: self.receipts.read().seconds, token },
+        )
     }
 
-    /// Files the receipt among a write's notes under the write's dot.
-    pub(crate) fn file_receipt(&self, notes: &mut Vec<Note>, dot: Dot) {
-        if let Some(note) = notes.last_mut().filter(|note| *note.name == *OF_THIS_WRITE)
-            && let Some(Ok(saved)) = note.value.as_deref().map(decode::<Saved>)
-        {
-            note.name = name_of(dot);
-            notes.push(Note::encoding(&name_at(saved.position, dot), &saved.token));
-            self.receipts.write().add(dot, saved.token.taker);
+    /// Files the receipts among a write's notes under the write's dot.
+    pub(crate) fn file_receipts(&self, notes: &mut Vec<Note>, dot: Dot) {
+        for index in 0..notes.len() {
+            let note = &mut notes[index];
+            if note.name.starts_with(OF_THIS_WRITE)
+                && let Some(Ok(Saved { token, .. })) = note.value.as_deref().map(decode)
+            {
+                let [by_dot, _, by_position] =
+                    Receipt { dot, position: Position(words_in::<1>(&note.name)[0]), token }.note_names();
+                note.name = by_dot;
+                notes.push(Note::encoding(&by_position, &token));
+                self.receipts.write().add(dot, token.taker);
+            }
         }
     }
 
     /// Saves receipts from another cell.
     pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
         let seconds = self.receipts.read().seconds;
-        let notes = receipts.iter().flat_map(|&Receipt { dot, position, token }| {
+        let notes = receipts.iter().flat_map(|receipt| {
+            let [by_dot, by_token, by_position] = receipt.note_names();
             [
-                Note::encoding(&name_of(dot), &Saved { seconds, position, token }),
-                Note::encoding(&token.note_name(position), &()),
-                Note::encoding(&name_at(position, dot), &token),
+                Note::encoding(&by_dot, &Saved { seconds, token: receipt.token }),
+                Note::encoding(&by_token, &()),
+                Note::encoding(&by_position, &receipt.token),
             ]
         });
         self.put_notes(notes.collect())?;
@@ -172,9 +205,9 @@ impl Replica {
         !self.receipts.read().actors.is_empty()
     }
 
-    /// The stretches of dots, each after its first and up to its last, that may have receipts which `upto` covers and
-    /// `base` does not. With a taker, only that one's receipts count.
-    pub fn receipt_stretches(&self, base: &Knowledge, upto: &Knowledge, taker: Option<Taker>) -> Vec<(Dot, u64)> {
+    /// The stretches that may have receipts which `upto` covers and `base` does not, in order. With a taker, only that
+    /// one's receipts count.
+    pub fn receipt_stretches(&self, base: &Knowledge, upto: &Knowledge, taker: Option<Taker>) -> Vec<UnreadReceipts> {
         let (index, mut stretches) = (self.receipts.read(), BTreeMap::new());
         for (span, known) in upto.iter() {
             for (_, before) in base.pieces(span) {
@@ -189,36 +222,54 @@ impl Replica {
                 }
             }
         }
-        stretches.into_iter().map(|(actor, (sequence, last))| (Dot { actor, sequence }, last)).collect()
+        let unread = |(actor, (first, last)): (Actor, (u64, u64))| UnreadReceipts {
+            from: ReceiptCursor::before(actor, first + 1),
+            until: ReceiptCursor::before(actor, last.saturating_add(1)),
+        };
+        stretches.into_iter().map(unread).collect()
     }
 
-    /// The first receipts of the dot's actor that come after it.
-    pub fn receipts_after(&self, dot: Dot, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
-        self.saved_receipts(Dot { sequence: dot.sequence + 1, ..dot }, true, count_max).map(as_receipts)
+    /// Takes up to so many receipts off the stretches. It gives fewer only if no stretch is left.
+    pub fn read_receipts(&self, unread: &mut Vec<UnreadReceipts>, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
+        let mut receipts = Vec::new();
+        while receipts.len() < count_max
+            && let Some(UnreadReceipts { from, until }) = unread.pop()
+        {
+            let page = self.saved_receipts(from, until, count_max - receipts.len())?;
+            receipts.extend(page.into_iter().map(|(receipt, _)| receipt));
+            let last = receipts.last().filter(|_| receipts.len() == count_max);
+            unread.extend(last.map(|last| UnreadReceipts { from: ReceiptCursor::after(last), until }));
+        }
+        Ok(receipts)
     }
 
-    /// The first receipts of any actor, in order, from this dot on.
-    pub fn receipts_from(&self, dot: Dot, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
-        self.saved_receipts(dot, false, count_max).map(as_receipts)
+    /// The first receipts of any actor, in order, from this place on.
+    pub fn receipts_from(&self, from: ReceiptCursor, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
+        self.read_receipts(&mut vec![UnreadReceipts { from, until: END }], count_max)
     }
 
-    /// Up to so many receipts of the writes to one position that a frame has beyond its base.
-    pub fn receipts_at(&self, position: Position, frame: &Frame, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
-        let [base, upto] = [&frame.base, &frame.upto].map(|known| vec![(frame.span.clone(), known.clone())].into());
-        let (mut receipts, mut next_actor) = (Vec::new(), Actor(0));
-        for (after, last) in self.receipt_stretches(&base, &upto, None) {
-            let from = name_at(position, Dot { sequence: after.sequence + 1, ..after });
-            let [of_position, of_actor] = [1, 2].map(|words| &from[..BY_POSITION.len() + words * size_of::<u64>()]);
+    /// Up to so many receipts of the writes to one position that `upto` covers and `base` does not.
+    pub fn receipts_at(
+        &self,
+        position: Position,
+        base: &Vector,
+        upto: &Vector,
+        count_max: usize,
+    ) -> Result<Vec<Receipt>, Refusal> {
+        let [base, upto] = [base, upto].map(|known| vec![(RING.clone(), known.clone())].into());
+        let name_at = |ReceiptCursor([actor, sequence, _])| name_under(BY_POSITION, [position.0, actor, sequence]);
+        let (mut receipts, mut next_actor) = (Vec::new(), 0);
+        for UnreadReceipts { from, until } in self.receipt_stretches(&base, &upto, None) {
+            let actor = from.0[0];
             // Few of the actors have written any one key, so one look skips most of them.
-            if next_actor <= after.actor {
-                let Some((name, _)) = self.notes(of_position, &from, 1)?.pop() else { break };
-                next_actor = dot_in(&name).actor;
+            if next_actor <= actor {
+                let Some((name, _)) = self.notes_between(&name_at(from), &name_at(END), 1)?.pop() else { break };
+                [next_actor, _] = words_in(&name);
             }
-            if next_actor == after.actor && receipts.len() < count_max {
-                let count = (count_max - receipts.len()).min((last - after.sequence) as usize);
-                for (name, token) in self.notes(of_actor, &from, count)? {
-                    let receipt = Receipt { dot: dot_in(&name), position, token: decode(&token)? };
-                    receipts.extend(Some(receipt).filter(|receipt| receipt.dot.sequence <= last));
+            if next_actor == actor {
+                for (name, token) in self.notes_between(&name_at(from), &name_at(until), count_max - receipts.len())? {
+                    let dot = Dot { actor: Actor(actor), sequence: words_in::<1>(&name)[0] };
+                    receipts.push(Receipt { dot, position, token: decode(&token)? });
                 }
             }
         }
@@ -236,47 +287,55 @@ impl Replica {
         const PAGE_RECEIPTS: usize = 16_384;
         let mut unread = self.receipt_stretches(&Knowledge::default(), known, None);
         std::iter::from_fn(move || {
-            let (after, last) = unread.pop()?;
-            Some(self.receipts_after(after, PAGE_RECEIPTS).map(|mut page| {
-                unread.extend(page.last().map(|receipt| (receipt.dot, last)).filter(|(dot, _)| dot.sequence < last));
-                page.retain(|receipt| receipt.is_in(known));
-                page
-            }))
+            let page = (!unread.is_empty()).then(|| self.read_receipts(&mut unread, PAGE_RECEIPTS))?;
+            Some(page.map(|page| page.into_iter().filter(|receipt| receipt.is_in(known)).collect()))
         })
     }
 
-    fn saved_receipts(&self, from: Dot, is_of_actor: bool, count_max: usize) -> Result<Vec<(Dot, Saved)>, Refusal> {
-        let from = name_of(from);
-        let prefix = &from[..BY_DOT.len() + if is_of_actor { size_of::<u64>() } else { 0 }];
-        let read = |(name, value): (Blob, Blob)| Ok((dot_in(&name), decode(&value)?));
-        self.notes(prefix, &from, count_max)?.into_iter().map(read).collect()
+    /// Each with the running time at which it was saved.
+    fn saved_receipts(
+        &self,
+        from: ReceiptCursor,
+        until: ReceiptCursor,
+        count_max: usize,
+    ) -> Result<Vec<(Receipt, u64)>, Refusal> {
+        let read = |(name, value): (Blob, Blob)| {
+            let ([actor, sequence, position], Saved { seconds, token }) = (words_in(&name), decode(&value)?);
+            Ok((Receipt { dot: Dot { actor: Actor(actor), sequence }, position: Position(position), token }, seconds))
+        };
+        self.notes_between(&from.note_name(), &until.note_name(), count_max)?.into_iter().map(read).collect()
+    }
+
+    /// The first receipts of an actor, from a sequence number on.
+    fn receipts_of(&self, actor: Actor, sequence: u64, count_max: usize) -> Result<Vec<(Receipt, u64)>, Refusal> {
+        self.saved_receipts(ReceiptCursor::before(actor, sequence), ReceiptCursor::before(actor, u64::MAX), count_max)
     }
 
     /// Finds each actor's last receipt by halving, since the store is read only forwards.
     pub(crate) fn load_receipts(&self) -> Result<(), Refusal> {
         const SEQUENCE_BITS: u32 = 48;
-        let mut from = Dot { actor: Actor(0), sequence: 0 };
-        while let Some((mut last, _)) = self.saved_receipts(from, false, 1)?.pop() {
+        let mut from = ReceiptCursor::default();
+        while let Some(Receipt { dot: Dot { actor, sequence: mut last }, .. }) = self.receipts_from(from, 1)?.pop() {
             for bit in (0..SEQUENCE_BITS).rev() {
-                let further = Dot { sequence: last.sequence.saturating_add(1 << bit), ..last };
-                last = self.saved_receipts(further, true, 1)?.pop().map_or(last, |(dot, _)| dot);
+                let further = self.receipts_of(actor, last.saturating_add(1 << bit), 1)?.pop();
+                last = further.map_or(last, |(receipt, _)| receipt.dot.sequence);
             }
-            let latest = Latest { of_all: last.sequence, at_start: last.sequence, since_start: BTreeMap::new() };
-            self.receipts.write().actors.insert(last.actor, latest);
-            let Some(next) = last.actor.0.checked_add(1) else { break };
-            from.actor = Actor(next);
+            let latest = Latest { of_all: last, at_start: last, since_start: BTreeMap::new() };
+            self.receipts.write().actors.insert(actor, latest);
+            let Some(next) = actor.0.checked_add(1) else { break };
+            from = ReceiptCursor::before(Actor(next), 0);
         }
         Ok(())
     }
 
-    /// Says whether some range has no other home, so that its holders are all that could give its receipts back.
-    pub fn set_only_home(&self, is_only_home: bool) {
-        self.receipts.write().is_only_home = is_only_home;
+    /// Notes what another core cell has on its disk.
+    pub fn note_copied(&self, known: &Knowledge) {
+        self.receipts.write().copied.join(known);
     }
 
-    /// What [`Self::set_only_home`] last said.
-    pub fn is_only_home(&self) -> bool {
-        self.receipts.read().is_only_home
+    /// The writes whose receipts do not depend on this disk alone. It starts empty in each run.
+    pub fn copied(&self, span: &Span) -> Knowledge {
+        self.receipts.read().copied.within(span)
     }
 
     /// Says how long the cell has run over all its starts, which new receipts are marked with.
@@ -287,14 +346,11 @@ impl Replica {
     /// Deletes up to so many receipts that were saved before this running time.
     pub fn expire_receipts(&self, cutoff: Duration, count_max: usize) -> Result<(), Refusal> {
         let (actors, mut deletions) = (Vec::from_iter(self.receipts.read().actors.keys().copied()), Vec::new());
-        let is_old = |(_, saved): &(Dot, Saved)| saved.seconds < cutoff.as_secs();
+        let is_old = |(_, seconds): &(Receipt, u64)| *seconds < cutoff.as_secs();
         for actor in actors {
-            let first = Dot { actor, sequence: 0 };
-            if self.saved_receipts(first, true, 1)?.first().is_some_and(is_old) {
-                let page = self.saved_receipts(first, true, count_max - deletions.len() / 3)?;
-                let names = page.into_iter().take_while(is_old).flat_map(|(dot, Saved { position, token, .. })| {
-                    [name_of(dot), token.note_name(position), name_at(position, dot)]
-                });
+            if self.receipts_of(actor, 0, 1)?.first().is_some_and(is_old) {
+                let page = self.receipts_of(actor, 0, count_max - deletions.len() / 3)?;
+                let names = page.into_iter().take_while(is_old).flat_map(|(receipt, _)| receipt.note_names());
                 deletions.extend(names.map(|name| Note { name, value: None }));
             }
         }
@@ -303,6 +359,13 @@ impl Replica {
 }
 
 impl Receipt {
+    /// Those under [`BY_DOT`], [`BY_TOKEN`] and [`BY_POSITION`].
+    fn note_names(&self) -> [Blob; 3] {
+        let Self { dot, position, token } = *self;
+        let by_position = name_under(BY_POSITION, [position.0, dot.actor.0, dot.sequence]);
+        [ReceiptCursor::at(dot, position).note_name(), token.note_name(position), by_position]
+    }
+
     /// Whether the knowledge covers its write.
     pub fn is_in(&self, knowledge: &Knowledge) -> bool {
         knowledge.at(&Border::before(self.position)).has(self.dot)

@@ -148,7 +148,7 @@ impl Replay<'_> {
                 keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((None, delta))))?;
                 self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
-                    replica.file_receipt(&mut notes, Dot { actor, sequence: entry.sequence });
+                    replica.file_receipts(&mut notes, Dot { actor, sequence: entry.sequence });
                     replica.notes.lock().record(notes, self.lsn);
                 }
             }

@@ -21,7 +21,7 @@ const SESSIONS_PER_CELL: usize = 2;
 /// A set of one counter's increments, which is also their sum.
 type Increments = u64;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Request {
     counter: usize,
     /// It is 0 for a read.
@@ -31,11 +31,22 @@ pub struct Request {
     is_repeat: bool,
     /// What the cell had answered any of its clients when this was sent.
     answered_before: Increments,
+    /// In a transaction, the second counter and its increment.
+    second: Option<(usize, Increments)>,
+}
+
+impl Request {
+    /// One for each counter.
+    fn parts(self) -> impl Iterator<Item = Self> {
+        let second = self.second.map(|(counter, increment)| Self { counter, increment, answered_before: 0, ..self });
+        [self].into_iter().chain(second)
+    }
 }
 
 pub struct Session {
     connection: Connection,
-    waiting: VecDeque<Request>,
+    /// None for the commands that lead up to an `EXEC`.
+    waiting: VecDeque<Option<Request>>,
     seen: [Increments; COUNTERS],
 }
 
@@ -46,6 +57,15 @@ struct Counter {
     possible: Increments,
     saved: Increments,
     shown: Increments,
+}
+
+impl Counter {
+    fn next_increment(&mut self) -> Increments {
+        let increment = 1 << (2 * self.sent);
+        self.sent += 1;
+        self.possible |= increment;
+        increment
+    }
 }
 
 #[derive(Default)]
@@ -71,16 +91,26 @@ impl Session {
 impl Clients {
     /// The client of a broken connection knows no more than one that is told `UNCERTAIN`.
     pub fn hang_up(&mut self, cell: usize, session: Session) {
-        self.unsure.entry(cell).or_default().extend(session.waiting.into_iter().filter(|request| request.is_once));
+        self.unsure
+            .entry(cell)
+            .or_default()
+            .extend(session.waiting.into_iter().flatten().filter(|request| request.is_once));
     }
 
-    fn check(&mut self, cell: usize, seen: &mut Increments, request: Request, reply: &Reply) {
+    fn check(&mut self, cell: usize, seen: &mut [Increments], request: Request, reply: &Reply) {
+        if request.is_once && reply.is_error() && is_unknown(request, reply) {
+            self.unsure.entry(cell).or_default().push(request);
+        }
+        for (index, part) in request.parts().enumerate() {
+            let reply = if let Reply::Array(replies) = reply { &replies[index] } else { reply };
+            self.check_part(cell, &mut seen[part.counter], part, reply);
+        }
+    }
+
+    fn check_part(&mut self, cell: usize, seen: &mut Increments, request: Request, reply: &Reply) {
         let (counter, text) = (&mut self.counters[request.counter], show(reply));
         if reply.is_error() {
-            let is_unknown = text.starts_with("UNCERTAIN") || request.is_repeat;
-            if request.is_once && is_unknown {
-                self.unsure.entry(cell).or_default().push(request);
-            } else if !is_unknown {
+            if !is_unknown(request, reply) {
                 assert_eq!(counter.shown & request.increment, 0, "{request:?} was applied, and refused with {text}");
                 counter.possible &= !request.increment;
             }
@@ -105,6 +135,11 @@ impl Clients {
     }
 }
 
+/// Whether an error leaves open that the write was applied.
+fn is_unknown(request: Request, error: &Reply) -> bool {
+    show(error).starts_with("UNCERTAIN") || request.is_repeat
+}
+
 impl World {
     fn counter_name(&self, counter: usize) -> String {
         // Beside the run's first keys, so that their moves and holds take these along.
@@ -119,19 +154,30 @@ impl World {
         }
         let clients = &mut self.clients;
         let answered_before = clients.answered.get(&(cell, counter)).copied().unwrap_or(0);
-        let mut request = Request { counter, increment: 0, is_once: false, is_repeat: false, answered_before };
+        let mut request = Request { counter, answered_before, ..Request::default() };
         let state = &mut clients.counters[counter];
         // After a disk is lost, a repeat is known only by the cells that its first write has reached.
         let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3 && !clients.had_disk_loss);
         if let Some(earlier) = unsure.and_then(Vec::pop) {
             request = Request { is_repeat: true, ..earlier };
         } else if matches!(kind, 1..=3) && state.sent < INCREMENTS_MAX {
-            request = Request { increment: 1 << (2 * state.sent), is_once: kind > 1, ..request };
-            state.sent += 1;
-            state.possible |= request.increment;
+            request = Request { increment: state.next_increment(), is_once: kind > 1, ..request };
             clients.tokens.extend(request.is_once.then_some((cell, request)));
         }
         self.send_request(cell, session, request);
+    }
+
+    /// One of the cell's sessions increments two counters in a transaction with a token.
+    pub fn transact(&mut self, cell: usize, counter: usize, which: usize) {
+        let (counter, other) = (counter % COUNTERS, (counter + 1 + which % (COUNTERS - 1)) % COUNTERS);
+        let counters = &mut self.clients.counters;
+        if self.cells[cell].process.is_some() && counters[counter].sent.max(counters[other].sent) < INCREMENTS_MAX {
+            let (increment, second) = (counters[counter].next_increment(), counters[other].next_increment());
+            let request =
+                Request { counter, increment, is_once: true, second: Some((other, second)), ..Request::default() };
+            self.clients.tokens.push((cell, request));
+            self.send_request(cell, which % SESSIONS_PER_CELL, request);
+        }
     }
 
     /// Once the replicas agree, no lost disk can make a repeat count twice.
@@ -145,11 +191,21 @@ impl World {
 
     fn send_request(&mut self, cell: usize, session: usize, request: Request) {
         let (key, amount) = (self.counter_name(request.counter), request.increment);
-        let line = match (amount, request.is_once) {
-            (0, _) => format!("GET {key}"),
-            (_, false) => format!("INCRBY {key} {amount}"),
-            (_, true) => format!("MESH ONCE {key}:{amount} INCRBY {key} {amount}"),
+        let increment = |part: Request| format!("INCRBY {} {}", self.counter_name(part.counter), part.increment);
+        let line = match (amount, request.is_once, request.second) {
+            (0, ..) => format!("GET {key}"),
+            (_, false, _) => increment(request),
+            (_, true, None) => format!("MESH ONCE {key}:{amount} {}", increment(request)),
+            (_, true, Some(_)) => {
+                let queued = ["MULTI".to_owned()].into_iter().chain(request.parts().map(increment)).collect_vec();
+                queued.iter().for_each(|line| self.send_line(cell, session, line, None));
+                format!("MESH ONCE {key}:{amount} EXEC")
+            }
         };
+        self.send_line(cell, session, &line, Some(request));
+    }
+
+    fn send_line(&mut self, cell: usize, session: usize, line: &str, request: Option<Request>) {
         self.trace(format_args!("{} session {session} sends {line}", self.cells[cell].spec.name));
         let process = self.process(cell);
         let open = process.sessions.entry(session).or_insert_with(|| Session {
@@ -174,8 +230,9 @@ impl World {
             }
             self.trace(format_args!("{} session {index} gets {}", self.cells[cell].spec.name, show(&reply)));
             self.note(show(&reply));
-            let request = session.waiting.pop_front().expect("a reply has its request");
-            self.clients.check(cell, &mut session.seen[request.counter], request, &reply);
+            if let Some(request) = session.waiting.pop_front().expect("a reply has its request") {
+                self.clients.check(cell, &mut session.seen, request, &reply);
+            }
         }
         self.process(cell).sessions.insert(index, session);
         self.run_again(cell, Task::Session(index), again);
@@ -184,8 +241,7 @@ impl World {
     /// Has a new session at every cell read every counter.
     pub fn ask_everywhere(&mut self) {
         for (cell, counter) in (0..self.cells.len()).cartesian_product(0..COUNTERS) {
-            let request = Request { counter, increment: 0, is_once: false, is_repeat: false, answered_before: 0 };
-            self.send_request(cell, SESSIONS_PER_CELL, request);
+            self.send_request(cell, SESSIONS_PER_CELL, Request { counter, ..Request::default() });
         }
     }
 

@@ -38,7 +38,7 @@ const FAMILIES: &[&[(Action, u32)]] = &[
     &[(Action::Hold, 4), (Action::Release, 3)],
     &[(Action::Stray, 4), (Action::Tidy, 3)],
     &[(Action::Clock, 2)],
-    &[(Action::Ask, 16), (Action::Chat, 4)],
+    &[(Action::Ask, 16), (Action::Chat, 4), (Action::Transact, 4)],
     &[(Action::Wipe, 1)],
     &[(Action::Backup, 3), (Action::Restore, 2)],
     &[(Action::Fill, 1), (Action::FailSync, 1), (Action::Repair, 3), (Action::Restart, 2)],

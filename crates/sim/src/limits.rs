@@ -46,6 +46,12 @@ impl Limits {
         shrink(&mut sync.share_bytes_max, 4000..=40_000);
         shrink(&mut sync.waste_bytes_free, 0..=200);
         shrink(&mut sync.records_per_read, 1..=8);
+        // A receipt that holders are spared outlives one home, but not two.
+        let losses =
+            script.steps.iter().filter(|step| matches!(step.action, Action::Wipe | Action::Restore | Action::Retire));
+        if losses.count() < 2 && script.seed % 2 == 1 {
+            sync.receipts_at_once = 0;
+        }
         let mut session = cellmesh_session::Config { tick: Duration::from_millis(20), ..Default::default() };
         shrink(&mut session.recent_keys_max, 1..=2);
         shrink(&mut session.awaited_replies_max, 1..=4);

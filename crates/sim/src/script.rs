@@ -55,6 +55,8 @@ pub enum Action {
     Ask,
     /// Cell, how many: clients send that many requests, a moment apart.
     Chat,
+    /// Cell, counter, which: a client increments that counter and another in a transaction with a token.
+    Transact,
     /// Cell, cell: nothing passes between them.
     Cut,
     /// Cell, cell: nothing passes from the first to the second.

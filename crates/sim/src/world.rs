@@ -104,6 +104,7 @@ impl World {
             Action::Add | Action::Assign | Action::Remove | Action::Delete => self.write(cell, action, second, third),
             Action::Burst => self.burst(cell, second),
             Action::Ask => self.ask(cell, second, third),
+            Action::Transact => self.transact(cell, second, third),
             Action::Chat => (0..second % 20).for_each(|_| {
                 let (counter, which, pause) =
                     (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());

@@ -13,8 +13,10 @@ pub struct Config {
     pub pace: Pace,
     /// Whether this link leaves by the same line as the cell's other such links, so that priorities hold across them.
     pub shares_line: bool,
-    /// Whether this link leads from a core cell to a field cell, which is spared the receipts of other cells' clients.
+    /// Whether this link leads from a core cell to a field cell, which may be spared receipts.
     pub is_to_holder: bool,
+    /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
+    pub receipts_at_once: usize,
     /// How many receipts are read at a time, which is also the most in a message.
     pub receipts_per_read: usize,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
@@ -57,6 +59,7 @@ impl Default for Config {
             pace: Pace::CORE,
             shares_line: false,
             is_to_holder: false,
+            receipts_at_once: 4096,
             receipts_per_read: 4096,
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,

@@ -213,6 +213,7 @@ impl Link {
             ToSender::Want { spans, knowledge } => {
                 let spans = span_set(spans);
                 peer.confirmed.join(&unpack_knowledge(&knowledge)?);
+                peer.has_risen = true;
                 peer.wanted.extend(spans.clone());
                 send::Event::Wanted(spans)
             }
@@ -229,6 +230,7 @@ impl Link {
 
     /// Does one step of sending.
     pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
+        self.note_copies(replica);
         let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
         if escort.is_holding() {
             return escort.resume(replica, path, now.uptime);
@@ -249,7 +251,7 @@ impl Link {
             Half::Receive => !inbox.for_receiver.is_empty() || !inbox.receipts.is_empty(),
         };
         drop(inbox);
-        match half {
+        let step = match half {
             _ if has_events => Ok(None),
             Half::Send => {
                 let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
@@ -257,6 +259,18 @@ impl Link {
                 step.map(|step| escort.escort(step, replica, &self.peer, path, now.uptime)).transpose()
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
+        };
+        self.note_copies(replica);
+        step
+    }
+
+    /// Tells the replica what the peer has newly confirmed, for the cell's links to holders.
+    fn note_copies(&self, replica: &Replica) {
+        if !self.config.is_to_holder && replica.has_receipts() {
+            let mut peer = self.peer.lock();
+            if std::mem::take(&mut peer.has_risen) {
+                replica.note_copied(&peer.confirmed);
+            }
         }
     }
 
@@ -274,6 +288,7 @@ impl Link {
         };
         let step = receiver.poll(events, replica, now);
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
+        self.note_copies(replica);
         step
     }
 

@@ -53,6 +53,8 @@ struct Stop {
 pub(crate) struct Peer {
     /// What the peer has on its disk.
     pub confirmed: Knowledge,
+    /// Whether that may have grown since the replica was last told of it.
+    pub has_risen: bool,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// How much may be in flight.
@@ -135,5 +137,6 @@ impl Peer {
         let void = self.stops.overlapping(span).filter(|(_, stop)| is_void(stop));
         let void: Spans = void.map(|(span, _)| span.clone()).collect();
         void.gaps(span).for_each(|span| self.confirmed.raise(&span, upto));
+        self.has_risen = true;
     }
 }

@@ -1,10 +1,13 @@
 //! Sends receipts ahead of the batches that may carry their writes, so that no peer has a write without its receipt.
+//!
+//! A hot key with tokens would cost every holder's link bytes for each increment. So a holder that has had its share is
+//! spared the receipts of other cells' clients, but only those that a second home has.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Border, CellId, Dot, Frame, Knowledge, Spans};
-use cellmesh_replica::{Receipt, Refusal, Replica, Taker};
+use cellmesh_crdt::{Border, CellId, Frame, Knowledge, RING, Spans, probe};
+use cellmesh_replica::{Receipt, Refusal, Replica, Taker, UnreadReceipts};
 use parking_lot::Mutex;
 
 use crate::peer::Peer;
@@ -13,17 +16,17 @@ use crate::{Config, Error, Lane, Path, Step};
 
 /// Receipts have no credit, so a backlog of them waits for the lane instead.
 const QUEUED_BYTES_MAX: usize = 256 << 10;
-const QUEUE_POLL: Duration = Duration::from_millis(20);
+const POLL_GAP: Duration = Duration::from_millis(20);
 /// What a receipt takes on the wire.
 pub(crate) const RECEIPT_BYTES: usize = 32;
-/// A field cell is sent the receipts of other cells' clients up to this share of its link, and this many at once. A hot
-/// key with tokens would otherwise cost every holder's link bytes for each increment.
+/// A holder is sent the receipts of other cells' clients up to this share of its link.
 const LINK_SHARE: f64 = 0.05;
-const ALLOWANCE_MAX: f64 = 4096.0;
+/// How long a batch waits for a second home to confirm, before the receipts that it lacks go to the holder instead.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
 /// The rate that is assumed for a link that has carried too little to tell.
 const BYTES_PER_SECOND_MIN: u64 = 32 << 10;
 
-/// The most receipts that come with a fetched key, and the most that a holder is sent with one.
+/// The most receipts that come with a fetched key, and the most that a holder is not spared.
 const FETCHED_MAX: usize = 1 << 16;
 const FETCHED_BY_HOLDER_MAX: usize = 256;
 
@@ -31,30 +34,43 @@ const FETCHED_BY_HOLDER_MAX: usize = 256;
 pub(crate) struct Escort {
     /// The peer, if it is a holder. It needs its own clients' receipts, and the others only in case a home is lost.
     holder: Option<Taker>,
-    /// How many of the others it may still be sent, as of when.
+    /// How many of the others it may still be sent, as of when, and the most that it can save up.
     allowance: (f64, Duration),
-    /// The holder, while it is out of that allowance.
-    only_of: Option<Taker>,
+    allowance_max: f64,
     page_receipts: usize,
-    /// The peer has been sent the receipts of all this.
+    /// The peer has been sent or spared the receipts of all this.
     told: Knowledge,
-    /// What it will have been sent those of, and the stretches of dots that are still to be read for that.
+    /// What that will be true of once the held batches leave.
     goal: Knowledge,
-    unread: Vec<(Dot, u64)>,
+    plan: Plan,
+    /// The last goal that no second home confirmed in time. Until one has, batches do not wait.
+    overdue: Knowledge,
+    unread: Vec<UnreadReceipts>,
     held: Vec<(Lane, Bytes)>,
+}
+
+/// Which of the goal's receipts the peer is sent.
+enum Plan {
+    All,
+    /// The holder is out of its allowance, and a second home has until then to confirm the goal.
+    Wait(Duration),
+    /// Its own, and those of the writes outside this.
+    Spare(Knowledge),
 }
 
 impl Escort {
     pub fn new(peer: &CellId, config: &Config) -> Self {
-        let (only_of, told, goal, unread, held) = Default::default();
-        let holder = config.is_to_holder.then(|| Taker::of(peer));
+        let (told, goal, overdue, unread, held) = Default::default();
+        let allowance_max = config.receipts_at_once as f64;
         Self {
-            holder,
-            allowance: (ALLOWANCE_MAX, Duration::ZERO),
-            only_of,
+            holder: config.is_to_holder.then(|| Taker::of(peer)),
+            allowance: (allowance_max, Duration::ZERO),
+            allowance_max,
             page_receipts: config.receipts_per_read,
             told,
             goal,
+            plan: Plan::All,
+            overdue,
             unread,
             held,
         }
@@ -62,7 +78,7 @@ impl Escort {
 
     /// While it is, the sender must not be polled.
     pub fn is_holding(&self) -> bool {
-        !self.unread.is_empty()
+        !self.held.is_empty()
     }
 
     /// Puts the receipts that the peer lacks before the batches of a sender's step.
@@ -85,87 +101,108 @@ impl Escort {
         drop(peer);
         let (left, since) = self.allowance;
         let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES as f64;
-        self.allowance = ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(ALLOWANCE_MAX), uptime);
-        self.plan_reads(replica);
+        self.allowance =
+            ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(self.allowance_max), uptime);
+        (self.plan, self.unread) = (Plan::All, replica.receipt_stretches(&self.told, &self.goal, None));
         self.held = step.messages.extract_if(.., |message| is_bulk(message)).collect();
-        self.send_page(&mut step, replica)?;
-        if self.is_holding() {
-            step.again_at(uptime);
-        }
+        self.advance(&mut step, replica, uptime)?;
         Ok(step)
     }
 
-    /// Goes on with a backlog of receipts.
+    /// Goes on with a backlog of receipts, or with the wait for a second home.
     pub fn resume(&mut self, replica: &Replica, path: Path, uptime: Duration) -> Result<Step, Error> {
-        let mut step = Step { again: Some(uptime + QUEUE_POLL), backlog: true, ..Step::default() };
+        let backlog = !matches!(self.plan, Plan::Wait(_));
+        let mut step = Step { again: Some(uptime + POLL_GAP), backlog, ..Step::default() };
         if path.queued_bytes < QUEUED_BYTES_MAX {
-            self.send_page(&mut step, replica)?;
-            step.again_at(uptime);
+            self.advance(&mut step, replica, uptime)?;
+            if !self.is_holding() {
+                step.again_at(uptime);
+            }
         }
         Ok(step)
     }
 
-    fn send_page(&mut self, step: &mut Step, replica: &Replica) -> Result<(), Error> {
-        let (mut receipts, mut room) = (Vec::new(), self.page_receipts);
-        while room > 0
-            && let Some((after, last)) = self.unread.pop()
+    /// Sends a page of receipts, and the batches after the last.
+    fn advance(&mut self, step: &mut Step, replica: &Replica, uptime: Duration) -> Result<(), Error> {
+        if matches!(self.plan, Plan::All) && self.holder.is_some() && self.allowance.0 < 1.0 && !self.unread.is_empty()
         {
-            let count = room.min((last - after.sequence) as usize);
-            let page = replica.receipts_after(after, count)?;
-            room -= page.len();
-            let rest = page.last().filter(|receipt| page.len() == count && receipt.dot.sequence < last);
-            self.unread.extend(rest.map(|receipt| (receipt.dot, last)));
-            receipts.extend(page.into_iter().filter(|receipt| self.is_due(receipt)));
+            self.plan = Plan::Wait(uptime + COPY_PATIENCE);
         }
-        self.allowance.0 -= receipts.iter().filter(|receipt| Some(receipt.taker()) != self.holder).count() as f64;
+        if let Plan::Wait(deadline) = self.plan
+            && !self.plan_to_spare(replica, uptime >= deadline)
+        {
+            step.again_at(uptime + POLL_GAP);
+            return Ok(());
+        }
+        let mut receipts = replica.read_receipts(&mut self.unread, self.page_receipts)?;
+        receipts.retain(|receipt| self.is_due(receipt));
+        if matches!(self.plan, Plan::All) {
+            self.allowance.0 -= receipts.iter().filter(|receipt| Some(receipt.taker()) != self.holder).count() as f64;
+        }
         if !receipts.is_empty() {
             step.send(Lane::Bulk, &Message::Receipts(receipts));
         }
-        if self.is_holding() && self.only_of != self.spared_holder(replica) {
-            self.plan_reads(replica);
-        }
-        if !self.is_holding() {
+        if self.unread.is_empty() {
             self.told.join(&std::mem::take(&mut self.goal));
             step.messages.append(&mut self.held);
+        } else {
+            step.again_at(uptime);
         }
         Ok(())
     }
 
-    /// Decides whose receipts the peer is sent, and lists the stretches to read for them.
-    fn plan_reads(&mut self, replica: &Replica) {
-        self.only_of = self.spared_holder(replica);
-        self.unread = replica.receipt_stretches(&self.told, &self.goal, self.only_of);
-    }
-
-    /// The holders of an only home are all that could give its receipts back, so they are never spared.
-    fn spared_holder(&self, replica: &Replica) -> Option<Taker> {
-        self.holder.filter(|_| self.allowance.0 < 1.0 && !replica.is_only_home())
+    /// Returns false if it is better to wait for a second home.
+    fn plan_to_spare(&mut self, replica: &Replica, is_late: bool) -> bool {
+        let mut spared = replica.copied(&RING);
+        let is_home_behind = !replica.receipt_stretches(&spared, &self.overdue, None).is_empty();
+        spared.join(&self.told);
+        self.unread = replica.receipt_stretches(&spared, &self.goal, None);
+        if self.unread.is_empty() {
+            probe!("sync: a holder is spared receipts");
+        } else if is_home_behind || is_late {
+            probe!("sync: a holder stands in for a second home");
+            if !is_home_behind {
+                self.overdue = self.goal.clone();
+            }
+        } else {
+            return false;
+        }
+        self.unread.extend(replica.receipt_stretches(&self.told, &self.goal, self.holder));
+        self.plan = Plan::Spare(spared);
+        true
     }
 
     fn is_due(&self, receipt: &Receipt) -> bool {
-        self.only_of.is_none_or(|taker| receipt.taker() == taker)
-            && receipt.is_in(&self.goal)
-            && !receipt.is_in(&self.told)
+        let settled = match &self.plan {
+            Plan::Spare(spared) if Some(receipt.taker()) != self.holder => spared,
+            _ => &self.told,
+        };
+        receipt.is_in(&self.goal) && !receipt.is_in(settled)
     }
 }
 
 /// The receipts that must go with a fetched key, since the peer may merge it. None if they cannot be read or do not fit.
 ///
-/// As with batches, a holder is spared most of those of a hot key, unless this is an only home.
+/// As with batches, a holder is spared those of a hot key that a second home has.
 pub(crate) fn of_fetch(
     frame: &Frame,
     is_to_holder: bool,
     room_bytes: usize,
     replica: &Replica,
 ) -> Option<Vec<Receipt>> {
-    let read = |count_max| replica.receipts_at(frame.keys[0].position, frame, count_max).ok();
-    if !replica.has_receipts() {
-        return Some(Vec::new());
-    } else if is_to_holder && !replica.is_only_home() {
-        return read(FETCHED_BY_HOLDER_MAX);
-    }
+    let read = |base, count_max: usize| {
+        let receipts = replica.receipts_at(frame.keys[0].position, base, &frame.upto, count_max + 1).ok();
+        receipts.filter(|receipts| receipts.len() <= count_max)
+    };
     let count_max = FETCHED_MAX.min(room_bytes / RECEIPT_BYTES);
-    read(count_max + 1).filter(|receipts| receipts.len() <= count_max)
+    if !replica.has_receipts() {
+        Some(Vec::new())
+    } else if is_to_holder {
+        let spared = frame.base.join(&replica.copied(&frame.span).least(&frame.span));
+        read(&frame.base, FETCHED_BY_HOLDER_MAX).or_else(|| read(&spared, count_max))
+    } else {
+        read(&frame.base, count_max)
+    }
 }
 
 /// Saves a peer's receipts, which may speak only for the spans that the link has synced. Returns false if the disk is full.

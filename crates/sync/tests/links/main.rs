@@ -6,4 +6,5 @@ mod faults;
 mod freshness;
 mod net;
 mod oracle;
+mod receipts;
 mod recovery;

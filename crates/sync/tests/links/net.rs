@@ -52,6 +52,8 @@ pub struct Net {
     pub ahead_config: AheadConfig,
     /// The cells whose new links lead from the field to the core.
     pub ships: Vec<usize>,
+    /// The cells that new links may spare receipts.
+    pub holders: Vec<usize>,
     pub delay: Duration,
     pub bytes_per_second: u64,
     /// The bytes that have arrived, by sender and receiver.
@@ -84,6 +86,7 @@ impl Net {
             config: Config::default(),
             ahead_config: AheadConfig::default(),
             ships: Vec::new(),
+            holders: Vec::new(),
             delay: 2 * TICK,
             bytes_per_second: 1_000_000,
             carried: BTreeMap::new(),
@@ -122,7 +125,8 @@ impl Net {
         for (from, to) in [(left, right), (right, left)] {
             let peer = CellId::from(format!("cell-{to}").as_str());
             let shares_line = self.config.shares_line || self.ships.contains(&from);
-            let link = Link::new(&peer, Config { shares_line, ..self.config.clone() }, &self.cells[from].budget);
+            let config = Config { shares_line, is_to_holder: self.holders.contains(&to), ..self.config.clone() };
+            let link = Link::new(&peer, config, &self.cells[from].budget);
             let (waits, lanes, fetch_lane) = Default::default();
             self.ends.insert(
                 (from, to),

@@ -1,0 +1,69 @@
+//! Which receipts of a hot key a holder is sent.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use cellmesh_crdt::Position;
+use cellmesh_replica::{Access, Token};
+
+use crate::net::Net;
+
+const HOME: usize = 0;
+const SECOND_HOME: usize = 1;
+const HOLDER: usize = 2;
+
+fn token(taker: usize, number: usize) -> Token {
+    Token::new(&format!("cell-{taker}").as_str().into(), &number.to_be_bytes())
+}
+
+/// Writes the keys at the home with each of these tokens, 4,000 a second.
+fn write(net: &mut Net, keys: &[&[u8]], taker: usize, numbers: Range<usize>) {
+    for number in numbers {
+        let written = net.cells[HOME].replica.execute(keys, Access::Write, net.clock(), |keys, notes| {
+            keys.iter_mut().for_each(|key| key.put(b"", b"", 1, number.to_string().as_bytes().into()));
+            notes.put_receipt(token(taker, number));
+        });
+        written.expect("the home takes writes");
+        if number % 20 == 0 {
+            net.tick();
+        }
+    }
+    net.run(Duration::from_secs(3));
+    assert!(net.is_caught_up());
+}
+
+fn count(net: &Net, cell: usize, key: &[u8], taker: usize, numbers: Range<usize>) -> usize {
+    let has = |number: &usize| net.cells[cell].replica.has_receipt(token(taker, *number), &[Position::of(key)]);
+    numbers.filter(|number| has(number) == Ok(true)).count()
+}
+
+#[test]
+fn a_holder_is_spared_only_the_receipts_that_a_second_home_has() {
+    let mut net = Net::new(3, 64 << 20);
+    (net.holders, net.config.receipts_at_once) = (vec![HOLDER], 0);
+    net.connect(HOME, SECOND_HOME);
+    net.connect(HOME, HOLDER);
+    write(&mut net, &[b"stock"], HOME, 0..4000);
+    write(&mut net, &[b"stock"], HOLDER, 0..100);
+    assert_eq!([SECOND_HOME, HOLDER].map(|cell| count(&net, cell, b"stock", HOME, 0..4000)), [4000, 0]);
+    assert_eq!(count(&net, HOLDER, b"stock", HOLDER, 0..100), 100);
+
+    net.cut(HOME, SECOND_HOME);
+    write(&mut net, &[b"stock"], HOME, 4000..12_000);
+    assert_eq!(count(&net, HOLDER, b"stock", HOME, 4000..12_000), 8000);
+
+    net.connect(HOME, SECOND_HOME);
+    net.run(Duration::from_secs(3));
+    write(&mut net, &[b"stock"], HOME, 12_000..16_000);
+    assert_eq!(count(&net, HOLDER, b"stock", HOME, 12_000..16_000), 0);
+}
+
+#[test]
+fn a_write_has_a_receipt_at_each_of_more_keys_than_one_message_holds() {
+    let mut net = Net::new(2, 64 << 20);
+    net.config.receipts_per_read = 7;
+    net.connect(HOME, SECOND_HOME);
+    let keys = Vec::from_iter((0..50).map(|index| format!("stock:{index}")));
+    write(&mut net, &Vec::from_iter(keys.iter().map(String::as_bytes)), HOME, 0..3);
+    assert!(keys.iter().all(|key| count(&net, SECOND_HOME, key.as_bytes(), HOME, 0..3) == 3));
+}
