@@ -180,7 +180,7 @@ impl Replica {
         self.health()?;
         // Any one shard keeps the layout from changing.
         let shard = self.cache.lock(*range.start());
-        let served = shard.ledger.layout.served(*range.start(), &[]);
+        let served = shard.ledger.layout.served(*range.start(), &[], crate::Access::Read);
         let served = served
             .filter(|served| (served.range.first, served.range.last) == (range.start().0, range.end().0))
             .ok_or(Refusal::NotServed)?;

@@ -25,6 +25,9 @@ pub enum Access {
     Browse,
     /// It may change its keys, but is the cell's own work, so it does not count as load on them.
     Upkeep,
+    /// It changes nothing, and is for no client, so its key need not be served. The key then holds only what the
+    /// knowledge says, which may be little.
+    Relay,
 }
 
 impl Access {
@@ -78,7 +81,7 @@ impl Replica {
         let position = Position::of(key);
         let mut shard = self.cache.lock(position);
         let _stop_on_panic = StopOnPanic(&self.health);
-        let served = shard.ledger.layout.served(position, key).ok_or(Refusal::NotServed)?;
+        let served = shard.ledger.layout.served(position, key, access).ok_or(Refusal::NotServed)?;
         if access.is_load() {
             shard.ledger.count_use(position, now);
         }
@@ -104,7 +107,8 @@ impl Replica {
         let positions = keys.iter().map(|key| Position::of(key)).collect_vec();
         let mut shards = self.cache.lock_many(positions.iter().copied());
         let _stop_on_panic = StopOnPanic(&self.health);
-        let served = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key));
+        let served =
+            keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).ledger.layout.served(at, key, access));
         let served: Vec<_> = served.collect::<Option<_>>().ok_or(Refusal::NotServed)?;
         self.admit(access)?;
         if access.is_load() {
@@ -125,7 +129,7 @@ impl Replica {
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {
         match access {
-            Access::Read | Access::Browse => self.health.check_readable(),
+            Access::Read | Access::Browse | Access::Relay => self.health.check_readable(),
             Access::Write | Access::Upkeep => self.check_writable(),
         }
     }

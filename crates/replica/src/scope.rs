@@ -10,7 +10,7 @@ use crate::cache::shard::Shard;
 use crate::closings::ClosingIndex;
 use crate::log::entry::{Head, WrittenRange};
 use crate::log::tail::Rises;
-use crate::{Lsn, Note, Positions, Refusal, Replica};
+use crate::{Access, Lsn, Note, Positions, Refusal, Replica};
 
 /// The note with the actor and the spans that it serves.
 const SERVED: &[u8] = b"replica/served";
@@ -40,9 +40,11 @@ impl Layout {
         Self { actor, served: Vec::new(), dropped: Vec::new(), closings: ClosingIndex::default() }
     }
 
-    pub fn served(&self, position: Position, key: &[u8]) -> Option<Served> {
+    pub fn served(&self, position: Position, key: &[u8], access: Access) -> Option<Served> {
         let index = self.served.partition_point(|(range, _)| *range.end() < position);
-        let (range, round) = self.served.get(index).filter(|(range, _)| range.contains(&position))?;
+        let unserved = (access == Access::Relay).then_some((position..=position, 0));
+        let (range, round) =
+            self.served.get(index).filter(|(range, _)| range.contains(&position)).or(unserved.as_ref())?;
         let range = WrittenRange { first: range.start().0, last: range.end().0 };
         Some(Served { actor: self.actor, index, range, round: *round, closings: self.closings.of_key(position, key) })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
 
-use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_crdt::{CellId, Now, Spans, Tier};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Refusal, Replica};
 use cellmesh_sync::ReadAhead;
@@ -81,6 +81,11 @@ impl Service {
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
             router.handle_view(&view, now);
+            self.executor.ahead.set_listings(move |span| {
+                let spans = Spans::from_iter([span.clone()]);
+                let ranges = view.map.iter().flat_map(|map| map.ranges_over(&spans));
+                ranges.flat_map(|range| range.members().iter().map(|it| (it.cell.clone(), range.span()))).collect()
+            });
         }
     }
 

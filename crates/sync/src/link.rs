@@ -317,10 +317,15 @@ impl Link {
         self.config.is_to_holder
     }
 
+    /// The spans that both ends want.
+    pub(crate) fn shared(&self) -> Spans {
+        &self.spans() & &self.peer.lock().wanted
+    }
+
     pub(crate) fn outlook(&self) -> Outlook {
-        let (spans, peer) = (self.spans(), self.peer.lock());
+        let (shared, peer) = (self.shared(), self.peer.lock());
         Outlook {
-            shared: spans.intersection(&peer.wanted).collect(),
+            shared,
             confirmed: peer.confirmed.clone(),
             has_backlog: peer.outgoing.bytes > 0,
             lag_max: self.config.long_backlog,

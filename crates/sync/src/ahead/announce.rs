@@ -11,10 +11,11 @@ use cellmesh_replica::Replica;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
+use super::handover::{Owner, Wait};
 use super::inner;
 use crate::Link;
 use crate::link::Outlook;
-use crate::spans::{entries_within, without};
+use crate::spans::{entries_within, within, without};
 
 /// Links form a tree, but may hold a cycle for a while. Whatever is passed on then ends after this many hops.
 pub(super) const HOPS_MAX: u8 = 6;
@@ -29,29 +30,40 @@ pub(super) type Pending = RangeMap<Border, Origin>;
 pub(super) struct Origin {
     /// The number of cells that have passed it on.
     pub hops: u8,
-    /// The field cells that have a backlog in it, each by some random bits of its actor.
-    pub ships: BTreeSet<u16>,
-    /// Those that had one, and are between two homes.
-    pub moving_ships: BTreeSet<u16>,
+    /// Whose backlogs it holds, as far as those may move to another link.
+    pub owners: BTreeSet<Owner>,
 }
 
-/// Adds a span. Where it overlaps others, all their ships count, and the fewest hops.
+/// Adds a span. Where it overlaps others, all their owners count, and the fewest hops.
 pub(super) fn add(pending: &mut Pending, span: Span, origin: Origin) {
     let earlier = entries_within(pending, &span);
     pending.insert(span, origin.clone());
-    for (span, Origin { hops, ships, moving_ships }) in earlier {
-        let (ships, moving_ships) = (&ships | &origin.ships, &moving_ships | &origin.moving_ships);
-        pending.insert(span, Origin { hops: hops.min(origin.hops), ships, moving_ships });
+    for (span, Origin { hops, owners }) in earlier {
+        pending.insert(span, Origin { hops: hops.min(origin.hops), owners: &owners | &origin.owners });
     }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Announcement {
+    /// The spans that it speaks for.
+    pub shared: Vec<Span>,
     pub pending: Vec<(Span, Origin)>,
     /// Where a link has just begun to sync, here or further away, so that earlier answers say nothing of its data.
     pub renewed: Vec<(Span, Origin)>,
-    /// What stops being pending only because this link no longer syncs it.
-    pub unshared: Vec<Span>,
+    /// The field cells whose backlogs it would show, if that has changed.
+    pub reached: Option<Vec<(Span, Origin)>>,
+    /// The waits that the peer has not been told of.
+    pub waits: Vec<Wait>,
+}
+
+/// What a cell has heard from its other peers.
+pub(super) struct Heard<'a> {
+    pub pending: Vec<&'a Pending>,
+    pub renewed: Vec<&'a Pending>,
+    pub reached: Vec<&'a Pending>,
+    /// Whether `reached` may have changed since the last announcement.
+    pub has_new_reach: bool,
+    pub waits: &'a [Wait],
 }
 
 /// Makes the announcements for one peer.
@@ -60,6 +72,8 @@ pub(super) struct Herald {
     announced: Pending,
     shared: Spans,
     passed_on: Spans,
+    reached: Pending,
+    waits: Vec<Wait>,
     /// What the peer must confirm before its spans stop being pending.
     owed: Knowledge,
     /// What this cell knew while the peer lacked some of it, with the time at which it is overdue.
@@ -76,18 +90,32 @@ impl Herald {
         self.announced.is_empty() && self.falling_due.is_empty()
     }
 
-    /// The next announcement, if there is news. `heard` and `renewed` are from the cell's other peers.
-    pub fn update<'a>(
-        &mut self,
-        link: &Link,
-        heard: impl Iterator<Item = &'a Pending>,
-        renewed: impl Iterator<Item = &'a Pending>,
-        replica: &Replica,
-        now: Duration,
-    ) -> Option<Announcement> {
+    /// Whether the link syncs other spans than the last announcement spoke for.
+    pub fn is_outdated(&self, link: &Link) -> bool {
+        link.shared() != self.shared
+    }
+
+    /// The next announcement, if there is news.
+    pub fn update(&mut self, link: &Link, heard: Heard, replica: &Replica, now: Duration) -> Option<Announcement> {
         let outlook = &link.outlook();
-        let ships = BTreeSet::from_iter(link.is_uplink().then(|| replica.actor().0 as u16));
-        let (passed_on, mut renewed) = (pass_on(heard, &outlook.shared), pass_on(renewed, &outlook.shared));
+        let has_new_spans = outlook.shared != self.shared;
+        let pass_on = |others: &[&Pending]| pass_on(others, &outlook.shared, link);
+        let (mut passed_on, mut renewed) = (pass_on(&heard.pending), pass_on(&heard.renewed));
+        let reached = (Owner::behind(link).is_none() && (heard.has_new_reach || has_new_spans))
+            .then(|| pass_on(&heard.reached))
+            .filter(|reached| *reached != self.reached);
+        reached.iter().for_each(|reached| self.reached.clone_from(reached));
+        let told = std::mem::take(&mut self.waits);
+        for wait in heard.waits.iter().filter(|_| !link.is_uplink()) {
+            for span in within(&outlook.shared, &wait.span) {
+                match wait.owner.is_named_on(link) {
+                    true => self.waits.push(Wait { span, ..wait.clone() }),
+                    false => add(&mut passed_on, span, Origin::default()),
+                }
+            }
+        }
+        let waits = self.waits.iter().filter(|wait| !told.contains(wait));
+        let waits = Vec::from_iter(waits.map(|wait| wait.clone().turned(now)));
         let passed_spans = passed_on.iter().map(|(span, _)| span.clone()).collect();
         // What has just arrived here has still to reach the peer.
         for span in without(&self.passed_on, &passed_spans) {
@@ -97,9 +125,8 @@ impl Herald {
         let known = replica.published().knowledge;
         for span in without(&outlook.shared, &self.shared) {
             self.owed.join(&known.within(&span));
-            add(&mut renewed, span, Origin { ships: ships.clone(), ..Origin::default() });
+            add(&mut renewed, span, Origin::default());
         }
-        let unshared = Vec::from_iter(self.announced.iter().flat_map(|(span, _)| outlook.shared.gaps(span)));
         (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
         self.owe_overdue(outlook, known, now);
 
@@ -113,12 +140,19 @@ impl Herald {
                 hops.extend(entries_within(earlier, &span).into_iter().map(|(span, origin)| (span, origin.hops)));
             }
             for (span, hops) in hops {
-                add(&mut pending, span, Origin { hops, ships: ships.clone(), ..Origin::default() });
+                add(&mut pending, span, Origin { hops, ..Origin::default() });
             }
         }
-        let has_news = pending != self.announced || !renewed.is_empty();
+        let has_news =
+            has_new_spans || pending != self.announced || !renewed.is_empty() || reached.is_some() || !waits.is_empty();
         self.announced = pending.clone();
-        has_news.then(|| Announcement { pending: Vec::from_iter(pending), renewed: Vec::from_iter(renewed), unshared })
+        has_news.then(|| Announcement {
+            shared: self.shared.iter().cloned().collect(),
+            pending: Vec::from_iter(pending),
+            renewed: Vec::from_iter(renewed),
+            reached: reached.map(Vec::from_iter),
+            waits,
+        })
     }
 
     fn owe_overdue(&mut self, outlook: &Outlook, known: Arc<Knowledge>, now: Duration) {
@@ -137,11 +171,12 @@ impl Herald {
 }
 
 /// The shared parts of other peers' spans, one hop further.
-fn pass_on<'a>(others: impl Iterator<Item = &'a Pending>, shared: &Spans) -> Pending {
-    let heard = others.flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
+fn pass_on(others: &[&Pending], shared: &Spans, link: &Link) -> Pending {
+    let heard = others.iter().flat_map(|pending| shared.iter().flat_map(|span| entries_within(pending, span)));
     let mut all = Pending::new();
-    for (span, origin) in heard.filter(|(_, origin)| origin.hops < HOPS_MAX) {
-        add(&mut all, span, Origin { hops: origin.hops + 1, ..origin });
+    for (span, Origin { hops, mut owners }) in heard.filter(|(_, origin)| origin.hops < HOPS_MAX) {
+        owners.retain(|owner| owner.is_named_on(link));
+        add(&mut all, span, Origin { hops: hops + 1, owners });
     }
     all
 }

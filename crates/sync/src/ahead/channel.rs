@@ -18,8 +18,7 @@ use super::table::{Ask, Demand};
 use super::wire::{Codec, News, Note, Touched};
 use super::{Lag, Neighbor, ReadAhead};
 use crate::receipts::{self, RECEIPT_BYTES};
-use crate::spans::{entries_within, without};
-use crate::wire::{Malformed, span_set};
+use crate::wire::Malformed;
 use crate::{Error, Path};
 
 /// A link that is not full shows less than its rate, so this much may always be queued.
@@ -63,6 +62,8 @@ pub(super) struct Channel {
     /// Whether the peer has had answers, so that it must hear of later writes.
     pub is_followed: bool,
     requests: Vec<Request>,
+    /// Fetches outside the link's spans. They are refused behind the next announcement, which will explain it.
+    strays: Vec<Blob>,
     /// The keys of this cell's fetches under way.
     asked: BTreeSet<Blob>,
     news: News,
@@ -83,21 +84,20 @@ pub(super) struct Turn<'a> {
 
 impl Channel {
     pub fn is_idle(&self) -> bool {
-        self.herald.is_idle() && self.surveyor.is_idle() && self.requests.is_empty()
+        self.herald.is_idle() && self.surveyor.is_idle() && self.requests.is_empty() && self.strays.is_empty()
     }
 
     pub fn receive(&mut self, neighbor: &Neighbor, bytes: &[u8], turn: &mut Turn) -> Result<(), Error> {
         let ((news, keys), shared) = (self.codec.decode(bytes)?, neighbor.link.spans());
         let (ahead, link, now) = (turn.ahead, neighbor.id, turn.now.uptime);
-        if let Some(Announcement { pending, renewed, unshared }) = news.announcement {
-            let [pending, renewed] = [pending, renewed].map(|spans| {
-                let spans: Pending = spans.into_iter().filter(|(span, _)| !span.is_empty()).collect();
-                Pending::from_iter(shared.iter().flat_map(|span| entries_within(&spans, span)))
-            });
-            ahead.watch_also(pending.iter().map(|(span, _)| span.clone()));
-            let (still_shared, mut table) = (without(&shared, &span_set(unshared)), ahead.table.lock());
-            table.unshare(neighbor, &still_shared, now);
-            let anew = table.announce(link, pending, &renewed, now);
+        let anew = news.announcement.and_then(|announcement| {
+            let waits = announcement.waits.iter().map(|wait| &wait.span);
+            let spans = announcement.pending.iter().map(|(span, _)| span).chain(waits);
+            ahead.watch_also(spans.filter(|span| !span.is_empty()).cloned());
+            ahead.table.lock().announce(neighbor, announcement, now)
+        });
+        // An answer for a span that the link has just given up must not pass for a refusal.
+        if let Some(anew) = anew.or_else(|| ahead.table.lock().follow_link(neighbor, &Pending::new(), now)) {
             let renewed = turn.renewed.entry(link).or_default();
             anew.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
@@ -131,13 +131,13 @@ impl Channel {
     ) -> Result<(), Malformed> {
         let (key, is_shared) = (fetched.delta().key.clone(), shared.gaps(&fetched.frame.span).next().is_none());
         if let Note::Ask { digest, hops } = note {
-            if self.requests.len() > turn.ahead.config.fetches_max {
+            if self.requests.len() + self.strays.len() > turn.ahead.config.fetches_max {
                 return Err(Malformed("the peer has too many fetches under way"));
             } else if is_shared && hops <= HOPS_MAX {
                 let digest = u64::from_le_bytes(digest);
                 self.requests.push(Request { key, base: fetched.frame.base, digest, hops, since: turn.now.uptime });
             } else {
-                self.keys.push((Note::Refused, bare(key, Vector::default())));
+                self.strays.push(key);
             }
             return Ok(());
         }
@@ -155,7 +155,9 @@ impl Channel {
         Ok(())
     }
 
-    pub fn announce(&mut self, announcement: Announcement) {
+    pub fn announce(&mut self, announcement: Option<Announcement>) {
+        self.keys.extend(self.strays.drain(..).map(|key| (Note::Refused, bare(key, Vector::default()))));
+        let Some(announcement) = announcement else { return };
         if announcement.pending.is_empty() {
             self.is_followed = false;
             self.surveyor.forget_pages();
@@ -187,13 +189,14 @@ impl Channel {
     }
 
     /// Answers the requests whose keys this cell has from its other peers.
-    pub fn serve(&mut self, &Neighbor { id, link, path }: &Neighbor, turn: &mut Turn) {
+    pub fn serve(&mut self, neighbor @ &Neighbor { link, path, .. }: &Neighbor, turn: &mut Turn) {
         let config = &turn.ahead.config;
         let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
         let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
         self.requests.retain(|Request { key, base, digest, hops, since }| {
             let (lag_max, renewed_after) = (config.relayed_for, config.relayed_for / 2);
-            let demand = Demand { from: Some(id), hops: hops + 1, since: *since, lag_max, renewed_after, waker: None };
+            let demand =
+                Demand { from: Some(neighbor), hops: hops + 1, since: *since, lag_max, renewed_after, waker: None };
             let Poll::Ready(lag) = turn.ahead.table.lock().require(key, &demand, turn.now.uptime) else {
                 probe!("sync: a fetch was passed on");
                 return true;
@@ -215,12 +218,12 @@ impl Channel {
     }
 
     /// Answers a survey, if one is ready. Returns whether one was.
-    pub fn serve_survey(&mut self, &Neighbor { id, path, .. }: &Neighbor, turn: &Turn) -> bool {
+    pub fn serve_survey(&mut self, neighbor: &Neighbor, turn: &Turn) -> bool {
         if self.surveyor.is_idle() {
             return false;
         }
         let pending = self.herald.announced().iter().map(|(span, _)| span.clone()).collect();
-        let Some(answer) = self.surveyor.answer(id, &pending, path, turn.ahead, turn.now.uptime) else { return false };
+        let Some(answer) = self.surveyor.answer(neighbor, &pending, turn.ahead, turn.now.uptime) else { return false };
         self.news.signals.push(answer);
         self.is_followed = true;
         true
@@ -245,7 +248,7 @@ impl Turn<'_> {
     fn with_key<T>(&mut self, name: &Blob, look: impl FnOnce(&mut dyn Key, bool) -> Option<T>) -> Option<T> {
         let has_state = self.ahead.table.lock().kept(name).is_some();
         self.has_read = true;
-        self.ahead.execute(&[name], Access::Read, self.now, |keys, _| look(keys[0], has_state)).ok()?.value
+        self.ahead.execute(&[name], Access::Relay, self.now, |keys, _| look(keys[0], has_state)).ok()?.value
     }
 
     fn key_bytes_max(&self) -> usize {

@@ -1,98 +1,137 @@
-//! Spans for which a new link is about to speak. Reads there wait for its first announcement, and then are stale.
+//! Backlogs that are between two links. Reads in their spans wait for the next link's announcement.
 //!
-//! Otherwise they would lack a backlog without knowing it, between a cell's old home and its new one, and while a field
-//! cell that was dark finds its homes.
+//! Otherwise they would lack a backlog without knowing it, between a field cell's old home and its new one, and while a
+//! field cell that was dark finds its homes.
+//!
+//! Core cells tell each other which field cells they reach, whether those have a backlog or not. So a wait ends wherever
+//! its field cell is in reach again, in whatever order the news comes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, RING};
-use rangemap::RangeMap;
+use cellmesh_crdt::{Border, CellId, RING, Span, Spans};
+use serde::{Deserialize, Serialize};
 
 use super::AheadConfig;
-use super::announce::{HOPS_MAX, Origin, Pending, add};
-use crate::spans::entries_within;
+use super::announce::Pending;
+use crate::{Link, source_of};
+
+/// Whose backlog it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Owner {
+    /// A field cell, by a hash of its name.
+    Ship(u32),
+    /// At a field cell: the core, for which any home speaks.
+    Core,
+}
+
+impl Owner {
+    fn ship(cell: &CellId) -> Self {
+        Self::Ship(source_of(cell).0 as u32)
+    }
+
+    /// The owner of all that the link's peer announces, unless the peer names them.
+    pub fn behind(link: &Link) -> Option<Self> {
+        link.is_to_holder().then_some(Self::Ship(link.source.0 as u32)).or(link.is_uplink().then_some(Self::Core))
+    }
+
+    /// Whether the link's peer follows this owner by itself. Any other peer only hears that a span is pending.
+    pub fn is_named_on(self, link: &Link) -> bool {
+        self != Self::Core && Self::behind(link).is_none()
+    }
+}
+
+/// The cells that the map lists in a span, each with a part of the span.
+pub(super) type Listings = Arc<dyn Fn(&Span) -> Vec<(CellId, Span)> + Send + Sync>;
+
+/// A backlog that no link speaks for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Wait {
+    pub owner: Owner,
+    pub span: Span,
+    /// The uptime at which it began. On the wire it is the time since then.
+    pub since: Duration,
+}
+
+impl Wait {
+    /// Turns an uptime into an age, and back.
+    pub fn turned(self, now: Duration) -> Self {
+        Self { since: now.saturating_sub(self.since), ..self }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Handovers {
-    /// With the hops of the announcement that has ended, and the ships that have not been heard of since.
-    awaited: Pending,
-    awaited_since: RangeMap<Border, Duration>,
-    /// Where links have lately begun to speak, oldest first.
-    renewed: VecDeque<(Duration, u64, Pending)>,
+    waits: Vec<Wait>,
+    /// Where a field cell that has just reached the core has not heard from a home yet, and since when.
+    arriving: (Spans, Duration),
+    pub listings: Option<Listings>,
 }
 
 impl Handovers {
-    pub fn spans(&self) -> &Pending {
-        &self.awaited
+    pub fn waits(&self) -> &[Wait] {
+        &self.waits
     }
 
-    /// Until when reads wait, if a new link is awaited here. Peers wait only where they were told to.
-    pub fn waits_until(&self, border: &Border, is_for_peer: bool, config: &AheadConfig) -> Option<Duration> {
-        let is_backlog = self.awaited.get(border)?.hops < HOPS_MAX;
-        let wait = if is_backlog { config.handover } else { config.arrival };
-        self.awaited_since.get(border).filter(|_| is_backlog || !is_for_peer).map(|since| *since + wait)
+    pub fn spans(&self) -> impl Iterator<Item = &Span> {
+        self.waits.iter().map(|wait| &wait.span).chain(self.arriving.0.iter())
+    }
+
+    /// The waits that hold up this cell's reads, or those of the link's peer.
+    pub fn waits_for<'a>(&'a self, link: Option<&'a Link>) -> impl Iterator<Item = &'a Wait> {
+        self.waits.iter().filter(move |wait| link.is_none_or(|link| !link.is_uplink() && !wait.owner.is_named_on(link)))
+    }
+
+    /// Until when such reads wait, if a link is awaited here. After that they are stale.
+    pub fn waits_until(&self, border: &Border, link: Option<&Link>, config: &AheadConfig) -> Option<Duration> {
+        let waits = self.waits_for(link).filter(|wait| wait.span.contains(border));
+        let (arriving, arrived_at) = &self.arriving;
+        let arrival = (link.is_none() && arriving.contains(border)).then(|| *arrived_at + config.arrival);
+        waits.map(|wait| wait.since + config.queue_time_max).min().or(arrival)
     }
 
     /// This cell has just reached the core. Its peers need not hear of that.
     pub fn expect_homes(&mut self, now: Duration) {
-        self.awaited.insert(RING.clone(), Origin { hops: HOPS_MAX, ..Origin::default() });
-        self.awaited_since.insert(RING.clone(), now);
+        self.arriving = (Spans::from_iter([RING.clone()]), now);
     }
 
-    /// This link has stopped syncing these pending spans. Its successor may have spoken already.
-    pub fn expect_other_than(&mut self, link: u64, spans: Pending, now: Duration) {
-        for (span, Origin { hops, ships, moving_ships }) in spans {
-            self.awaited_since.insert(span.clone(), now);
-            add(&mut self.awaited, span, Origin { hops, ships: BTreeSet::new(), moving_ships: &ships | &moving_ships });
-        }
-        let successors = self.renewed.iter().filter(|(_, other, _)| *other != link);
-        for spans in Vec::from_iter(successors.map(|(.., spans)| spans.clone())) {
-            self.end_without_ships(&spans);
-            self.note_pending(&spans);
-        }
+    /// A wait that has begun already keeps its time, so that no move can prolong it.
+    pub fn expect(&mut self, wait: Wait) {
+        let begun = self.waits.iter().filter(|other| other.owner == wait.owner).map(|other| other.span.clone());
+        self.waits.extend(Spans::from_iter(begun).gaps(&wait.span).map(|span| Wait { span, ..wait.clone() }));
     }
 
-    pub fn note_renewed(&mut self, link: u64, spans: &Pending, now: Duration) {
-        self.renewed.extend((!spans.is_empty()).then(|| (now, link, spans.clone())));
-        self.end_without_ships(spans);
-        self.note_pending(spans);
+    /// Ends the waits for what a link reaches.
+    pub fn note_reached(&mut self, reached: &Pending) {
+        self.narrow(|wait| {
+            let found = reached.overlapping(&wait.span).filter(|(_, origin)| origin.owners.contains(&wait.owner));
+            Spans::from_iter(found.map(|(span, _)| span.clone())).gaps(&wait.span).collect()
+        });
+        let homes = reached.iter().filter(|(_, origin)| origin.owners.contains(&Owner::Core));
+        homes.for_each(|(span, _)| self.arriving.0.remove(span.clone()));
     }
 
-    /// While homes change, many links begin. Only the ships' own announcements show that their backlogs are in reach.
-    fn end_without_ships(&mut self, renewed: &Pending) {
-        let awaited = Vec::from_iter(renewed.iter().flat_map(|(span, _)| entries_within(&self.awaited, span)));
-        awaited
-            .into_iter()
-            .filter(|(_, it)| it.moving_ships.is_empty())
-            .for_each(|(span, _)| self.awaited.remove(span));
-    }
-
-    /// Stops waiting for the ships in what a link has pending.
-    pub fn note_pending(&mut self, pending: &Pending) {
-        for (span, heard) in pending.iter() {
-            for (span, origin) in entries_within(&self.awaited, span) {
-                match &origin.moving_ships - &heard.ships {
-                    left if left.len() == origin.moving_ships.len() => (),
-                    left if left.is_empty() => self.awaited.remove(span),
-                    moving_ships => self.awaited.insert(span, Origin { moving_ships, ..origin }),
-                }
-            }
-        }
-    }
-
-    /// A cell that has found no home is dark again. A backlog that has found none counts for longer.
+    /// A backlog that has found no link is dark again. So is a cell that has found no home.
     pub fn expire(&mut self, config: &AheadConfig, now: Duration) {
-        for (span, since) in std::mem::take(&mut self.awaited_since) {
-            for (span, origin) in entries_within(&self.awaited, &span) {
-                let is_backlog = origin.hops < HOPS_MAX;
-                if now > since + if is_backlog { config.handover_max } else { config.arrival } {
-                    self.awaited.remove(span);
-                } else {
-                    self.awaited_since.insert(span, since);
-                }
-            }
+        self.waits.retain(|wait| now <= wait.since + config.handover_max);
+        if now > self.arriving.1 + config.arrival {
+            self.arriving.0.clear();
         }
-        self.renewed.retain(|(at, ..)| now <= *at + config.arrival);
+    }
+
+    /// A field cell leaves a range only when its homes have all that it had there.
+    pub fn forget_unlisted(&mut self) {
+        let Some(listings) = self.listings.clone() else { return };
+        self.narrow(|wait| {
+            let listed = listings(&wait.span).into_iter();
+            let listed = listed.filter(|(cell, _)| wait.owner == Owner::Core || wait.owner == Owner::ship(cell));
+            &Spans::from_iter(listed.map(|(_, span)| span)) & &Spans::from_iter([wait.span.clone()])
+        });
+    }
+
+    fn narrow(&mut self, left_of: impl Fn(&Wait) -> Spans) {
+        let narrowed =
+            |wait: &Wait| Vec::from_iter(left_of(wait).into_iter().map(|span| Wait { span, ..wait.clone() }));
+        self.waits = self.waits.iter().flat_map(narrowed).collect();
     }
 }

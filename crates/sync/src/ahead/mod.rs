@@ -30,7 +30,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span, Spans, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Key, Knowledge, Now, Position, Span, Spans, probe};
 use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica, Source};
 use itertools::{Either, Itertools};
 use parking_lot::{Mutex, RwLock};
@@ -62,9 +62,7 @@ pub struct AheadConfig {
     pub linger: Duration,
     /// How long reads wait for first announcements at a field cell that has reached the core.
     pub arrival: Duration,
-    /// How long they wait for a link that is to take over a backlog. Forwarding gives up on a home not much later.
-    pub handover: Duration,
-    /// How long they are stale if that does not come.
+    /// How long a backlog that is between two links still counts. Reads wait for `queue_time_max` of that.
     pub handover_max: Duration,
     /// The usual time between two announcements.
     pub tick: Duration,
@@ -88,7 +86,6 @@ impl Default for AheadConfig {
             wait_max: Duration::from_millis(9500),
             linger: Duration::from_secs(5),
             arrival: Duration::from_secs(4),
-            handover: Duration::from_secs(2),
             handover_max: Duration::from_secs(20),
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,
@@ -141,6 +138,13 @@ pub struct Neighbor<'a> {
     pub path: Path,
 }
 
+impl Neighbor<'_> {
+    /// Whether it hears of what another link has pending. Homes hear of each other without a field cell between them.
+    fn hears_of(&self, other: u64, is_uplink: bool) -> bool {
+        other != self.id && !(is_uplink && self.link.is_uplink())
+    }
+}
+
 /// What [`ReadAhead::poll`] did.
 #[derive(Debug, Default)]
 pub struct AheadStep {
@@ -182,6 +186,11 @@ impl ReadAhead {
     pub fn new(config: AheadConfig, replica: Arc<Replica>) -> Self {
         let (is_active, watched, worker) = Default::default();
         Self { table: Mutex::new(Table::new(config.clone())), config, replica, is_active, watched, worker }
+    }
+
+    /// Follows a new map. `listings` gives the cells that it lists in a span, each with the span of its range.
+    pub fn set_listings(&self, listings: impl Fn(&Span) -> Vec<(CellId, Span)> + Send + Sync + 'static) {
+        self.table.lock().handovers.listings = Some(Arc::new(listings));
     }
 
     /// Whether any key may be read ahead now.
@@ -310,10 +319,7 @@ impl ReadAhead {
         let Some((kept, fetched)) = self.fetched(key)? else { return Ok(false) };
         probe!("sync: a key that was read ahead was merged");
         // A cell that has stopped serving the key still takes frames for it, and hands them on when it leaves.
-        let frame = match self.replica.execute(&[key], Access::Browse, now, |locked, _| fetched.changes_to(locked[0])) {
-            Err(Refusal::NotServed) => fetched.frame.clone(),
-            executed => executed?.value,
-        };
+        let frame = self.replica.execute(&[key], Access::Relay, now, |locked, _| fetched.changes_to(locked[0]))?.value;
         // The replica covers the base, so the frame is not rejected.
         self.replica.accept(&frame, SOURCE, now)?;
         self.table.lock().swap(key, &kept, None);

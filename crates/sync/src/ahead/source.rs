@@ -9,7 +9,7 @@ use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector};
 use rangemap::RangeMap;
 
 use super::Lag;
-use super::announce::{Pending, add};
+use super::announce::{Origin, Pending, add};
 use super::filter::Filter;
 use crate::spans::{entries_within, without};
 
@@ -19,10 +19,24 @@ const MISSES_MAX: usize = 64;
 /// No survey starts for this long after the peer wrote too much to mark, since its filter would not last.
 const UNMARKED_PAUSE: Duration = Duration::from_secs(10);
 
+/// A peer's last announcement.
+#[derive(Default)]
+pub(super) struct Said {
+    pub shared: Spans,
+    pub pending: Pending,
+    pub reached: Pending,
+    /// The link's spans when that was last applied.
+    pub applied_to: Option<Spans>,
+}
+
 /// A peer that has announced pending spans.
 #[derive(Default)]
 pub(super) struct Source {
+    pub said: Said,
+    pub is_uplink: bool,
+    /// What it has said is pending, and whom it reaches, in the spans that the link syncs.
     pub pending: Pending,
+    pub reached: Pending,
     pub filter: Filter,
     /// Where reads lately found no filter, and when.
     pub misses: BTreeMap<Position, Duration>,
@@ -42,7 +56,8 @@ pub(super) struct Source {
 pub(super) struct Check {
     pub link: u64,
     pub asked_at: Option<Duration>,
-    pub refused_at: Option<Duration>,
+    /// The last answer, if it said nothing.
+    pub refusal: Option<Answer>,
     pub answer: Option<Answer>,
     /// What the peer knew of the key when it answered, beyond what this cell did.
     pub upto: Vector,
@@ -64,7 +79,7 @@ impl Check {
 
     /// Whether no fetch is under way, and none has ended for this long.
     pub fn is_at_rest(&self, time: Duration, now: Duration) -> bool {
-        let ended_at = self.answer.map(|answer| answer.at).max(self.refused_at);
+        let ended_at = self.answer.iter().chain(&self.refusal).map(|answer| answer.at).max();
         self.asked_at.is_none() && ended_at.is_none_or(|at| now >= at + time)
     }
 }
@@ -92,18 +107,14 @@ impl Source {
             self.filter.forget(span);
             self.renewed.insert(span.clone(), self.serial);
         }
-        // Others may be waiting for a ship, even if it has nothing pending.
-        let of_ships = renewed.iter().filter(|(_, origin)| !origin.ships.is_empty());
-        of_ships.for_each(|(span, origin)| add(&mut anew, span.clone(), origin.clone()));
         anew
     }
 
-    /// Lets a link that has begun to sync some spans speak in place of this lost one, if it has word of the same ships.
-    pub fn yield_to(&mut self, pending: &Pending, renewed: &Pending) {
-        for (span, lost) in Vec::from_iter(renewed.iter().flat_map(|(span, _)| entries_within(&self.pending, span))) {
-            let heard = entries_within(pending, &span).into_iter().filter(|(_, it)| it.ships.is_superset(&lost.ships));
-            let ended = if lost.ships.is_empty() { vec![span] } else { heard.map(|(span, _)| span).collect() };
-            ended.into_iter().for_each(|span| self.pending.remove(span));
+    /// Lets other links speak in place of this lost one: where they reach its owners, or begin if it has none.
+    pub fn yield_to(&mut self, reached: &Pending, renewed: &Pending) {
+        for (span, Origin { owners, .. }) in self.pending.clone() {
+            let speaking = entries_within(if owners.is_empty() { renewed } else { reached }, &span).into_iter();
+            speaking.filter(|(_, it)| it.owners.is_superset(&owners)).for_each(|(span, _)| self.pending.remove(span));
         }
     }
 
@@ -113,22 +124,29 @@ impl Source {
         (self.unmarked, self.filter) = (Some((self.serial, now)), Filter::default());
     }
 
-    /// An answer that has just come, unless it says nothing.
-    pub fn answer(&self, lag: Lag, now: Duration) -> Option<Answer> {
-        let outdated_at = match lag {
-            Lag::Level => None,
-            Lag::Behind(lag) => Some(now.saturating_sub(lag)),
-            Lag::Unknown => return None,
+    /// Notes an answer that has just come.
+    pub fn note_answer(&self, check: &mut Check, lag: Lag, now: Duration) {
+        let answer = |outdated_at| Some(Answer { serial: self.serial, at: now, outdated_at });
+        (check.answer, check.refusal) = match lag {
+            Lag::Level => (answer(None), None),
+            Lag::Behind(lag) => (answer(Some(now.saturating_sub(lag))), None),
+            Lag::Unknown => (check.answer, answer(None)),
         };
-        Some(Answer { serial: self.serial, at: now, outdated_at })
+    }
+
+    /// The answer, unless its span was renewed after it.
+    fn standing(&self, position: Position, answer: Option<Answer>) -> Option<Answer> {
+        let renewed = self.renewed.get(&Border::before(position))?;
+        answer.filter(|answer| answer.serial >= *renewed)
+    }
+
+    pub fn refused_at(&self, position: Position, check: &Check) -> Option<Duration> {
+        self.standing(position, check.refusal).map(|refusal| refusal.at)
     }
 
     /// How far what this cell shows of a key is behind the peer, going by its last answer.
     pub fn lag(&self, position: Position, check: &Check, now: Duration) -> Lag {
-        let renewed = self.renewed.get(&Border::before(position));
-        let Some(answer) = check.answer.filter(|answer| renewed.is_some_and(|serial| answer.serial >= *serial)) else {
-            return Lag::Unknown;
-        };
+        let Some(answer) = self.standing(position, check.answer) else { return Lag::Unknown };
         let unmarked_at = self.unmarked.filter(|(serial, _)| answer.serial < *serial).map(|_| answer.at);
         answer.outdated_at.into_iter().chain(unmarked_at).min().map_or(Lag::Level, |at| Lag::since(at, now))
     }

@@ -6,17 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position, Span, Spans, Vector, probe};
+use cellmesh_crdt::{Border, Position, Span, Spans, Vector, overlap, probe};
 use cellmesh_replica::Refusal;
 use serde::{Deserialize, Serialize};
 
-use super::ReadAhead;
-use super::announce::{HOPS_MAX, whole_positions};
+use super::announce::whole_positions;
 use super::mark::{Mark, PackedMarks};
 use super::tally::{self, UNITS_MAX};
+use super::{Neighbor, ReadAhead};
 use crate::Path;
 use crate::sketch::{self, Evidence, Need, Summary, Symbol};
-use crate::spans::{entries_within, without};
+use crate::spans::without;
 use crate::wire::Malformed;
 
 /// The most pages under way on one link. Each has a slot, which names it in signals.
@@ -234,9 +234,8 @@ impl Surveyor {
     /// Answers at most one question, so that fetches wait little. `pending` is what was announced to this peer.
     pub fn answer(
         &mut self,
-        link: u64,
+        neighbor @ &Neighbor { path, .. }: &Neighbor,
         pending: &Spans,
-        path: Path,
         ahead: &ReadAhead,
         now: Duration,
     ) -> Option<(u8, Signal)> {
@@ -244,11 +243,11 @@ impl Surveyor {
             let shared = pending.get(&span.start).filter(|_| now < *asked_at + ahead.config.wait_max);
             let Some(shared) = shared else { return Some((*slot, None)) };
             let span = span.start.clone()..shared.end.clone().min(span.end.clone());
-            Some((*slot, Some(surveyed_start(link, span, ahead, now).filter(|_| now >= self.paid_at)?)))
+            Some((*slot, Some(surveyed_start(neighbor, span, ahead, now).filter(|_| now >= self.paid_at)?)))
         })?;
         let (_, base, _) = self.questions.remove(&slot)?;
         let page_marks = (path.bytes_per_second as f64 * PAGE_TIME.as_secs_f64()) as usize / MARK_WIRE_BYTES;
-        let page = span.and_then(|span| page(link, &span, &base, page_marks.max(PAGE_MARKS_MIN), ahead).ok());
+        let page = span.and_then(|span| page(neighbor, &span, &base, page_marks.max(PAGE_MARKS_MIN), ahead).ok());
         let Some((page, digests)) = page else { return Some((slot, Signal::Refused)) };
         self.digests.insert(slot, digests);
         Some((slot, self.pay(Signal::Page(page), path, now)))
@@ -263,22 +262,22 @@ impl Surveyor {
 }
 
 /// As much of the span's start as the other peers' filters cover. Their own surveys are started for what follows.
-fn surveyed_start(link: u64, span: Span, ahead: &ReadAhead, now: Duration) -> Option<Span> {
+fn surveyed_start(neighbor: &Neighbor, span: Span, ahead: &ReadAhead, now: Duration) -> Option<Span> {
     let (mut table, mut end) = (ahead.table.lock(), span.end.clone());
-    for (_, source) in table.sources.iter_mut().filter(|(other, _)| **other != link) {
+    for (_, source) in table.sources.iter_mut().filter(|(other, it)| neighbor.hears_of(**other, it.is_uplink)) {
         let Some(unsurveyed) = source.unsurveyed(&span).next() else { continue };
         source.note_miss(unsurveyed.start.position().unwrap_or(Position(u64::MAX)), now);
         end = end.min(unsurveyed.start);
     }
     // Nothing is known of a backlog that is between two homes.
-    let awaited = entries_within(table.handovers.spans(), &span).into_iter().find(|(_, it)| it.hops < HOPS_MAX);
-    end = awaited.into_iter().fold(end, |end, (awaited, _)| end.min(awaited.start));
+    let awaited = table.handovers.waits_for(Some(neighbor.link)).filter_map(|wait| overlap(&wait.span, &span));
+    end = awaited.fold(end, |end, awaited| end.min(awaited.start));
     Some(span.start..end).filter(|span| !span.is_empty())
 }
 
 /// A page from the start of the span, with the digests that it sums up.
 fn page(
-    link: u64,
+    neighbor: &Neighbor,
     span: &Span,
     base: &Vector,
     marks_max: usize,
@@ -288,7 +287,8 @@ fn page(
     let snapshot = ahead.replica.snapshot(span)?;
     let (mut span, upto) = tally::stretches(snapshot.knowledge(), span).swap_remove(0);
     let mut heard = BTreeSet::new();
-    for (_, source) in ahead.table.lock().sources.iter().filter(|(other, _)| **other != link) {
+    for (_, source) in ahead.table.lock().sources.iter().filter(|(other, it)| neighbor.hears_of(**other, it.is_uplink))
+    {
         heard.extend(source.filter.marks_in(&span).take(marks_max + 1));
     }
     if let Some(last) = heard.iter().nth(marks_max) {

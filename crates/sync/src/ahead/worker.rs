@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
 
-use super::announce::{Pending, add};
+use super::announce::{Heard, Pending, add};
 use super::channel::{Channel, Touch, Turn};
 use super::table::Chores;
 use super::written::Written;
@@ -39,6 +39,8 @@ pub(super) struct Worker {
     tick_at: Duration,
     /// For each link that has made an announcement since then, the spans that it renewed.
     renewed: BTreeMap<u64, Pending>,
+    /// For each link, the field cells that it reached at the last tick.
+    reached: BTreeMap<u64, Pending>,
     written: Written,
     has_no_old_notes: bool,
     /// Whether this is a field cell with a link to the core.
@@ -69,7 +71,8 @@ impl Worker {
             let renewed = self.renewed.entry(id).or_default();
             spans.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
-        if has_lost_link || !self.renewed.is_empty() {
+        let is_outdated = |(id, channel): (&u64, &Channel)| channel.herald.is_outdated(links[id].link);
+        if has_lost_link || !self.renewed.is_empty() || self.channels.iter().any(is_outdated) {
             self.tick_at = self.tick_at.min(self.ticked_at + URGENT_EVERY);
         }
         let ticks = now.uptime >= self.tick_at;
@@ -126,18 +129,29 @@ impl Worker {
 
     /// Tells each peer what is pending.
     fn announce(&mut self, links: &Links, ahead: &ReadAhead, now: Now) {
-        let renewed = &std::mem::take(&mut self.renewed);
-        let (replica, mut table) = (&*ahead.replica, ahead.table.lock());
+        let (mut renewed, replica, mut table) =
+            (std::mem::take(&mut self.renewed), &*ahead.replica, ahead.table.lock());
         table.tidy_sources(|id| links.contains_key(&id), &replica.published().knowledge, now.uptime);
-        links.values().for_each(|neighbor| table.unshare(neighbor, &neighbor.link.spans(), now.uptime));
-        let awaited = table.handovers.spans().clone();
-        let heard: BTreeMap<u64, Pending> = table.sources.iter().map(|(id, it)| (*id, it.pending.clone())).collect();
+        for (id, neighbor) in links {
+            let anew = table.follow_link(neighbor, &Pending::new(), now.uptime);
+            anew.into_iter().flatten().for_each(|(span, origin)| add(renewed.entry(*id).or_default(), span, origin));
+        }
+        let (waits, has_new_reach) = (table.handovers.waits().to_vec(), std::mem::take(&mut table.has_new_reach));
+        if has_new_reach {
+            self.reached = table.sources.iter().map(|(id, source)| (*id, source.reached.clone())).collect();
+        }
+        let uplinks = Vec::from_iter(table.sources.iter().filter(|(_, it)| it.is_uplink).map(|(id, _)| *id));
+        let pending = table.sources.iter().map(|(id, source)| (*id, source.pending.clone())).collect();
         drop(table);
         for (id, channel) in &mut self.channels {
-            let others = |all| BTreeMap::iter(all).filter(|(other, _)| *other != id).map(|(_, spans)| spans);
-            let heard = others(&heard).chain(Some(&awaited).filter(|_| !links[id].link.is_uplink()));
-            let announcement = channel.herald.update(links[id].link, heard, others(renewed), replica, now.uptime);
-            announcement.into_iter().for_each(|announcement| channel.announce(announcement));
+            let [pending, renewed, reached] =
+                [&pending, &renewed, &self.reached].map(|all: &BTreeMap<u64, Pending>| {
+                    let heard = all.iter().filter(|(other, _)| links[id].hears_of(**other, uplinks.contains(other)));
+                    heard.map(|(_, spans)| spans).filter(|spans| !spans.is_empty()).collect()
+                });
+            let heard = Heard { pending, renewed, reached, has_new_reach, waits: &waits };
+            let announcement = channel.herald.update(links[id].link, heard, replica, now.uptime);
+            channel.announce(announcement);
         }
     }
 

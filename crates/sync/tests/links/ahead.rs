@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::costs::{NO_HISTORY, fill};
-use crate::net::{Net, everything};
+use crate::net::{End, Net, TICK, everything};
 use crate::oracle::Change;
 
 const SHIP: usize = 0;
@@ -298,6 +298,88 @@ fn reads_are_stale_while_a_backlog_finds_no_home() {
         net.run(Duration::from_secs(5));
         assert_eq!([HOME, FAR].map(|cell| read(&mut net, cell, &key).0), [Freshness::Stale; 2]);
     }
+}
+
+fn assert_current_for(net: &mut Net, cells: &[usize], key: &str, time: Duration) {
+    let end = net.now + time;
+    while net.now < end {
+        for &cell in cells {
+            let (freshness, payloads, _) = read(net, cell, key);
+            assert_eq!((freshness, payloads), (Freshness::Current, vec!["new".into()]), "at {cell}, {:?}", net.now);
+        }
+        net.run(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn reads_wait_for_a_new_home_that_takes_seconds_to_dial() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    let camp = net.add_cell();
+    net.ships.push(camp);
+    net.connect(camp, FAR);
+    net.run(Duration::from_secs(5));
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    net.run(Duration::from_secs(1));
+    for _ in 0..10 {
+        for cell in [HOME, FAR, camp] {
+            assert!(net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock()).is_pending());
+        }
+        net.run(Duration::from_millis(500));
+    }
+    net.connect(SHIP, FAR);
+    assert_current_for(&mut net, &[camp, HOME, FAR], &key, Duration::from_secs(25));
+}
+
+#[test]
+fn no_read_is_stale_when_homes_change_just_as_a_ship_catches_up() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    net.link(HOME, FAR).set_spans(Spans::new());
+    net.bytes_per_second = 100_000_000;
+    net.run(Duration::from_secs(5));
+    assert!(!net.cells[HOME].ahead.is_active(), "the ship has caught up");
+    net.link(HOME, FAR).set_spans(everything());
+    assert_current_for(&mut net, &[FAR, HOME], &key, Duration::from_secs(25));
+}
+
+/// It neither serves nor takes frames, so it never hears where the ship has gone.
+#[test]
+fn no_read_is_stale_beside_a_home_that_is_leaving() {
+    let [key] = late();
+    let mut net = ship_just_linked(AheadConfig::default(), |net| net.set(SHIP, &key, b"new"));
+    net.link(HOME, FAR).set_rate_limit(Some(10_000));
+    net.run(Duration::from_secs(10));
+    net.cells[HOME].replica.set_served(Vec::new());
+    net.cells[HOME].replica.set_accepted(Spans::new());
+    net.ends.values_mut().for_each(End::wake);
+    net.connect(SHIP, FAR);
+    assert_current_for(&mut net, &[FAR], &key, Duration::from_secs(25));
+}
+
+#[test]
+fn a_fetch_that_crosses_the_end_of_its_link_waits_for_the_next() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+    assert!(net.cells[HOME].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock()).is_pending());
+    net.run(net.delay - TICK);
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    net.connect(SHIP, FAR);
+    assert_current_for(&mut net, &[HOME], &key, Duration::from_secs(1));
+}
+
+#[test]
+fn no_read_waits_for_a_ship_that_the_map_no_longer_lists() {
+    let ([key], mut net) = (late(), returning_ship(|_| ()));
+    for cell in [HOME, FAR] {
+        net.cells[cell].ahead.set_listings(|span| vec![("cell-0".into(), span.clone())]);
+    }
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    net.run(Duration::from_secs(10));
+    assert_eq!(read(&mut net, FAR, &key).0, Freshness::Stale);
+    [HOME, FAR].into_iter().for_each(|cell| net.cells[cell].ahead.set_listings(|_| Vec::new()));
+    net.run(Duration::from_millis(500));
+    assert_eq!(read(&mut net, FAR, &key), (Freshness::Current, vec!["old".into()], Duration::ZERO));
 }
 
 #[test]

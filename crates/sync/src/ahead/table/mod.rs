@@ -1,5 +1,6 @@
 //! The keys that were fetched or checked, and the reads that wait for others. Nothing here reads the disk.
 
+mod announcements;
 mod changes;
 mod tidy;
 
@@ -8,15 +9,13 @@ use std::ops::RangeInclusive;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Position, Span, Vector, overlap, probe};
 
 pub(super) use self::tidy::Chores;
-use super::announce::{Origin, Pending};
 use super::handover::Handovers;
 use super::kept::Kept;
 use super::source::{Check, Source};
 use super::{AheadConfig, AheadTotals, Lag, Neighbor};
-use crate::spans::entries_within;
 
 /// What an entry takes besides its key and its state.
 const ENTRY_BYTES: usize = 256;
@@ -29,7 +28,7 @@ type Name = (Position, Blob);
 /// Who needs a key, and how fresh.
 pub(super) struct Demand<'a> {
     /// The link that asks, which is not asked back.
-    pub from: Option<u64>,
+    pub from: Option<&'a Neighbor<'a>>,
     pub hops: u8,
     /// When it came. Writes that came later are not waited for, or a hot key on a slow link would be for ever.
     pub since: Duration,
@@ -65,6 +64,8 @@ pub(super) struct Table {
     config: AheadConfig,
     pub sources: BTreeMap<u64, Source>,
     pub handovers: Handovers,
+    /// Whether what the sources reach has changed since the last tick.
+    pub has_new_reach: bool,
     entries: BTreeMap<Name, Entry>,
     /// The memory of the entries.
     bytes: usize,
@@ -119,12 +120,14 @@ impl Table {
     pub fn require(&mut self, key: &[u8], demand: &Demand, now: Duration) -> Poll<Lag> {
         let (name, mut poll, mut has_work) = (name(key), Poll::Ready(Lag::Level), false);
         let (border, asked_before) = (Border::before(name.0), self.asks.len());
+        let is_heard =
+            |link: u64, source: &Source| demand.from.is_none_or(|from| from.hears_of(link, source.is_uplink));
         let pending = self.sources.iter().filter(|(_, source)| source.pending.contains_key(&border));
-        for link in Vec::from_iter(pending.map(|(link, _)| *link).filter(|link| Some(*link) != demand.from)) {
+        for link in Vec::from_iter(pending.filter(|(link, source)| is_heard(**link, source)).map(|(link, _)| *link)) {
             has_work |= self.sources.get_mut(&link).is_some_and(|source| source.note_miss(name.0, now));
             poll = worst([poll, self.require_of(link, &name, demand, now)].into_iter());
         }
-        if let Some(until) = self.handovers.waits_until(&border, demand.from.is_some(), &self.config) {
+        if let Some(until) = self.handovers.waits_until(&border, demand.from.map(|from| from.link), &self.config) {
             let waits = now < until.min(demand.since + self.config.wait_max);
             poll = if waits { Poll::Pending } else { Poll::Ready(Lag::Unknown) };
         }
@@ -148,7 +151,7 @@ impl Table {
         let unchecked = Check::default();
         let check = entry.and_then(|entry| entry.check(link)).unwrap_or(&unchecked);
         let lag = source.lag(name.0, check, now).min(source.filter.lag(name.0, &name.1, now));
-        let was_refused = check.refused_at.is_some_and(|at| now < at + self.config.recheck_after);
+        let was_refused = source.refused_at(name.0, check).is_some_and(|at| now < at + self.config.recheck_after);
         let (mut asked_at, is_lost) = (check.asked_at, source.lost_at.is_some());
         if lag > Lag::Behind(demand.renewed_after) && asked_at.is_none() && !was_refused && !is_lost {
             asked_at = self.ask(link, name, demand.hops, now).then_some(now);
@@ -190,47 +193,15 @@ impl Table {
     pub fn answer(&mut self, link: u64, key: &[u8], lag: Lag, upto: Vector, now: Duration) {
         let (name, Some(source)) = (name(key), self.sources.get_mut(&link)) else { return };
         if let Some(entry) = self.entries.get_mut(&name) {
-            let (check, answer) = (entry.check_mut(link), source.answer(lag, now));
-            let refused_at = answer.is_none().then_some(now);
+            let check = entry.check_mut(link);
             let upto = upto.join(&check.upto);
             self.bytes += size_of_val(upto.dots()) - check.memory_bytes();
-            *check = Check { link, asked_at: None, refused_at, answer: answer.or(check.answer), upto };
+            (check.asked_at, check.upto) = (None, upto);
+            source.note_answer(check, lag, now);
         }
         self.waiting.remove(&name).into_iter().flatten().for_each(Waker::wake);
         let asked_at = |key: &[u8]| self.entries.get(&self::name(key))?.check(link)?.asked_at;
         while source.asked.pop_front_if(|(at, key)| asked_at(key) != Some(*at)).is_some() {}
-    }
-
-    /// Takes a peer's announcement. Returns the spans in which its earlier answers no longer hold.
-    pub fn announce(&mut self, link: u64, pending: Pending, renewed: &Pending, now: Duration) -> Pending {
-        self.handovers.note_renewed(link, renewed, now);
-        self.handovers.note_pending(&pending);
-        for lost in self.sources.values_mut().filter(|source| source.lost_at.is_some()) {
-            lost.yield_to(&pending, renewed);
-        }
-        self.wake_all();
-        self.sources.entry(link).or_default().announce(pending, renewed)
-    }
-
-    /// Ends what a peer has pending where the two no longer sync, which is mostly because one has a new home.
-    pub fn unshare(&mut self, neighbor: &Neighbor, shared: &Spans, now: Duration) {
-        let link = neighbor.id;
-        let Some(source) = self.sources.get_mut(&link) else { return };
-        let kept = shared.iter().flat_map(|span| entries_within(&source.pending, span));
-        let (kept, mut dropped): (Pending, _) = (kept.collect(), source.pending.clone());
-        kept.iter().for_each(|(span, _)| dropped.remove(span.clone()));
-        if !dropped.is_empty() {
-            let awaited = dropped.into_iter().filter_map(|(span, origin)| match neighbor.link.is_uplink() {
-                // A field cell's next home speaks for all other ships, also for those that it still waits for.
-                true => Some((span, Origin { hops: origin.hops, ..Origin::default() })),
-                // A home hands over all that it has before it leaves, so no link need follow its own.
-                false => (!origin.ships.is_empty() || !origin.moving_ships.is_empty()).then_some((span, origin)),
-            });
-            self.handovers.expect_other_than(link, awaited.collect(), now);
-            source.announce(kept, &Pending::new());
-            let linked = self.sources.values().filter(|source| source.lost_at.is_none());
-            linked.for_each(|source| self.handovers.note_pending(&source.pending));
-        }
     }
 
     /// Whether anything is known of single keys.
@@ -243,7 +214,8 @@ impl Table {
     }
 
     pub fn is_pending(&self, span: &Span) -> bool {
-        self.sources.values().any(|source| source.pending.overlaps(span)) || self.handovers.spans().overlaps(span)
+        self.sources.values().any(|source| source.pending.overlaps(span))
+            || self.handovers.spans().any(|awaited| overlap(awaited, span).is_some())
     }
 
     /// Whether the filters may take more memory.

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, RING, Span, Spans};
+use cellmesh_crdt::{Blob, Border, Knowledge, RING, Span, Spans, overlap};
 
 use super::{ENTRY_BYTES, Entry, Name, Table};
+use crate::ahead::announce::Pending;
 use crate::ahead::filter::Filter;
 use crate::ahead::kept::Kept;
 use crate::ahead::source::Check;
@@ -32,8 +33,7 @@ impl Table {
     /// The spans that commands must look at, if that is just those which are pending.
     pub fn spans_to_watch(&self) -> Option<Spans> {
         let pending = self.sources.values().flat_map(|source| source.pending_spans());
-        (self.kept_count == 0)
-            .then(|| pending.chain(self.handovers.spans().iter().map(|(span, _)| span.clone())).collect())
+        (self.kept_count == 0).then(|| pending.chain(self.handovers.spans().cloned()).collect())
     }
 
     /// Whether the entries take so much memory that they should not wait for the next tick.
@@ -49,13 +49,14 @@ impl Table {
             if has_too_many_marks {
                 source.filter = Filter::default();
             }
+            self.has_new_reach |= !is_up(*link) && !std::mem::take(&mut source.reached).is_empty();
             is_up(*link) || now < *source.lost_at.get_or_insert(now) + config.linger
         });
         let is_cut_out = |span: &Span| known.pieces(span).len() > 1;
         let is_pending = |span: &Span| self.sources.values().any(|source| source.pending.overlaps(span));
         self.merged.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| is_pending(&at) && is_cut_out(&at)));
         self.handovers.expire(&self.config, now);
-        self.wake_all();
+        self.end_waits(&Pending::new());
     }
 
     /// Tidies the next few entries. Returns whether there are more before it starts again.
@@ -80,7 +81,8 @@ impl Table {
             self.bytes -= if stays { 0 } else { check.memory_bytes() };
             stays
         });
-        let is_awaited = self.sources.values().any(|source| source.lost_at.is_none() && source.pending.overlaps(&span));
+        let is_awaited = self.sources.values().any(|source| source.lost_at.is_none() && source.pending.overlaps(&span))
+            || self.handovers.waits().iter().any(|wait| overlap(&wait.span, &span).is_some());
         *stranded_at = (!is_awaited).then(|| stranded_at.unwrap_or(now));
         let is_unwanted = (is_half_full && !std::mem::take(was_used)) || is_crowded;
         match kept {
