@@ -44,12 +44,19 @@ async fn transaction(client: &mut Client, steps: &[&str]) -> Result<String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn forwarded_transactions_and_paths_fetch_their_keys() -> Result<()> {
-    let dark = ["SET {crates}:a 1", "SET {crates}:b 2", "SET {crates}:c 3", "EDGE.ADD {crates}:roads a b 1"];
+    let dark = [
+        "SET {crates}:a 1",
+        "SET {crates}:b 2",
+        "SET {crates}:c 3",
+        "SET {crates}:d 4",
+        "EDGE.ADD {crates}:roads a b 1",
+    ];
     let cluster = behind_a_backlog(&[], &dark).await?;
     let (_, homes, others) = placement(&cluster, "{crates}:a").await?;
     let mut client = strict(&cluster, &others[0]).await?;
-    let mixed = transaction(&mut client, &["GET {crates}:c", "INCR {crates}:visits"]).await?;
-    assert!(mixed.contains("TRYAGAIN") || mixed == "[3, 1]", "a read beside a write gave {mixed}");
+    assert_eq!(transaction(&mut client, &["GET {crates}:c", "INCR {crates}:visits"]).await?, "[3, 1]");
+    let mut at_home = strict(&cluster, &homes[0]).await?;
+    assert_eq!(transaction(&mut at_home, &["DECR {crates}:d", "GET {crates}:d"]).await?, "[3, 3]");
     assert_eq!(transaction(&mut client, &["GET {crates}:a", "GET {crates}:b"]).await?, "[1, 2]");
 
     let mut local_graph = None;

@@ -61,7 +61,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         }
         ("conflicts", [key]) => {
             check_readable(session, key)?;
-            if let Some(next) = session.read_ahead(&[key], false, now) {
+            if let Some(next) = session.read_ahead(&[key], now) {
                 return Ok(next);
             }
             let job = Job::read(Work::Conflicts((*key).into(), session.ahead.mode), Position::of(key));

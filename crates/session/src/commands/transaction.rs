@@ -17,6 +17,7 @@ pub(crate) struct Transaction {
     steps: Vec<Step>,
     positions: Vec<Position>,
     reads: Reads,
+    is_write: bool,
     bytes: usize,
     /// Whether a command was refused, which makes `EXEC` run none.
     is_spoiled: bool,
@@ -29,7 +30,7 @@ impl Transaction {
 
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
-        self.reads.is_beside_write |= command.is_write;
+        self.is_write |= command.is_write;
         self.reads.keys.extend(keys.iter().filter(|_| !command.is_write).map(|&key| Blob::from(key)));
         self.add(Step::Command(encode_request(args)));
     }
@@ -40,7 +41,7 @@ impl Transaction {
     }
 
     pub(super) fn into_job(self, is_transaction: bool, token: Option<Blob>) -> Job {
-        let is_write = self.reads.is_beside_write;
+        let is_write = self.is_write;
         let work = Work::Script(Box::new(Script { steps: self.steps, is_transaction, token, reads: self.reads }));
         Job { work, positions: self.positions.into(), is_write, goal: Goal::Run }
     }
@@ -69,14 +70,14 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
     }
     // As with a single read, a token does nothing here.
-    let token = token.filter(|_| transaction.reads.is_beside_write);
+    let token = token.filter(|_| transaction.is_write);
     let has_room = session.is_local(&transaction.positions) || session.replies.has_room_for_read();
     if !has_room || !session.can_start(&transaction.positions) || (token.is_some() && !session.is_settled()) {
         session.transaction = Some(transaction);
         return Ok(Next::Later);
     }
     transaction.reads.mode = session.ahead.mode;
-    if let Some(next) = session.read_ahead(&transaction.reads.names(), transaction.reads.is_beside_write, now) {
+    if let Some(next) = session.read_ahead(&transaction.reads.names(), now) {
         session.transaction = matches!(next, Next::Later).then_some(transaction);
         return Ok(next);
     }

@@ -48,8 +48,6 @@ impl ReadMode {
 pub(crate) struct Reads {
     pub keys: Vec<Blob>,
     pub mode: ReadMode,
-    /// Whether they share a transaction with a write, which must never wait on a link.
-    pub is_beside_write: bool,
 }
 
 impl Reads {
@@ -62,10 +60,7 @@ impl Reads {
         if self.mode == ReadMode::Local {
             return Poll::Ready(Freshness::Current);
         }
-        match executor.ahead.poll_current_as_of(&self.names(), since, waker, now) {
-            Poll::Pending if self.is_beside_write => Poll::Ready(Freshness::Stale),
-            poll => poll,
-        }
+        executor.ahead.poll_current_as_of(&self.names(), since, waker, now)
     }
 
     /// For work that runs now: counts it if it is not current, or returns the error that stands in for it.
@@ -110,13 +105,13 @@ impl Ahead {
 impl Session {
     /// Says what becomes of a read of these keys, unless it can run now.
     #[inline]
-    pub fn read_ahead(&mut self, keys: &[&[u8]], is_beside_write: bool, now: Now) -> Option<Next> {
+    pub fn read_ahead(&mut self, keys: &[&[u8]], now: Now) -> Option<Next> {
         self.ahead.is_seen |= self.ahead.mode != ReadMode::Local;
         self.ahead.waker.as_ref()?;
         let since = self.ahead.waits_since().unwrap_or(now.uptime);
         match self.fetch(keys, since, now) {
             Poll::Ready(Freshness::Current) => None,
-            Poll::Pending if !is_beside_write => {
+            Poll::Pending => {
                 self.ahead.is_waiting = true;
                 Some(Next::Later)
             }

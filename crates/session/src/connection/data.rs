@@ -35,7 +35,7 @@ impl Session {
         };
         let positions: SmallVec<[Position; 2]> = keys.iter().map(|key| Position::of(key)).collect();
         if !command.is_write
-            && let Some(next) = self.read_ahead(&keys, false, now)
+            && let Some(next) = self.read_ahead(&keys, now)
         {
             return next;
         }

@@ -179,7 +179,8 @@ impl Router {
         now: Now,
     ) -> Result<Option<Request>, WireError> {
         let is_direct = matches!(request.job.goal, Goal::Ask(_));
-        let has_outwaited_fetch = !request.job.is_write && now.uptime >= request.began_at + self.config.fetch_wait;
+        let has_outwaited_fetch = now.uptime >= request.began_at + self.config.fetch_wait
+            && (!request.job.is_write || !request.job.work.reads().keys.is_empty());
         for index in self.routes_of(&request.job) {
             if has_outwaited_fetch {
                 self.note_vain_wait(&request, index, now);

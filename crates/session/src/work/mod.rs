@@ -105,7 +105,7 @@ impl Work {
     pub fn reads(&self) -> Reads {
         match self {
             Self::Read(_, mode) | Self::Copy(_, mode) | Self::Conflicts(_, mode) => {
-                Reads { keys: self.keys(), mode: *mode, is_beside_write: false }
+                Reads { keys: self.keys(), mode: *mode }
             }
             Self::Script(script) => script.reads.clone(),
             _ => Reads::default(),
