@@ -27,5 +27,8 @@ just then, its other requests still get `TRYAGAIN` after 3 s.
 - **A ping that the home answers in turn** has the same fault, since it queues behind that value.
 - **A limit at each place that can stop (chosen).** The link knows whether bytes move, and the home knows whether its disk does.
 
+One clock for each request, from its arrival, was weighed again on paper. It refuses a command that is merely late in a long
+pipeline, and a read whose range moves after a slow fetch or whose home dies. So a request has two, both set in `patience.rs`.
+
 A cell's own clients still wait for its own disk without limit. There is no other replica that they could be sent to without
 losing their session's writes, and a client can close its connection.

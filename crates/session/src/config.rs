@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use cellmesh_resp::RequestLimits;
-use cellmesh_sync::AheadConfig;
 
 /// Every limit of this crate. Waits that involve a link grow by a few of its round trips.
 #[derive(Clone, Copy, Debug)]
@@ -44,8 +43,6 @@ pub struct Config {
     pub tick: Duration,
     /// How long a request waits for a replica to catch up.
     pub route_wait: Duration,
-    /// How long a home lets a read wait for a fetch.
-    pub fetch_wait: Duration,
     /// How long a request waits for writes that no cell in reach has.
     pub gap_wait: Duration,
     /// How often the other replicas are asked for such writes.
@@ -108,7 +105,6 @@ impl Default for Config {
             checkpoint_interval: Duration::from_millis(10),
             tick: Duration::from_millis(2),
             route_wait: Duration::from_secs(3),
-            fetch_wait: AheadConfig::default().wait_max,
             gap_wait: Duration::from_millis(100),
             gap_probe_interval: Duration::from_millis(50),
             loading_wait: Duration::from_secs(5),

@@ -62,14 +62,6 @@ impl Reads {
         }
         executor.ahead.poll_current_as_of(&self.names(), since, waker, now)
     }
-
-    /// For work that runs now: counts it if it is not current, or returns the error that stands in for it.
-    pub fn admit(&self, executor: &Executor, since: Duration, now: Now) -> Result<(), &'static str> {
-        match self.poll(executor, since, Waker::noop(), now) {
-            Poll::Ready(Freshness::Current) => Ok(()),
-            _ => self.mode.answer_stale(executor),
-        }
-    }
 }
 
 #[derive(Debug, Default)]

@@ -21,7 +21,7 @@ use super::writes::Writes;
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
-use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket};
+use crate::forward::{Arrival, Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket};
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -185,8 +185,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let submission =
-                Submission { session, user, protocol, mailbox, jobs, received_at, held_since: self.held_since };
+            let arrival = Arrival { received_at, held_since: self.held_since };
+            let submission = Submission { session, user, protocol, mailbox, jobs, arrival };
             self.service.letters.deliver(vec![Letter::Jobs(submission)]);
         }
         self.replies.end_batch();

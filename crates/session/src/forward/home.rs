@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Tier};
-use cellmesh_replica::{Loading, Lsn};
+use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
+use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
 use itertools::Itertools;
 
+use super::deferral::{Deferral, Lookahead};
+use super::preload::Preload;
 use super::wire::{self, Answer, Ask, Item, Sight, WireError};
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
@@ -19,8 +21,6 @@ use crate::{Pending, Service};
 
 /// A forwarding cell stops using an epoch within a round trip of its first refusal.
 const REFUSED_EPOCHS_MAX: usize = 4096;
-/// Requests that one link may have waiting for fetches. Beyond that, it runs none until some have ended.
-const DEFERRED_MAX: usize = 4096;
 /// Changes to the map that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
@@ -30,14 +30,8 @@ pub struct Home {
     peer: CellId,
     peer_tier: Tier,
     asks: VecDeque<Ask<'static>>,
-    /// Reads that wait for a fetch, and the later requests for their keys, in order.
-    deferred: VecDeque<Ask<'static>>,
-    /// The keys of those that were deferred or found still waiting in this poll.
-    deferred_keys: BTreeSet<Blob>,
-    /// When each of them began to wait, by its number.
-    deferred_since: BTreeMap<u64, Duration>,
-    /// The read from the disk that the next asks wait for, and how many of them it is for.
-    loading: (Option<Arc<Loading>>, usize),
+    deferral: Deferral,
+    preload: Preload,
     logins: BTreeMap<u16, Option<Arc<User>>>,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
@@ -88,26 +82,18 @@ impl Batch {
     }
 }
 
-/// When a request that has just come began to wait.
-fn began_at(waited_ms: u16, now: Now) -> Duration {
-    now.uptime.saturating_sub(Duration::from_millis(waited_ms.into()))
-}
-
 impl Home {
     /// Serves a link to this cell, whose tier is that of its certificate.
     pub fn new(service: Arc<Service>, peer: CellId, peer_tier: Tier) -> Self {
         let (asks, logins, refused_epochs, reported, changes, outgoing) = Default::default();
-        let (deferred, deferred_keys) = Default::default();
         Self {
             anonymous: service.executor.users.anonymous(),
             service,
             peer,
             peer_tier,
             asks,
-            deferred,
-            deferred_keys,
-            deferred_since: BTreeMap::new(),
-            loading: (None, 0),
+            deferral: Deferral::default(),
+            preload: Preload::default(),
             logins,
             refused_epochs,
             reported,
@@ -136,29 +122,26 @@ impl Home {
         let message = wire::start_answers(expected_bytes.min(config.output_bytes_max * 9 / 8));
         let mut batch = Batch { message, ..Batch::default() };
         let is_disk_bound = !self.asks.is_empty() && self.service.executor.replica.is_disk_bound();
-        self.deferred_keys.clear();
-        if self.deferred.is_empty() {
-            self.deferred_since.clear();
-        }
-        self.loading.1 += self.deferred.len();
-        self.deferred.drain(..).rev().for_each(|ask| self.asks.push_front(ask));
+        let deferred = self.deferral.take();
+        self.preload.note_put_back(deferred.len());
+        deferred.into_iter().rev().for_each(|ask| self.asks.push_front(ask));
         while self.outgoing_bytes < config.output_bytes_max * 4
-            && self.deferred.len() < DEFERRED_MAX
-            && !(is_disk_bound && self.awaits_disk(waker))
+            && !self.deferral.is_full()
+            && !(is_disk_bound && self.preload.must_wait(&self.asks, &self.service.executor, waker))
             && let Some(ask) = self.asks.pop_front()
         {
-            self.loading.1 = self.loading.1.saturating_sub(1);
+            self.preload.note_taken();
             if batch.message.len() >= config.output_bytes_max || batch.answers.len() >= config.answers_per_message_max {
                 wake_at = Some(now.uptime);
-            } else if self.must_defer(&ask, waker, now) {
-                self.deferred.push_back(ask);
+            } else if let Poll::Ready(lookahead) = self.deferral.poll(&ask, &self.service.executor, waker, now) {
+                wake_at = (!self.run(&ask, lookahead, &mut batch, now)).then_some(now.uptime + config.tick);
+            } else {
+                self.deferral.push(ask);
                 continue;
-            } else if !self.run(&ask, &mut batch, now) {
-                wake_at = Some(now.uptime + config.tick);
             }
             if wake_at.is_some() {
                 self.asks.push_front(ask);
-                self.loading.1 += 1;
+                self.preload.note_put_back(1);
                 break;
             }
         }
@@ -198,43 +181,8 @@ impl Home {
         self.outgoing.iter().find(|outgoing| outgoing.lsn > synced).map(|outgoing| outgoing.overdue_at)
     }
 
-    /// Has the keys of the next asks read together, so that the thread goes on with its other clients meanwhile.
-    fn awaits_disk(&mut self, waker: &Waker) -> bool {
-        if self.loading.1 == 0 {
-            let next = self.asks.iter().take(self.service.config.answers_per_message_max);
-            let keys = |ask: &Ask| if let Ask::Run { work, .. } = ask { work.wanted() } else { Vec::new() };
-            self.loading =
-                (self.service.executor.replica.load(next.clone().flat_map(keys).collect(), waker), next.len());
-        }
-        self.loading.0.as_ref().is_some_and(|loading| !loading.is_done())
-    }
-
-    /// A read that waits for a fetch lets requests for other keys pass it. A question about a token passes nothing,
-    /// or it could be told that a write which is only waiting never came.
-    fn must_defer(&mut self, ask: &Ask, waker: &Waker, now: Now) -> bool {
-        let Ask::Run { number, waited_ms, work, .. } = ask else { return false };
-        if !self.service.executor.ahead.is_active() && self.deferred.is_empty() {
-            return false;
-        }
-        let keys = work.keys();
-        let since = self.deferred_since.get(number).copied().unwrap_or(began_at(*waited_ms, now));
-        let waits = (self.serves(&keys) && work.reads().poll(&self.service.executor, since, waker, now).is_pending())
-            || keys.iter().any(|key| self.deferred_keys.contains(key))
-            || (matches!(**work, Work::Scan(_) | Work::Recall { .. }) && !self.deferred.is_empty());
-        self.deferred_since.extend(waits.then_some((*number, since)));
-        self.deferred_keys.extend(keys.into_iter().filter(|_| waits));
-        waits
-    }
-
-    /// A cell that has given up a range hears no more of its backlog, so a read there would wait for its whole limit. The
-    /// peer would hold back all its other requests for the range meanwhile.
-    fn serves(&self, keys: &[Blob]) -> bool {
-        let view = self.service.executor.view.load();
-        keys.iter().all(|key| view.served.contains(&Border::before(Position::of(key))))
-    }
-
     /// Returns false if the disk is behind and the ask has to wait.
-    fn run(&mut self, ask: &Ask, batch: &mut Batch, now: Now) -> bool {
+    fn run(&mut self, ask: &Ask, lookahead: Lookahead, batch: &mut Batch, now: Now) -> bool {
         let executor = &self.service.executor;
         let (number, answer) = match ask {
             Ask::Login { login, credentials } => {
@@ -252,9 +200,9 @@ impl Home {
             Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => {
                 (number, Some(Answer::NotServed))
             }
-            Ask::Run { number, waited_ms, epoch, login, resp3, work } => {
+            Ask::Run { number, epoch, login, resp3, work, .. } => {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
-                let answer = match self.run_work((*number, *waited_ms, work), *login, protocol, batch, now) {
+                let answer = match self.run_work((*number, work, lookahead), *login, protocol, batch, now) {
                     Ok(answer) => answer,
                     Err(Stop::Busy) => {
                         if now.uptime < *self.busy_since.get_or_insert(now.uptime) + self.service.config.disk_wait {
@@ -283,7 +231,7 @@ impl Home {
     /// The answer, unless it comes later.
     fn run_work(
         &mut self,
-        (number, waited_ms, work): (u64, u16, &Work),
+        (number, work, lookahead): (u64, &Work, Lookahead),
         login: Option<u16>,
         protocol: Protocol,
         batch: &mut Batch,
@@ -305,14 +253,14 @@ impl Home {
             self.changes.push((number, Box::pin(propose(executor.host.clone(), change))));
             return Ok(None);
         }
-        let keys = if executor.ahead.is_active() { work.keys() } else { Vec::new() };
-        let since = self.deferred_since.remove(&number).unwrap_or(began_at(waited_ms, now));
-        if !keys.is_empty() {
-            if !self.serves(&keys) {
-                return Err(Stop::NotServed);
+        let keys = match lookahead {
+            Lookahead::Idle => Vec::new(),
+            Lookahead::NotServed => return Err(Stop::NotServed),
+            Lookahead::Ready(keys, freshness) => {
+                work.admit(freshness, executor)?;
+                keys
             }
-            work.reads().admit(executor, since, now).map_err(str::to_owned)?;
-        }
+        };
         let answer = if let Work::Command(request) | Work::Read(request, _) = work {
             batch.add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message))
         } else {

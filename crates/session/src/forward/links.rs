@@ -122,7 +122,7 @@ impl Router {
             } else if request.loss_count >= LOSSES_PER_READ_MAX {
                 self.fail(&request, Failure::Interrupted);
             } else {
-                request.since = now.uptime;
+                request.clocks.for_server = now.uptime;
                 self.park(request);
             }
         }
@@ -179,12 +179,12 @@ impl Router {
         now: Now,
     ) -> Result<Option<Request>, WireError> {
         let is_direct = matches!(request.job.goal, Goal::Ask(_));
-        let has_outwaited_fetch = now.uptime >= request.began_at + self.config.fetch_wait
-            && (!request.job.is_write || !request.job.work.reads().keys.is_empty());
+        if now.uptime >= request.clocks.for_fetch + self.executor.ahead.wait_max()
+            && (!request.job.is_write || !request.job.work.reads().keys.is_empty())
+        {
+            self.note_vain_wait(&request, now);
+        }
         for index in self.routes_of(&request.job) {
-            if has_outwaited_fetch {
-                self.note_vain_wait(&request, index, now);
-            }
             let route = &mut self.routes[index];
             route.in_flight -= 1;
             let is_refusal = matches!(answer, Answer::NotServed);

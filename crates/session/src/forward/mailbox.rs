@@ -3,12 +3,11 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::task::Waker;
-use std::time::Duration;
 
 use cellmesh_resp::Protocol;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{Job, Outcome, Router, SessionId, Ticket};
+use super::{Arrival, Job, Outcome, Router, SessionId, Ticket};
 use crate::access::User;
 
 /// What a connection tells the router.
@@ -25,10 +24,7 @@ pub(crate) struct Submission {
     pub protocol: Protocol,
     pub mailbox: Arc<Mailbox>,
     pub jobs: Vec<(Ticket, Job)>,
-    /// The uptime by which their commands had all been received.
-    pub received_at: Duration,
-    /// Since when the last of them was held up by a fetch at this cell, if it was.
-    pub held_since: Option<Duration>,
+    pub arrival: Arrival,
 }
 
 /// One session's outcomes that it has yet to take.

@@ -126,7 +126,7 @@ impl Link {
         }
         let (number, login, resp3) =
             (self.next_number(), user.map(|user| user.index), request.protocol == Protocol::Resp3);
-        let waited_ms = u16::try_from(now.saturating_sub(request.began_at).as_millis()).unwrap_or(u16::MAX);
+        let waited_ms = u16::try_from(now.saturating_sub(request.clocks.for_fetch).as_millis()).unwrap_or(u16::MAX);
         self.push(stream, &Ask::Run { number, waited_ms, epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
         self.sent.insert(Sent::Request(request));
     }

@@ -2,22 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, planted};
 use cellmesh_map::{Map, Range, Status, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
+use cellmesh_sync::Freshness;
 use smallvec::SmallVec;
 
 use super::ledger::{Generation, Trail};
+use super::patience::{Clocks, Ranges, VainWaits};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
 use super::{Failure, Goal, Job, Letter, Mailbox, Outcome, STREAMS, Submission, Table, Ticket};
 use crate::Config;
 use crate::access::User;
-use crate::connection::Reads;
 use crate::work::{Executor, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
@@ -37,10 +38,7 @@ pub(super) struct Request {
     pub protocol: Protocol,
     /// Its place among all requests, which it keeps if it must be sent again.
     pub order: u64,
-    /// When it began to wait for a server.
-    pub since: Duration,
-    /// When it began to wait for anything, a fetch at this cell included.
-    pub began_at: Duration,
+    pub clocks: Clocks,
     /// How often it was sent and got no answer.
     pub loss_count: u8,
 }
@@ -56,9 +54,7 @@ pub(super) struct Session {
     is_turned_back: bool,
     /// The order of those that have keys in several ranges. A split can make one so, with later ones close behind it.
     pub spanning: BTreeSet<u64>,
-    /// The starts of the ranges that it has lately waited for in vain, and when the last such wait ended.
-    vain_ranges: BTreeSet<Position>,
-    vain_at: Duration,
+    vain_waits: VainWaits,
     /// Outcomes that go to the mailbox when the router is unlocked.
     outcomes: Vec<(Ticket, Outcome)>,
     mailbox: Arc<Mailbox>,
@@ -129,7 +125,7 @@ impl Router {
     }
 
     fn submit(&mut self, submission: Submission, now: Now) {
-        let Submission { session: id, user, protocol, mailbox, jobs, received_at, held_since } = submission;
+        let Submission { session: id, user, protocol, mailbox, jobs, arrival } = submission;
         let session = self.sessions.entry(id).or_insert_with(|| Session {
             user: user.clone(),
             trails: BTreeMap::new(),
@@ -137,8 +133,7 @@ impl Router {
             unfinished_count: 0,
             is_turned_back: false,
             spanning: BTreeSet::new(),
-            vain_ranges: BTreeSet::new(),
-            vain_at: Duration::ZERO,
+            vain_waits: VainWaits::default(),
             outcomes: Vec::new(),
             mailbox,
         });
@@ -148,24 +143,17 @@ impl Router {
         }
         session.unfinished_count += jobs.len();
         session.user = user;
-        if now.uptime >= session.vain_at + self.config.route_wait {
-            session.vain_ranges.clear();
-        }
-        let has_waited = !session.vain_ranges.is_empty();
+        let vain_waits = session.vain_waits.as_of(now.uptime);
         for (ticket, job) in jobs {
-            // A pipeline comes in parts, and each would wait anew. One that is only long must keep its whole wait.
-            let since = if has_waited && self.follows_vain_wait(id, &job) { received_at } else { now.uptime };
-            let (order, began_at) = (self.next_number(), held_since.unwrap_or(since).min(since));
-            let request = Request { job, session: id, ticket, protocol, order, since, began_at, loss_count: 0 };
-            self.place(request, now);
+            let (order, clocks) =
+                (self.next_number(), vain_waits.start_clocks(arrival, || self.ranges_of(&job), now.uptime));
+            self.place(Request { job, session: id, ticket, protocol, order, clocks, loss_count: 0 }, now);
         }
         self.advance_spanning(now);
     }
 
-    /// Whether the job is for one range, which its session has just waited for in vain.
-    fn follows_vain_wait(&self, session: SessionId, job: &Job) -> bool {
-        let [index] = self.routes_of(job)[..] else { return false };
-        self.sessions[&session].vain_ranges.contains(&self.routes[index].stretch.start)
+    fn ranges_of(&self, job: &Job) -> Ranges {
+        self.routes_of(job).iter().map(|index| self.routes[*index].stretch.start).collect()
     }
 
     pub(super) fn take_deliveries(&mut self) -> Vec<Delivery> {
@@ -278,9 +266,9 @@ impl Router {
             Route { phase: Phase::Open { server, gap: None }, parked, .. }
                 if parked.is_empty()
                     && !self.follows_spanning(&request)
-                    && !self.awaits_fetch(&request, *server, now) =>
+                    && let Poll::Ready(freshness) = self.poll_fetch(&request, *server, now) =>
             {
-                self.dispatch(request, *server, now);
+                self.dispatch(request, *server, freshness, now);
             }
             route => {
                 let was_waiting = route.server().is_none() && !route.parked.is_empty();
@@ -304,7 +292,7 @@ impl Router {
     }
 
     /// Runs or sends a request whose routes are open on `server`. Returns false if it had to be parked again.
-    pub(super) fn dispatch(&mut self, mut request: Request, server: Server, now: Now) -> bool {
+    pub(super) fn dispatch(&mut self, mut request: Request, server: Server, freshness: Freshness, now: Now) -> bool {
         if matches!(request.job.goal, Goal::Choose) || self.turns_back(&request, server) {
             self.finish(&request, Outcome::Chosen(self.name_of(server).clone()));
             return true;
@@ -312,7 +300,7 @@ impl Router {
         if let Work::Scan(scan) = &mut request.job.work {
             scan.stretch = self.table.clip(scan.stretch);
         }
-        let Server::Peer(peer) = server else { return self.run_here(request, now) };
+        let Server::Peer(peer) = server else { return self.run_here(request, freshness, now) };
         let epoch = self.routes[self.table.index_of(request.job.positions[0])].epoch;
         self.send(request, peer, Some(epoch), now);
         true
@@ -341,22 +329,25 @@ impl Router {
         link.send(request, stream, epoch, user, now.uptime);
     }
 
-    /// Whether a read that is to run here waits for a fetch. Its connection has only fetched the keys that were local.
-    pub(super) fn awaits_fetch(&self, request: &Request, server: Server, now: Now) -> bool {
-        let poll = |reads: Reads| reads.poll(&self.executor, request.began_at, Waker::noop(), now);
-        server == Server::Here && self.reads_ahead(request).map(poll).is_some_and(|poll| poll.is_pending())
+    /// Fetches for a read that is to run here. Its connection has only fetched the keys that were local.
+    pub(super) fn poll_fetch(&self, request: &Request, server: Server, now: Now) -> Poll<Freshness> {
+        if server != Server::Here || !self.executor.ahead.is_active() {
+            return Poll::Ready(Freshness::Current);
+        }
+        request.job.work.reads().poll(&self.executor, request.clocks.for_fetch, Waker::noop(), now)
     }
 
-    fn reads_ahead(&self, request: &Request) -> Option<Reads> {
-        self.executor.ahead.is_active().then(|| request.job.work.reads())
+    /// The same, but a read that is to wait no longer is stale.
+    pub(super) fn freshness(&self, request: &Request, server: Server, now: Now) -> Freshness {
+        if let Poll::Ready(freshness) = self.poll_fetch(request, server, now) { freshness } else { Freshness::Stale }
     }
 
-    fn run_here(&mut self, request: Request, now: Now) -> bool {
+    fn run_here(&mut self, request: Request, freshness: Freshness, now: Now) -> bool {
         if !self.sessions.contains_key(&request.session) {
             return true;
         }
-        if let Some(Err(error)) = self.reads_ahead(&request).map(|it| it.admit(&self.executor, request.began_at, now)) {
-            self.fail(&request, Failure::Refused(error.into()));
+        if let Err(error) = request.job.work.admit(freshness, &self.executor) {
+            self.fail(&request, error.into());
             return true;
         }
         match self.executor.run_own(&request.job, request.protocol, now) {
@@ -389,16 +380,16 @@ impl Router {
         self.finish(request, Outcome::Failed(failure));
     }
 
-    /// Fails a request that has waited on this route for as long as it may.
-    pub(super) fn time_out(&mut self, request: &Request, index: usize, failure: Failure, now: Now) {
-        self.note_vain_wait(request, index, now);
+    /// Fails a request that has waited for as long as it may.
+    pub(super) fn time_out(&mut self, request: &Request, failure: Failure, now: Now) {
+        self.note_vain_wait(request, now);
         self.fail(request, failure);
     }
 
-    pub(super) fn note_vain_wait(&mut self, request: &Request, index: usize, now: Now) {
+    pub(super) fn note_vain_wait(&mut self, request: &Request, now: Now) {
+        let (ranges, lapses_at) = (self.ranges_of(&request.job), now.uptime + self.config.route_wait);
         if let Some(session) = self.sessions.get_mut(&request.session) {
-            session.vain_ranges.insert(self.routes[index].stretch.start);
-            session.vain_at = now.uptime;
+            session.vain_waits.note(ranges, lapses_at);
         }
     }
 

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
@@ -268,7 +269,8 @@ impl Router {
             self.leave(index);
         } else {
             // A gap that a lost disk has left never closes, and must not cost a slow link much.
-            let has_waiters = is_field_peer || route.parked.values().any(|request| request.since < now.uptime);
+            let has_waiters =
+                is_field_peer || route.parked.values().any(|request| request.clocks.for_server < now.uptime);
             let backoff = if has_waiters { Duration::ZERO } else { now.uptime.saturating_sub(gap.since) / 8 };
             let gap = Gap { answered: gap.answered.clone(), known, since: gap.since };
             self.routes[index].phase = Phase::Open { server, gap: Some(gap) };
@@ -288,19 +290,22 @@ impl Router {
         let (wait, failure) = self.patience(index, now);
         while let Some(request) = waiting.next() {
             let server = self.routes[index].server();
-            let has_waited = now.uptime >= request.since + wait;
+            let has_waited = now.uptime >= request.clocks.for_server + wait;
             if held_sessions.contains(&request.session) || self.follows_spanning(&request) {
                 self.park(request);
             } else if let Some(server) = server
                 && self.is_current_for(&request, index)
-                && (has_waited || !self.awaits_fetch(&request, server, now))
+                && let Poll::Ready(freshness) = match has_waited {
+                    true => Poll::Ready(self.freshness(&request, server, now)),
+                    false => self.poll_fetch(&request, server, now),
+                }
             {
-                if !self.dispatch(request, server, now) {
+                if !self.dispatch(request, server, freshness, now) {
                     waiting.by_ref().for_each(|request| self.park(request));
                     self.expire_refused(index, now);
                 }
             } else if has_waited {
-                self.time_out(&request, index, failure.clone(), now);
+                self.time_out(&request, failure.clone(), now);
             } else {
                 held_sessions.insert(request.session);
                 self.park(request);
@@ -312,8 +317,9 @@ impl Router {
     fn expire_refused(&mut self, index: usize, now: Now) {
         let wait = self.config.route_wait;
         let parked = &mut self.routes[index].parked;
-        let expired: Vec<_> = parked.extract_if(.., |_, request| now.uptime >= request.since + wait).collect();
-        expired.iter().for_each(|(_, request)| self.time_out(request, index, Failure::Loading, now));
+        let expired: Vec<_> =
+            parked.extract_if(.., |_, request| now.uptime >= request.clocks.for_server + wait).collect();
+        expired.iter().for_each(|(_, request)| self.time_out(request, Failure::Loading, now));
     }
 
     /// How long a request may wait on this route, and what it is told then.

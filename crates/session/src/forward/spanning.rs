@@ -25,7 +25,11 @@ impl Router {
                     self.park(request);
                     continue;
                 }
-                Ok(Some(server)) => _ = self.dispatch(request, server, now),
+                Ok(Some(server)) => {
+                    let freshness = self.freshness(&request, server, now);
+                    self.dispatch(request, server, freshness, now);
+                }
+                Err(Failure::Behind) => self.time_out(&request, Failure::Behind, now),
                 Err(failure) => self.fail(&request, failure),
             }
             for index in indexes {
@@ -61,7 +65,7 @@ impl Router {
     /// Moves the routes to one server, and returns it once they are all open on it.
     fn gather_routes(&mut self, request: &Request, indexes: &[usize], now: Now) -> Result<Option<Server>, Failure> {
         let patience = indexes.iter().map(|index| self.patience(*index, now).0).max().unwrap_or_default();
-        let has_waited = now.uptime >= request.since + patience.max(self.config.route_wait);
+        let has_waited = now.uptime >= request.clocks.for_server + patience.max(self.config.route_wait);
         if indexes.iter().any(|index| self.routes[*index].own == Own::Loading) && now.uptime < self.config.loading_wait
         {
             return Ok(None);

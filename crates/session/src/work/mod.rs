@@ -8,6 +8,7 @@ use cellmesh_crdt::{Blob, Knowledge, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
+use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
@@ -109,6 +110,14 @@ impl Work {
             }
             Self::Script(script) => script.reads.clone(),
             _ => Reads::default(),
+        }
+    }
+
+    /// For work that runs now: counts it if it is not current, or returns the error that stands in for it.
+    pub fn admit(&self, freshness: Freshness, executor: &Executor) -> Result<(), String> {
+        match freshness {
+            Freshness::Current => Ok(()),
+            Freshness::Stale => Ok(self.reads().mode.answer_stale(executor)?),
         }
     }
 

@@ -34,6 +34,15 @@ fn a_pipeline_waits_once_for_a_range_and_a_retry_waits_anew() {
 }
 
 #[test]
+fn a_pipeline_of_commands_over_several_ranges_waits_once() {
+    let mut world = World::new();
+    let client = session_ahead_of_its_cell(&mut world);
+    world.send(client, &["COPY {new}k {own}k"; 3].join(";"));
+    world.pass(world.config.route_wait + STEP * 100);
+    assert_eq!(world.take(client), "-TRYAGAIN; -TRYAGAIN; -TRYAGAIN");
+}
+
+#[test]
 fn a_command_that_is_late_in_a_long_pipeline_has_its_whole_wait() {
     let mut world = World::new();
     let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));

@@ -193,6 +193,11 @@ impl ReadAhead {
         self.table.lock().handovers.listings = Some(Arc::new(listings));
     }
 
+    /// The longest that a read waits for a fetch.
+    pub fn wait_max(&self) -> Duration {
+        self.config.wait_max
+    }
+
     /// Whether any key may be read ahead now.
     #[inline]
     pub fn is_active(&self) -> bool {
