@@ -56,3 +56,19 @@ the next hearing back at each refused link, so a peer that kept dialing was neve
 The same test on real processes hung for another reason, which the simulator's stand-in for Raft hides. When one of two
 voters is retired, its links end before the joint consensus that removes it, and that needs its vote. A retired voter
 now counts as lost, so the other founds the group again.
+
+## A second disk while the first is taken in
+
+`every_disk_can_be_replaced_in_turn` failed once in CI with "no majority". Run 50 at a time on a busy machine, it failed
+57 times in 600. Logging each round of greetings showed why. A cell on a new disk had found a majority and was waiting up
+to 8 s for it to elect a leader. Then the next disk was wiped. That cell was the one that had to found the group again,
+and it sat out its wait first, just as long as the change that the test had asked for.
+
+The log also explained why a replaced disk took 5 s where the leader's lease is 3. The waiting cell had joined the
+group, but the same loop starts its Raft, so every message to it waited 2 s for nothing.
+
+| option | verdict |
+| --- | --- |
+| a longer limit for changes | hides it, and an operator waits longer for every true refusal |
+| one round of attempts, not 8 s of them | still up to 4 s, on paper |
+| end the wait at any news of a disk or a group (chosen) | 0 failures in 600, run beside the 57 |

@@ -49,8 +49,12 @@ impl Node {
         let greetings = self.greet(&wanted).await;
         if self.may_have_majority(&greetings) {
             drop(alone);
-            // The leader has now heard of this disk, or will when it is elected, and adds it.
-            self.submit(Command::Wake).await.ok();
+            // The leader has now heard of this disk, or will when it is elected, and adds it. News ends the wait: this
+            // cell may have a Raft to start, or another disk may be gone, and the majority with it.
+            tokio::select! {
+                _ = self.submit(Command::Wake) => {}
+                () = self.news.notified() => {}
+            }
         } else if greetings.len() == wanted.len()
             && greetings.iter().min_by_key(|cell| cell.is_voter()).is_some_and(|first| first.id.cell == self.options.me)
             && self.may_found_unasked(&greetings).await

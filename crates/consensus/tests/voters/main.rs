@@ -145,6 +145,18 @@ async fn voters_that_all_meet_get_over_the_loss_of_most_disks() {
 }
 
 #[tokio::test]
+async fn a_second_disk_may_be_lost_while_the_first_waits_to_be_taken_in() {
+    let mut cluster = Cluster::formed(3).await;
+    cluster.wipe(0).await;
+    cluster.wipe(1).await;
+    cluster.start(0);
+    cluster.until(|cluster| cluster.file(0).exists()).await;
+    cluster.start(1);
+    cluster.mark(1, 1).await.unwrap();
+    cluster.until_marked(0, 1).await;
+}
+
+#[tokio::test]
 async fn an_operator_restores_the_voters_after_the_loss_of_a_majority() {
     let mut cluster = Cluster::formed(3).await;
     cluster.mark(0, 1).await.unwrap();
