@@ -3,16 +3,19 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use cellmesh_drill::Percentiles;
 use cellmesh_harness::{CellPlan, Cluster, Command, Slot, Tier};
 use itertools::Itertools;
-use tokio::time::sleep;
+use tokio::time::{interval, sleep};
 
+use crate::churn::change_a_slot;
 use crate::counters::Counters;
 use crate::gauges::{Gauges, rises, spread};
 
 const LOOK_GAP: Duration = Duration::from_secs(10);
 const HOT_SPOT_LOOKS: u32 = 12;
-const CALM: Duration = Duration::from_secs(20);
+const CALM: Duration = Duration::from_secs(10);
+const CHANGE_GAP: Duration = Duration::from_millis(500);
 const JOIN_TIME_MAX: Duration = Duration::from_secs(300);
 const VALUE_BYTES: usize = 1000;
 const BATCH_VALUES: usize = 2000;
@@ -38,7 +41,8 @@ pub async fn hot_spot(cluster: &Cluster, rate: u32) -> Result<()> {
     load.finish(cluster).await
 }
 
-pub async fn join(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
+/// Stores values, starts the load, and takes its latencies while nothing moves.
+async fn calm_load(cluster: &Cluster, rate: u32, values: usize) -> Result<(Counters, Percentiles)> {
     let mut client = cluster.connect("core-1").await?;
     for batch in (0..values).collect_vec().chunks(BATCH_VALUES) {
         let value = || (0..VALUE_BYTES).map(|_| rand::random()).collect::<Vec<u8>>();
@@ -50,13 +54,39 @@ pub async fn join(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
     sleep(CALM / 2).await;
     load.take_latencies();
     sleep(CALM).await;
-    let (calm, before) = (load.take_latencies(), slots(cluster).await?);
+    let calm = load.take_latencies();
+    Ok((load, calm))
+}
+
+fn show(Percentiles { p50_ms, p99_ms, p999_ms, max_ms, .. }: Percentiles) -> String {
+    format!("p50 {p50_ms:.1}, p99 {p99_ms:.1}, p99.9 {p999_ms:.1}, most {max_ms:.1} ms")
+}
+
+pub async fn moves(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    let (load, calm) = calm_load(cluster, rate, values).await?;
+    println!("calm: {}", show(calm));
+    for (is_split, name) in [(false, "moves"), (true, "splits")] {
+        let (mut turns, started, mut count) = (interval(CHANGE_GAP), Instant::now(), 0);
+        while started.elapsed() < LOOK_GAP {
+            change_a_slot(cluster, is_split).await?;
+            count += 1;
+            turns.tick().await;
+        }
+        println!("{count} {name}: {}", show(load.take_latencies()));
+    }
+    load.finish(cluster).await
+}
+
+pub async fn join(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
+    let (load, calm) = calm_load(cluster, rate, values).await?;
+    let before = slots(cluster).await?;
 
     let cell_count = cluster.names_in(Tier::Core).len() + 1;
     let (name, started) = (format!("core-{cell_count}"), Instant::now());
     cluster.add(crate::direct(CellPlan::core(&name))).await?;
     // The balancer has finished when the map has stood still for a whole look.
-    let (mut version, mut took, mut p99_ms) = (0, Duration::ZERO, Vec::new());
+    let (mut version, mut took, mut looks) = (0, Duration::ZERO, Vec::new());
     loop {
         sleep(LOOK_GAP).await;
         let gauges = Gauges::of(cluster, "core-1").await?;
@@ -64,7 +94,7 @@ pub async fn join(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
             break;
         }
         took = started.elapsed();
-        p99_ms.push(format!("{:.1}", load.take_latencies().p99_ms));
+        looks.push(show(load.take_latencies()));
         ensure!(took < JOIN_TIME_MAX, "the moves never stop");
     }
 
@@ -82,6 +112,7 @@ pub async fn join(cluster: &Cluster, rate: u32, values: usize) -> Result<()> {
         took.as_secs(),
         moved / all * cell_count as f64
     );
-    println!("p99 was {:.1} ms when calm, and for each look while moving: {}", calm.p99_ms, p99_ms.join(", "));
+    println!("calm: {}", show(calm));
+    looks.iter().for_each(|look| println!("joining: {look}"));
     load.finish(cluster).await
 }

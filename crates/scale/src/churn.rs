@@ -94,7 +94,7 @@ async fn outlive_moves(cluster: &Cluster, cell: &str) -> Result<()> {
     cluster.wait_for(&format!("the moves at {cell} to end"), have_ended).await
 }
 
-async fn change_a_slot(cluster: &Cluster, is_split: bool) -> Result<()> {
+pub async fn change_a_slot(cluster: &Cluster, is_split: bool) -> Result<()> {
     let slots = cluster.connect("core-1").await?.slots().await?;
     let bounds =
         |start: &str, end: &str| Some((u64::from_str_radix(start, 16).ok()?, u64::from_str_radix(end, 16).ok()?));

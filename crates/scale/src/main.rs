@@ -54,6 +54,12 @@ enum Case {
         #[arg(long, default_value_t = 400_000)]
         values: usize,
     },
+    /// Slots move and then split under load, two a second: latency meanwhile
+    Moves {
+        /// Values of 1 KB to store first
+        #[arg(long, default_value_t = 400_000)]
+        values: usize,
+    },
     /// The CPU time that a request costs the cluster
     Cost,
     /// Every field cell increments one counter: latency, link bytes, and how soon all have the total
@@ -100,6 +106,7 @@ async fn main() -> Result<()> {
         Case::Size => size::measure(&cluster).await,
         Case::HotSpot => balancing::hot_spot(&cluster, options.rate).await,
         Case::Join { values } => balancing::join(&cluster, options.rate, values).await,
+        Case::Moves { values } => balancing::moves(&cluster, options.rate, values).await,
         Case::HotCounter(case) => case.measure(&cluster, &options.hosts).await,
         Case::Churn { count } => churn::measure(&cluster, count).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
