@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::task::Waker;
 
-use cellmesh_crdt::{Blob, KeyDelta, Now};
+use cellmesh_crdt::{Blob, KeyDelta, Now, Position};
+use cellmesh_map::Status;
+use cellmesh_mesh::View;
 use cellmesh_replica::Access;
 use cellmesh_resp::{Protocol, Reply};
 use cellmesh_types::{events, glob_matches, kind_of};
@@ -99,7 +101,8 @@ impl Notifier {
             waker.wake_by_ref();
         }
         let view = executor.view.load();
-        for delta in records.iter().flat_map(|record| &record.keys).filter(|delta| view.serves(delta.position)) {
+        for delta in records.iter().flat_map(|record| &record.keys).filter(|delta| !is_moving_in(&view, delta.position))
+        {
             self.announce(delta, executor, now);
         }
         true
@@ -107,7 +110,7 @@ impl Notifier {
 
     fn announce(&mut self, delta: &KeyDelta, executor: &Executor, now: Now) {
         let exists = || {
-            let kind = executor.replica.execute(&[&delta.key], Access::Read, now, |keys, _| kind_of(keys[0]));
+            let kind = executor.replica.execute(&[&delta.key], Access::Relay, now, |keys, _| kind_of(keys[0]));
             kind.is_ok_and(|kind| kind.value.is_some())
         };
         for event in events(delta, exists) {
@@ -138,6 +141,12 @@ impl Notifier {
             }
         }
     }
+}
+
+/// Whether this cell is being filled as a new home of the position. All of a slot would arrive as news.
+fn is_moving_in(view: &View, position: Position) -> bool {
+    let own = || view.map.as_ref()?.range_at(position).member(&view.cell);
+    !view.serves(position) && own().is_some_and(|own| own.home && own.status == Status::Joining)
 }
 
 impl Subscriber {

@@ -1,8 +1,12 @@
 //! Keyspace notifications.
 
+use std::sync::Arc;
+
+use cellmesh_map::Change;
+use cellmesh_mesh::View;
 use cellmesh_session::Config;
 
-use crate::world::{FIELD, STEP, World};
+use crate::world::{CORES, FIELD, STEP, World};
 
 #[test]
 fn each_kind_of_change_has_its_event() {
@@ -43,6 +47,36 @@ fn a_merged_write_is_announced_to_those_who_may_read_its_key() {
     world.replicate(home, FIELD);
     assert_eq!(world.receive(listener, 1), "[pmessage __keyevent* __keyevent@0__:incrby {own}stock]");
     assert_eq!(world.run(listener, "PUNSUBSCRIBE; GET {own}stock"), "[punsubscribe __keyevent* 0]; 1");
+}
+
+#[test]
+fn a_write_that_merges_before_a_restarted_cell_serves_is_announced() {
+    let mut world = World::new();
+    let ([home, _], listener) = (world.homes("{own}k"), world.connect(FIELD));
+    let (cell, map) = (&world.cells[FIELD], Some(Arc::new(world.map.clone())));
+    cell.replica.set_served(Vec::new());
+    cell.service.handle_view(Arc::new(View { map, ..View::empty(FIELD.into()) }), world.now);
+    world.run(listener, "SUBSCRIBE __keyspace@0__:{own}k");
+    world.run_at(home, "SADD {own}k a b; SREM {own}k a");
+    world.replicate(home, FIELD);
+    world.step();
+    let heard = world.take(listener);
+    assert!(heard.contains("sadd") && !heard.contains("del"), "{heard}");
+}
+
+#[test]
+fn a_slot_that_moves_in_is_not_announced() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let listener = world.connect(heir);
+    world.run(listener, "PSUBSCRIBE *");
+    world.run_at(homes[0], "SET k 1");
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: homes[1].into(), to: heir.into() }).unwrap();
+    world.tell_map(heir);
+    world.replicate(homes[0], heir);
+    world.step();
+    assert_eq!(world.take(listener), "");
 }
 
 #[test]
