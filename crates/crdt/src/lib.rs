@@ -4,12 +4,14 @@
 //! disks, links or the map.
 
 mod cell;
+mod chunks;
 mod closing;
 mod frame;
 mod index;
 mod item;
 mod key;
 mod knowledge;
+mod packed;
 pub mod planted;
 mod ring;
 mod tier;
@@ -23,6 +25,7 @@ pub use index::{Derive, Derived, Index, TALLIES};
 pub use item::{KeyDelta, Part, Unit, Version, Versions};
 pub use key::{Key, Memo, NAME_BYTES};
 pub use knowledge::Knowledge;
+pub use packed::Packed;
 pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap};
 pub use tier::Tier;
 pub use time::Now;

@@ -1,13 +1,15 @@
 //! Actors, dots and version vectors.
 
-use std::cmp::Ordering;
 use std::fmt;
-use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use itertools::Either;
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::CellId;
+use crate::chunks::Dots;
 
 /// One run of one cell's process. Its id is random, so a restored or cloned disk never reuses a dot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -71,25 +73,33 @@ impl fmt::Debug for Dot {
     }
 }
 
-/// For each actor, the sequence number up to which all its writes have been seen. Clones share their memory.
-#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// For each actor, the sequence number up to which all its writes have been seen.
+///
+/// Clones share their memory, and long vectors share what they have in common. So the work of comparing or changing
+/// them follows their differences, and not the number of actors that there have ever been.
+#[derive(Clone, Default, PartialEq, Eq, Deserialize)]
 #[serde(from = "Vec<Dot>")]
-pub struct Vector(Arc<[Dot]>);
+pub struct Vector(Dots);
 
 impl Vector {
     /// The highest dot of each actor, in order of actor.
-    pub fn dots(&self) -> &[Dot] {
-        &self.0
+    pub fn dots(&self) -> impl Iterator<Item = Dot> + Clone + '_ {
+        self.0.reader()
     }
 
     /// Whether nothing has been seen.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.dots().next().is_none()
     }
 
     /// The actor's entry, or 0.
     pub fn get(&self, actor: Actor) -> u64 {
-        self.0.binary_search_by_key(&actor, |dot| dot.actor).map_or(0, |index| self.0[index].sequence)
+        self.0.get(actor)
+    }
+
+    /// How many entries come before the actor's place.
+    pub fn rank(&self, actor: Actor) -> usize {
+        self.0.rank(actor)
     }
 
     /// Whether this write has been seen.
@@ -99,74 +109,80 @@ impl Vector {
 
     /// Whether this vector has every dot of the other.
     pub fn covers(&self, other: &Self) -> bool {
-        match self.0.len().cmp(&other.0.len()) {
-            Ordering::Less => false,
-            // Then they must have the same actors. This is the common case, and a vector may have a thousand.
-            Ordering::Equal => {
-                let is_covered =
-                    |(mine, theirs): (&Dot, &Dot)| mine.actor == theirs.actor && mine.sequence >= theirs.sequence;
-                Arc::ptr_eq(&self.0, &other.0) || self.0.iter().zip(other.0.iter()).all(is_covered)
-            }
-            Ordering::Greater if other.0.len() == 1 => self.has(other.0[0]),
-            Ordering::Greater => self.pairs(other).all(|(_, mine, theirs)| mine >= theirs),
+        self.0.is(&other.0) || other.beyond(self).next().is_none()
+    }
+
+    /// The entries that the other does not cover, in order of actor.
+    pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Dot> + 'a {
+        if self.0.is_far_shorter_than(&other.0) {
+            return Either::Left(self.dots().filter(|dot| !other.has(*dot)));
         }
+        let higher = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
+        Either::Right(higher.map(|(actor, sequence, _)| Dot { actor, sequence }))
     }
 
     /// The dots that either has.
     #[must_use]
     pub fn join(&self, other: &Self) -> Self {
-        if other.covers(self) {
-            other.clone()
-        } else if self.covers(other) {
-            self.clone()
-        } else {
-            self.combine(other, u64::max)
-        }
+        if other.covers(self) { other.clone() } else { self.changed(other.beyond(self)) }
     }
 
     /// The dots that both have.
     #[must_use]
     pub fn meet(&self, other: &Self) -> Self {
-        if other.covers(self) { self.clone() } else { self.combine(other, u64::min) }
+        let lower = self.differences(other).filter(|(_, mine, theirs)| mine > theirs);
+        self.changed(lower.map(|(actor, _, sequence)| Dot { actor, sequence }))
     }
 
     /// This vector, raised to cover one more dot.
     #[must_use]
     pub fn with(&self, dot: Dot) -> Self {
-        match self.0.binary_search_by_key(&dot.actor, |mine| mine.actor) {
-            Ok(index) if self.0[index].sequence < dot.sequence => {
-                let mut dots = Arc::<[Dot]>::from(&*self.0);
-                Arc::make_mut(&mut dots)[index] = dot;
-                Self(dots)
+        if self.has(dot) { self.clone() } else { Self(self.0.changed(&[dot])) }
+    }
+
+    /// This vector with some entries replaced, also by less or by 0. Of two changes to one entry, the first counts.
+    #[must_use]
+    pub fn changed(&self, changes: impl IntoIterator<Item = Dot>) -> Self {
+        let mut changes = SmallVec::<[Dot; 8]>::from_iter(changes);
+        changes.sort_by_key(|dot| dot.actor);
+        changes.dedup_by_key(|dot| dot.actor);
+        if changes.is_empty() { self.clone() } else { Self(self.0.changed(&changes)) }
+    }
+
+    /// Every actor whose entries differ, in order, with its entry here and in the other.
+    pub fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Actor, u64, u64)> + 'a {
+        let (mut mine, mut theirs) = (self.0.reader(), other.0.reader());
+        std::iter::from_fn(move || mine.next_difference(&mut theirs))
+    }
+
+    /// The first of these vectors that differs from this one in the fewest entries, with its place among them.
+    pub fn closest<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> (usize, &'a Self) {
+        let (mut closest, mut fewest) = (None, usize::MAX);
+        for (index, other) in others.into_iter().enumerate() {
+            let count = self.differences(other).take(fewest).count();
+            if count < fewest {
+                (closest, fewest) = (Some((index, other)), count);
             }
-            _ => self.join(&Self::from_iter([dot])),
         }
+        closest.expect("there is a vector to compare with")
     }
 
-    /// Every actor of either vector in order, with its entry here and in the other.
-    pub fn pairs<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Actor, u64, u64)> + 'a {
-        let (mut mine, mut theirs) = (&*self.0, &*other.0);
-        std::iter::from_fn(move || {
-            let actor = match (mine.first(), theirs.first()) {
-                (Some(mine), Some(theirs)) => mine.actor.min(theirs.actor),
-                (mine, theirs) => mine.or(theirs)?.actor,
-            };
-            let take = |dots: &mut &[Dot]| match **dots {
-                [first, ref rest @ ..] if first.actor == actor => {
-                    *dots = rest;
-                    first.sequence
-                }
-                _ => 0,
-            };
-            Some((actor, take(&mut mine), take(&mut theirs)))
-        })
+    /// The most memory that this vector takes.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes_beside(&Self::default())
     }
 
-    fn combine(&self, other: &Self, pick: impl Fn(u64, u64) -> u64) -> Self {
-        let mut dots = Vec::with_capacity(self.0.len().max(other.0.len()));
-        let picked = self.pairs(other).map(|(actor, mine, theirs)| Dot { actor, sequence: pick(mine, theirs) });
-        dots.extend(picked.filter(|dot| dot.sequence > 0));
-        Self(dots.into())
+    /// The most memory that this vector adds to that of the other.
+    pub fn memory_bytes_beside(&self, other: &Self) -> usize {
+        self.0.bytes_beside(&other.0)
+    }
+}
+
+impl Serialize for Vector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut dots = serializer.serialize_seq(Some(self.0.len()))?;
+        self.dots().try_for_each(|dot| dots.serialize_element(&dot))?;
+        dots.end()
     }
 }
 
@@ -176,7 +192,7 @@ impl From<Vec<Dot>> for Vector {
         dots.retain(|dot| dot.sequence > 0);
         dots.sort_unstable_by_key(|dot| (dot.actor, std::cmp::Reverse(dot.sequence)));
         dots.dedup_by_key(|dot| dot.actor);
-        Self(dots.into())
+        Self(Dots::new(&dots))
     }
 }
 

@@ -243,7 +243,7 @@ impl Mesh {
             if let Some(map) = map.as_ref().filter(|map| self.is_trusted(map, &cell)) {
                 let attached = &peer.attached_in.0 | &peer.attached_out.0;
                 let lists_both = |range: &&Range| range.member(&cell).is_some() && range.member(self.name()).is_some();
-                spans = &map.ranges_over(&attached).filter(lists_both).map(Range::span).collect() & &attached;
+                spans = &map.ranges_over(&attached).filter(lists_both).map(Range::span).collect::<Spans>() & &attached;
             }
             if spans != peer.synced {
                 self.effects.push(Effect::Sync(cell.clone(), spans.clone()));

@@ -277,8 +277,8 @@ impl Mesh {
             .extend(questions.into_iter().map(|question| (question.claim.stretch.start, question)));
     }
 
-    pub(crate) fn on_tell(&mut self, from: &CellId, answers: Vec<(Question, Knowledge, Knowledge)>) {
-        for (question, goal, confirmed) in answers {
+    pub(crate) fn on_tell(&mut self, from: &CellId, questions: Vec<Question>, goal: &Knowledge, confirmed: &Knowledge) {
+        for question in questions {
             let goal = goal.within(&question.claim.stretch.span());
             if !question.needs_vouch {
                 self.check_own_dots(&goal);
@@ -316,12 +316,12 @@ impl Mesh {
                 ready.map(|(start, question)| (*start, *question)).unzip();
             if !questions.is_empty() {
                 self.peer_mut(&cell).questions.retain(|start, _| starts.binary_search(start).is_err());
-                let answer = |question: Question| {
-                    let span = question.claim.stretch.span();
-                    (question, known.within(&span), self.confirmed_by(&cell, &span))
-                };
-                let answers = questions.into_iter().map(answer).collect();
-                self.send(&cell, &Message::Tell(answers));
+                let (mut goal, mut confirmed) = (Knowledge::default(), Knowledge::default());
+                for span in questions.iter().map(|question| question.claim.stretch.span()) {
+                    goal.join(&known.within(&span));
+                    confirmed.join(&self.confirmed_by(&cell, &span));
+                }
+                self.send(&cell, &Message::Tell(questions, goal, confirmed));
             }
         }
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Span, Tier, probe};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Span, Tier, probe};
 use cellmesh_map::{DiskId, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
@@ -122,8 +122,8 @@ impl Mesh {
     /// Marks lag the data by up to a period. A peer that has more of the last run's own writes is exact evidence.
     pub(crate) fn check_own_dots(&mut self, theirs: &Knowledge) {
         let own_dots = theirs.iter().map(|(span, vector)| {
-            let dots = vector.dots().iter().filter(|dot| self.marks.earlier_actors.contains(&dot.actor));
-            (span.clone(), dots.copied().collect())
+            let dots = self.marks.earlier_actors.iter().map(|&actor| Dot { actor, sequence: vector.get(actor) });
+            (span.clone(), dots.collect())
         });
         if !self.replica.published().knowledge.covers_all(&own_dots.collect::<Vec<_>>().into()) {
             probe!("mesh: a dot showed an old disk");

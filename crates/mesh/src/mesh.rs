@@ -190,7 +190,7 @@ impl Mesh {
             Ok(Message::Time(asked_at, reading)) => self.on_time(from, asked_at, reading),
             Ok(Message::TimeChanged) => self.ask_time(from),
             Ok(Message::Ask(questions)) => self.on_ask(from, questions),
-            Ok(Message::Tell(answers)) => self.on_tell(from, answers),
+            Ok(Message::Tell(questions, goal, confirmed)) => self.on_tell(from, questions, &goal, &confirmed),
             Ok(Message::Cover(goals)) => self.on_cover(from, goals),
             Ok(Message::Covered(claims)) => self.handovers.confirm(from, &claims),
             Ok(Message::Report(report)) => self.on_report(from, report),

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Spans};
+use cellmesh_crdt::{Knowledge, Packed, Spans};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
 use cellmesh_replica::{Receipt, ReceiptCursor};
 use serde::{Deserialize, Serialize};
@@ -59,8 +59,8 @@ pub(crate) enum Message {
     TimeChanged,
     /// What do you know of these ranges?
     Ask(Vec<Question>),
-    /// What the sender knew when it could first answer each question, and what the asker had confirmed to it there.
-    Tell(Vec<(Question, Knowledge, Knowledge)>),
+    /// What the sender knew when it could first answer these questions, and what the asker had confirmed to it there.
+    Tell(Vec<Question>, #[serde(with = "Packed")] Knowledge, #[serde(with = "Packed")] Knowledge),
     /// Say when your disk covers what I, a leaver, know under these replica lists.
     Cover(Vec<(Claim, Knowledge)>),
     /// The sender's disk covers that.

@@ -75,6 +75,11 @@ impl Replica {
         self.cache.backing.store.get(Table::Meta, meta::ROW_KEY).ok().flatten().map_or(0, |row| row.len())
     }
 
+    /// How many actors the store has named, whether they have ended or not.
+    pub fn actor_count(&self) -> usize {
+        self.cache.backing.codec.actors.all().len()
+    }
+
     /// How many keys commands have used since the start, whichever cell their clients were at.
     pub fn use_count(&self) -> u64 {
         self.cache.use_count()

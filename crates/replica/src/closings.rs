@@ -79,7 +79,7 @@ impl Replica {
     /// The closings that a frame must carry: those in its span that `upto` covers and `base` does not.
     pub fn closings_between(&self, span: &Span, base: &Vector, upto: &Vector) -> Vec<(Span, Closing)> {
         let ledger = self.closings.read();
-        let risen = upto.pairs(base).filter(|(_, upto, base)| upto > base && !ledger.0.is_empty());
+        let risen = upto.differences(base).filter(|(_, upto, base)| upto > base && !ledger.0.is_empty());
         let carried = risen.flat_map(|(actor, upto, base)| {
             ledger.0.range((Dot { actor, sequence: base + 1 }, 0)..=(Dot { actor, sequence: upto }, u64::MAX))
         });

@@ -1,7 +1,6 @@
 //! History: the latest synced changes, decoded once for all the links that tail them.
 
 use std::collections::VecDeque;
-use std::mem::{size_of, size_of_val};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -54,7 +53,9 @@ impl Record {
         let key_bytes = |delta: &KeyDelta| {
             size_of::<KeyDelta>() - size_of::<Unit>() + delta.key.len() + delta.units.iter().map(weight).sum::<usize>()
         };
-        size_of::<Self>() + size_of_val(self.after.dots()) * 2 + self.keys.iter().map(key_bytes).sum::<usize>()
+        size_of::<Self>()
+            + self.after.memory_bytes_beside(&self.before) * 2
+            + self.keys.iter().map(key_bytes).sum::<usize>()
     }
 }
 

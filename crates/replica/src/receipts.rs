@@ -211,7 +211,7 @@ impl Replica {
         let (index, mut stretches) = (self.receipts.read(), BTreeMap::new());
         for (span, known) in upto.iter() {
             for (_, before) in base.pieces(span) {
-                for (actor, last, first) in known.pairs(&before).filter(|(_, last, first)| last > first) {
+                for (actor, last, first) in known.differences(&before).filter(|(_, last, first)| last > first) {
                     let Some(latest) = index.actors.get(&actor) else { continue };
                     let of_taker = |taker| latest.since_start.get(&taker).copied().unwrap_or(0).max(latest.at_start);
                     let last = last.min(taker.map_or(latest.of_all, of_taker));

@@ -114,7 +114,8 @@ impl Replica {
     /// Makes all later writes in the name of a new actor, as a cell must before it serves a range that it dropped.
     pub fn renew_actor(&self, actor: Actor) {
         let mut shards = self.cache.lock_all();
-        let _rises_taken = self.lock_knowledge();
+        // An actor that ended with a different entry in each range would keep them apart for ever.
+        self.raise_own_entry_over(&shards[0].ledger.layout);
         self.lock_tail().last_dot = Dot { actor, sequence: 0 };
         change_layout(&mut shards, |layout| layout.actor = actor);
         self.note_served(&shards[0].ledger.layout);
@@ -147,13 +148,16 @@ impl Replica {
     pub fn raise_own_entry(&self) -> Result<(), Refusal> {
         self.health()?;
         // Any one shard keeps the layout from changing.
-        let shard = self.cache.lock(Position(0));
+        self.raise_own_entry_over(&self.cache.lock(Position(0)).ledger.layout);
+        Ok(())
+    }
+
+    fn raise_own_entry_over(&self, layout: &Layout) {
         let dot = self.last_dot();
         let mut knowledge = self.lock_knowledge();
-        for span in shard.ledger.layout.served_spans() {
+        for span in layout.served_spans() {
             self.raise(&mut knowledge, span, dot);
         }
-        Ok(())
     }
 
     /// Adds a collection round to the knowledge over a span.

@@ -32,7 +32,7 @@ pub async fn measure(cluster: &Cluster, count: usize) -> Result<()> {
         rounds += 1;
     }
     println!(
-        "restarts and map changes | s | B a frame | idle B/s, field | core | B to link again | B to settle | ms of CPU a frame | B of knowledge | MB"
+        "restarts and map changes | s | B a frame | idle B/s, field | core | B to link again | B to settle | ms of CPU a frame | actors | B of knowledge | MB"
     );
     let (started, mut done) = (Instant::now(), 0);
     for goal in [0, count] {
@@ -144,6 +144,6 @@ async fn report(cluster: &Cluster) -> Result<()> {
     let (knowledge, memory) = (most_at_a_core(|cell| cell.knowledge_bytes), most_at_a_core(|cell| cell.memory_bytes));
     let (field_idle, core_idle) = (idle_rates[cores], spread(idle_rates[..cores].to_vec()).0);
     print!("{frame:.0} | {field_idle:.0} | {core_idle:.0} | {linking:.0} | {settling:.0} | ");
-    println!("{cpu_ms:.2} | {knowledge} | {}", memory / 1_000_000);
+    println!("{cpu_ms:.2} | {} | {knowledge} | {}", most_at_a_core(|cell| cell.known_actors), memory / 1_000_000);
     Ok(())
 }

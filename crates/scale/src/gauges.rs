@@ -13,6 +13,8 @@ pub struct Gauges {
     pub stored_bytes: u64,
     #[serde(default)]
     pub knowledge_bytes: u64,
+    #[serde(default)]
+    pub known_actors: u64,
     pub moving_slots: usize,
     pub map_version: u64,
     pub balancer: String,

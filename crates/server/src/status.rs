@@ -26,7 +26,7 @@ pub(crate) struct CellHost {
 }
 
 impl CellHost {
-    fn describe_disk(&self) -> [(&str, Value); 7] {
+    fn describe_disk(&self) -> [(&str, Value); 8] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -35,6 +35,7 @@ impl CellHost {
             ("disk", json!(health.map_or_else(|refusal| refusal.to_string(), |()| "ok".into()))),
             ("disk_free_bytes", json!(free_bytes)),
             ("damaged_spans", json!(replica.damaged().len())),
+            ("known_actors", json!(replica.actor_count())),
             ("knowledge_bytes", json!(replica.knowledge_bytes())),
             ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),
             ("cache_bytes", json!(replica.cache_bytes())),

@@ -15,7 +15,7 @@ use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
 use crate::steadiness::Steadiness;
-use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set, unpack_knowledge};
+use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
 use crate::{Budget, Config, Error, Pace, Status};
 
 /// One of a link's two ordered, reliable streams.
@@ -212,10 +212,10 @@ impl Link {
         Ok(Some(match message {
             ToSender::Want { spans, knowledge } => {
                 let spans = span_set(spans);
-                peer.confirmed.join(&unpack_knowledge(&knowledge)?);
+                peer.confirmed.join(&knowledge);
                 peer.has_risen = true;
                 peer.wanted.extend(spans.clone());
-                send::Event::Wanted(spans)
+                send::Event::Wanted(spans, knowledge)
             }
             ToSender::Stop { spans, batches_sent } => {
                 let spans = span_set(spans);
@@ -237,7 +237,7 @@ impl Link {
         }
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
         let pending_changed =
-            events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(_)));
+            events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..)));
         let step =
             escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })

@@ -1,6 +1,7 @@
 //! The merge laws, and the compact structures against naive ones.
 
 mod knowledge;
+mod long_vectors;
 mod merge;
 mod ring;
 

@@ -39,7 +39,7 @@ impl Merge<'_> {
         });
         merged.map_err(|error| replica.health.read_failed(error))?;
 
-        let gain = upto.dots().iter().copied().filter(|dot| !self.known.has(*dot)).collect();
+        let gain = upto.beyond(&self.known).collect();
         let mut body = Vec::with_capacity(keys.iter().map(|delta| delta.content_bytes() + 64).sum());
         Head::Merge { span: span.clone(), gain }.encode(&keys, &mut body);
         let origin = Origin::Frame { source: self.source, upto: upto.clone(), swept: *swept };

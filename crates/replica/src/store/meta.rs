@@ -1,11 +1,10 @@
 //! The row that says what all other rows amount to: the knowledge, and the place in the log.
 
-use std::collections::BTreeMap;
-
-use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Vector};
+use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Span, Vector};
+use itertools::Itertools;
 
 use super::actors::ActorTable;
-use super::{Rows, Table, put, take};
+use super::{Rows, Table, damaged, put, take};
 use crate::{Lsn, StorageError};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
@@ -14,12 +13,7 @@ const FORMAT_VERSION: u8 = 2;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 
-/// A cell that has restarted often has its actors in the ranges that it serves and not in those between. So a stretch
-/// that differs from the last in more entries than this looks for a closer one, among this many before it.
-const NEAR_ENTRIES: usize = 8;
-const STRETCHES_SEARCHED: usize = 16;
-
-/// One stretch of knowledge, as the entries that differ from an earlier stretch. Each names its actor by index.
+/// A stretch of knowledge in version 1: the entries that differ from the last stretch. Each names its actor by index.
 type Stretch = (Span, Vec<(usize, u64)>);
 
 #[derive(Default)]
@@ -37,26 +31,10 @@ impl Meta {
 
     /// Call this after the batch's other rows are encoded, since they may add to the table of actors.
     pub fn encode(lsn: Lsn, knowledge: &Knowledge, actors: &ActorTable) -> Vec<u8> {
-        let (nothing, mut vectors) = (Vector::default(), Vec::new());
-        let (mut stretches, mut skipped): (Vec<Stretch>, Vec<usize>) = Default::default();
-        for (span, vector) in knowledge.iter() {
-            let differing = |skipped: usize| {
-                let earlier = vectors.iter().nth_back(skipped).copied().unwrap_or(&nothing);
-                vector.pairs(earlier).filter(|(_, here, before)| here != before)
-            };
-            let mut closest = (differing(0).count(), 0);
-            for skipped in 1..STRETCHES_SEARCHED.min(vectors.len()) {
-                if closest.0 > NEAR_ENTRIES {
-                    closest = closest.min((differing(skipped).take(closest.0).count(), skipped));
-                }
-            }
-            let entries = differing(closest.1).map(|(actor, here, _)| (actors.index(actor), here));
-            stretches.push((span.clone(), entries.collect()));
-            skipped.push(closest.1);
-            vectors.push(vector);
-        }
+        let (known_actors, packed) = Packed::of(knowledge);
+        let indexes = Vec::from_iter(known_actors.into_iter().map(|actor| actors.index(actor)));
         let mut value = vec![FORMAT_VERSION];
-        put(&mut value, &(lsn, actors.all(), stretches, skipped));
+        put(&mut value, &(lsn, actors.all(), indexes, packed));
         value
     }
 
@@ -65,22 +43,27 @@ impl Meta {
         if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(StorageError::Format { what: "store", found, supported: FORMAT_VERSION });
         }
-        let (lsn, actors, stretches): (Lsn, Vec<Actor>, Vec<Stretch>) = take(&mut value)?;
-        let mut meta = Self { lsn, knowledge: Knowledge::default(), actors: ActorTable::new(actors) };
-        // In version 1 each stretch differs from the one just before it.
-        let skipped: Vec<usize> = if value.is_empty() { Vec::new() } else { take(&mut value)? };
-        let mut vectors: Vec<Vector> = Vec::new();
-        for ((span, differing), skipped) in stretches.into_iter().zip(skipped.into_iter().chain(std::iter::repeat(0))) {
-            let earlier = vectors.iter().nth_back(skipped).map_or(&[][..], Vector::dots);
-            let mut entries = BTreeMap::from_iter(earlier.iter().map(|dot| (dot.actor, dot.sequence)));
-            for (index, sequence) in differing {
-                entries.insert(meta.actors.actor(index)?, sequence);
-            }
-            vectors.push(entries.into_iter().map(|(actor, sequence)| Dot { actor, sequence }).collect());
-            meta.knowledge.set(span, vectors[vectors.len() - 1].clone());
-        }
-        Ok(meta)
+        let (lsn, actors) = take(&mut value)?;
+        let actors = ActorTable::new(actors);
+        let knowledge = if found == 1 { take_stretches(value, &actors) } else { take_packed(value, &actors) }?;
+        Ok(Self { lsn, knowledge, actors })
     }
+}
+
+fn take_packed(mut value: &[u8], table: &ActorTable) -> Result<Knowledge, StorageError> {
+    let (indexes, packed): (Vec<usize>, Packed) = take(&mut value)?;
+    let actors: Vec<Actor> = indexes.into_iter().map(|index| table.actor(index)).try_collect()?;
+    packed.unpack(&actors).ok_or_else(|| damaged("the knowledge is malformed"))
+}
+
+fn take_stretches(mut value: &[u8], table: &ActorTable) -> Result<Knowledge, StorageError> {
+    let (mut knowledge, mut vector) = (Knowledge::default(), Vector::default());
+    for (span, differing) in take::<Vec<Stretch>>(&mut value)? {
+        let dot = |(index, sequence)| table.actor(index).map(|actor| Dot { actor, sequence });
+        vector = differing.into_iter().map(dot).process_results(|dots| vector.changed(dots))?;
+        knowledge.set(span, vector.clone());
+    }
+    Ok(knowledge)
 }
 
 #[cfg(test)]

@@ -35,6 +35,14 @@ fn a_write_raises_the_own_entry_over_its_range_until_all_are_raised() {
 }
 
 #[test]
+fn an_actor_that_is_replaced_ends_with_one_entry_for_all_ranges() {
+    let cell = Cell::new(7);
+    let dot = cell.put("k", "", "v").dot.unwrap();
+    cell.renew_actor(Actor(8));
+    assert_eq!(cell.latest(&RING).0.pieces(&RING), [(RING.clone(), [dot].into_iter().collect())]);
+}
+
+#[test]
 fn keys_outside_the_served_ranges_are_refused_together() {
     let cell = Cell::new(1);
     cell.set_served(vec![Position::of_tag(b"here")]);

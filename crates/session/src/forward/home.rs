@@ -317,8 +317,7 @@ impl Home {
             known.join(&batch.fetched.within(&span));
             for (span, vector) in known.iter() {
                 for (piece, told) in self.reported.pieces(span).into_iter().filter(|(_, told)| !told.covers(vector)) {
-                    let risen = vector.pairs(&told).filter(|(_, now, then)| now > then);
-                    report.set(piece.clone(), risen.map(|(actor, sequence, _)| Dot { actor, sequence }).collect());
+                    report.set(piece.clone(), vector.beyond(&told).collect());
                     self.reported.set(piece, vector.join(&told));
                     report_lsn = Some(lsn);
                 }

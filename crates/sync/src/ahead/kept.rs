@@ -32,7 +32,7 @@ impl Kept {
 
     pub fn memory_bytes(&self) -> usize {
         let state_bytes = if let Self::InMemory(fetched) = self { fetched.weight() } else { 0 };
-        state_bytes + size_of_val(self.upto().dots())
+        state_bytes + self.upto().memory_bytes()
     }
 
     /// Whether one is a clone of the other.

@@ -107,7 +107,7 @@ impl Fetched {
 
 /// The entries of a vector that another does not cover.
 pub(super) fn beyond(vector: &Vector, known: &Vector) -> Vector {
-    vector.dots().iter().copied().filter(|dot| !known.has(*dot)).collect()
+    vector.beyond(known).collect()
 }
 
 /// All the versions of some units.

@@ -74,7 +74,7 @@ pub(super) struct Answer {
 impl Check {
     /// What it takes beyond its own size.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(self.upto.dots())
+        self.upto.memory_bytes()
     }
 
     /// Whether no fetch is under way, and none has ended for this long.

@@ -20,7 +20,7 @@ use self::removals::Search;
 use crate::budget::Share;
 use crate::peer::{Peer, credit_for};
 use crate::spans::{within, without};
-use crate::wire::{Batch, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker, pack_knowledge};
+use crate::wire::{Batch, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker};
 use crate::{Background, Config, Error, Lane, Step, weight};
 
 /// Writes count as going on for this long after the last.
@@ -79,6 +79,7 @@ pub(crate) struct Receiver {
     packed: VecDeque<(Batch, Duration)>,
     credit: Credit,
     unpacker: Unpacker,
+    first_known: FirstKnown,
     batches_unpacked: u64,
     held: VecDeque<Held>,
     /// The last confirmation that was queued.
@@ -104,6 +105,7 @@ impl Receiver {
             last_write: (0, Duration::ZERO),
             packed: VecDeque::new(),
             unpacker: Unpacker::default(),
+            first_known: FirstKnown::default(),
             batches_unpacked: 0,
             held: VecDeque::new(),
             confirmed: (0, 0),
@@ -219,10 +221,8 @@ impl Receiver {
             self.lsn = self.lsn.max(lsn);
             self.wanted.insert(span.clone());
         }
-        self.answer(ToSender::Want {
-            spans: spans.into_iter().collect(),
-            knowledge: pack_knowledge(&knowledge).into(),
-        });
+        self.first_known.add(&knowledge);
+        self.answer(ToSender::Want { spans: spans.into_iter().collect(), knowledge });
     }
 
     fn stop(&mut self, spans: Spans) {
@@ -260,7 +260,7 @@ impl Receiver {
     /// Unpacks the next batch. Returns whether there was one.
     fn unpack(&mut self, now: Duration) -> Result<bool, Error> {
         let Some((batch, came_at)) = self.packed.pop_front() else { return Ok(false) };
-        let parcels = self.threads_for(&batch).get(|| self.unpacker.unpack(&batch))?;
+        let parcels = self.threads_for(&batch).get(|| self.unpacker.unpack(&batch, &self.first_known))?;
         self.hold(parcels, &batch, now - came_at);
         Ok(true)
     }
@@ -276,9 +276,10 @@ impl Receiver {
         let Some((batch, came_at)) = self.packed.pop_front_if(|_| is_last) else {
             return self.merge_batch(replica, now, step);
         };
-        let mut unpacker = std::mem::take(&mut self.unpacker);
-        let (parcels, attempt) =
-            self.threads_for(&batch).beside(|| unpacker.unpack(&batch), || self.merge_batch(replica, now, step));
+        let (mut unpacker, first_known) = (std::mem::take(&mut self.unpacker), self.first_known.clone());
+        let (parcels, attempt) = self
+            .threads_for(&batch)
+            .beside(|| unpacker.unpack(&batch, &first_known), || self.merge_batch(replica, now, step));
         self.unpacker = unpacker;
         self.hold(parcels?, &batch, now.uptime - came_at);
         attempt

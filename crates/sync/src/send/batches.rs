@@ -165,7 +165,8 @@ impl Sender {
         let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
         let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
         let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
-        let pack = || packer.pack(&{ parcels }, effort);
+        let first_known = self.first_known.clone();
+        let pack = || packer.pack(&{ parcels }, &first_known, effort);
         let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
         self.outlet.packer = packer;
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };

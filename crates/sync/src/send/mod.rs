@@ -32,7 +32,7 @@ use crate::budget::Share;
 use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
 use crate::spans::{Priorities, entries_within, within, without};
-use crate::wire::{FrameId, Malformed, Message, ToReceiver};
+use crate::wire::{FirstKnown, FrameId, Malformed, Message, ToReceiver};
 use crate::{Config, Error, Lane, Pace, Path, Step};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
@@ -49,7 +49,7 @@ pub(crate) enum Event {
     RateLimit(Option<u64>),
     Pace(Pace),
     Hurry,
-    Wanted(Spans),
+    Wanted(Spans, Knowledge),
     Stopped(Spans),
     Rejected(Span),
     Need(FrameId, Need),
@@ -67,6 +67,7 @@ pub(crate) struct Sender {
     running: Spans,
     /// What the frames so far tell the peer.
     told: Knowledge,
+    first_known: FirstKnown,
     tail: Tail,
     sweep: Sweep,
     timer: WindowTimer,
@@ -93,6 +94,7 @@ impl Sender {
             wanted_at: RangeMap::new(),
             running: Spans::new(),
             told: Knowledge::default(),
+            first_known: FirstKnown::default(),
             sweep: Sweep::default(),
             timer: WindowTimer::default(),
             unpacked: None,
@@ -207,7 +209,8 @@ impl Sender {
             Event::RateLimit(bytes_per_second) => self.outlet.bytes_per_second_max = bytes_per_second,
             Event::Pace(pace) => Arc::make_mut(&mut self.config).pace = pace,
             Event::Hurry => self.timer.hurry(replica.synced()),
-            Event::Wanted(spans) => {
+            Event::Wanted(spans, knowledge) => {
+                self.first_known.add(&knowledge);
                 spans.iter().for_each(|span| self.wanted_at.insert(span.clone(), now));
                 let shared: Spans = spans.intersection(&self.spans).collect();
                 without(&shared, &self.running).iter().for_each(|span| self.start(span, replica));

@@ -137,5 +137,5 @@ impl Sweep {
 }
 
 fn writes_beyond(mine: &Vector, theirs: &Vector) -> u64 {
-    mine.pairs(theirs).fold(0, |sum, (_, mine, theirs)| sum.saturating_add(mine.saturating_sub(theirs)))
+    mine.differences(theirs).fold(0, |sum, (_, mine, theirs)| sum.saturating_add(mine.saturating_sub(theirs)))
 }

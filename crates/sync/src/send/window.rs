@@ -155,7 +155,7 @@ impl Window {
 fn join_rises(frames: Vec<Frame>) -> Vec<Frame> {
     const RUN_FRAMES_MIN: usize = 4;
     fn rises(frame: &Frame) -> impl Iterator<Item = (Actor, u64, u64)> {
-        frame.base.pairs(&frame.upto).filter(|(_, from, to)| from != to)
+        frame.base.differences(&frame.upto)
     }
     let continues = |one: &Frame, next: &Frame| {
         one.keys.is_empty() && next.keys.is_empty() && one.span.end == next.span.start && rises(one).eq(rises(next))

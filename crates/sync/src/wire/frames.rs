@@ -1,5 +1,7 @@
 //! A batch of frames as columns. Each batch builds on the ones before it, so they must be read in order.
 
+use std::sync::Arc;
+
 use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, overlap};
 
 use super::Malformed;
@@ -24,11 +26,27 @@ impl From<Frame> for Parcel {
     }
 }
 
+/// The first knowledge that a stream's receiver told its sender of each place. It spares the first frame there a whole
+/// vector. Later word never replaces it, so both ends have the same however batches and answers cross.
+#[derive(Clone, Default)]
+pub(crate) struct FirstKnown(Arc<Knowledge>);
+
+impl FirstKnown {
+    pub fn add(&mut self, told: &Knowledge) {
+        for (span, vector) in told.iter() {
+            for (piece, _) in self.0.pieces(span).into_iter().filter(|(_, first)| first.is_empty()) {
+                Arc::make_mut(&mut self.0).set(piece, vector.clone());
+            }
+        }
+    }
+}
+
 /// What both ends remember of the frames so far.
 pub(crate) struct FrameCodec {
     actors: Actors,
     /// The last `upto` of each stretch, which is nearly always the next `base` there.
     uptos: Knowledge,
+    pub first_known: FirstKnown,
     span: Span,
     base: Vector,
     upto: Vector,
@@ -37,8 +55,8 @@ pub(crate) struct FrameCodec {
 
 impl Default for FrameCodec {
     fn default() -> Self {
-        let (actors, uptos, base, upto, items) = Default::default();
-        Self { actors, uptos, span: Border::End..Border::End, base, upto, items }
+        let (actors, uptos, first_known, base, upto, items) = Default::default();
+        Self { actors, uptos, first_known, span: Border::End..Border::End, base, upto, items }
     }
 }
 
@@ -49,8 +67,10 @@ impl FrameCodec {
         headers.count(parcels.len());
         for Parcel { frame, summary, closings } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
-            let last_here = self.uptos.at(&frame.span.start);
-            put_vector(&frame.base, &[&last_here, &self.base], &mut self.actors, &mut headers);
+            let (last_here, first_here) = (self.uptos.at(&frame.span.start), self.first_known.0.at(&frame.span.start));
+            // Where this end has heard nothing, word may be on its way. Of two equal references the later is not chosen.
+            let first_here = if first_here.is_empty() { &last_here } else { &first_here };
+            put_vector(&frame.base, &[&last_here, &self.base, first_here], &mut self.actors, &mut headers);
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
             headers.put(&(frame.swept, summary, closings));
             self.remember(frame);
@@ -70,7 +90,8 @@ impl FrameCodec {
         let mut parcels = Vec::new();
         for _ in 0..input.count()? {
             let span = get_span(&self.span, &mut input)?;
-            let base = get_vector(&[&self.uptos.at(&span.start), &self.base], &mut self.actors, &mut input)?;
+            let (last_here, first_here) = (self.uptos.at(&span.start), self.first_known.0.at(&span.start));
+            let base = get_vector(&[&last_here, &self.base, &first_here], &mut self.actors, &mut input)?;
             let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input)?;
             let (swept, summary, closings) = input.get()?;
             let frame = Frame { span, base, upto, swept, keys: Vec::new() };

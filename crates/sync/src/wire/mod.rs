@@ -14,7 +14,7 @@ mod tests;
 mod vectors;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Span, Spans};
+use cellmesh_crdt::{Knowledge, Packed, Span, Spans};
 use cellmesh_replica::Receipt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,7 @@ use serde::{Deserialize, Serialize};
 use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
-pub(crate) use frames::{FrameCodec, Parcel};
-pub(crate) use vectors::{pack_knowledge, unpack_knowledge};
+pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
 
 use crate::sketch::{Evidence, Need};
 use crate::{Backlog, Error};
@@ -68,7 +67,8 @@ pub(crate) struct Packer {
 
 impl Packer {
     /// The whole message.
-    pub fn pack(&mut self, parcels: &[Parcel], effort: Effort) -> Bytes {
+    pub fn pack(&mut self, parcels: &[Parcel], first: &FirstKnown, effort: Effort) -> Bytes {
+        self.codec.first_known = first.clone();
         let (packing, bytes) = self.compressor.pack(&self.codec.encode(parcels), effort);
         encode(&Message::Batch(Batch { packing, bytes: bytes.into() }))
     }
@@ -82,7 +82,8 @@ pub(crate) struct Unpacker {
 }
 
 impl Unpacker {
-    pub fn unpack(&mut self, batch: &Batch) -> Result<Vec<Parcel>, Malformed> {
+    pub fn unpack(&mut self, batch: &Batch, first: &FirstKnown) -> Result<Vec<Parcel>, Malformed> {
+        self.codec.first_known = first.clone();
         self.codec.decode(&self.decompressor.unpack(batch.packing, &batch.bytes)?)
     }
 }
@@ -91,7 +92,11 @@ impl Unpacker {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ToSender {
     /// Send me these spans. I durably know this much of them.
-    Want { spans: Vec<Span>, knowledge: Bytes },
+    Want {
+        spans: Vec<Span>,
+        #[serde(with = "Packed")]
+        knowledge: Knowledge,
+    },
     /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
     Stop { spans: Vec<Span>, batches_sent: u64 },
     /// I did not merge all of this frame.

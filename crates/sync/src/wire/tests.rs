@@ -80,7 +80,8 @@ proptest! {
         let spans = BTreeSet::into_iter(borders).map(|position| Border::before(Position(position))).tuple_windows();
         let pieces = spans.zip(vectors).map(|((start, end), dots)| (start..end, Vector::from(dots)));
         let knowledge = Knowledge::from(pieces.collect_vec());
-        prop_assert_eq!(unpack_knowledge(&pack_knowledge(&knowledge))?, knowledge);
+        let want = Message::ToSender(ToSender::Want { spans: Vec::new(), knowledge });
+        prop_assert_eq!(decode::<Message>(&encode(&want))?, want);
     }
 
     #[test]
@@ -97,7 +98,7 @@ proptest! {
     #[test]
     fn noise_never_panics(noise in vec(prop_oneof![0..4_u8, any::<u8>()], 0..200)) {
         let _ = decode::<Message>(&[&[VERSION], &noise[..]].concat());
-        let _ = unpack_knowledge(&noise);
+        let _ = Packed::deserialize(&mut postcard::Deserializer::from_bytes(&noise));
         let _ = FrameCodec::default().decode(&noise);
         let _ = Decompressor::default().unpack(Packing::Opening, &noise);
     }
@@ -124,6 +125,30 @@ fn a_header_does_not_grow_with_the_actors() {
 }
 
 #[test]
+fn the_first_header_refers_to_what_the_receiver_said_first() {
+    let vector = |sequence: u64| Vector::from_iter((1..=1000).map(|actor| Dot { actor: Actor(actor), sequence }));
+    let half = Border::before(Position(1 << 63));
+    let [left, right] = [RING.start.clone()..half.clone(), half..Border::End];
+    let frame = |span: &Span, base: Vector| {
+        let upto = base.with(Dot { actor: Actor(1), sequence: 99 });
+        [Parcel::from(Frame { span: span.clone(), base, upto, swept: false, keys: vec![] })]
+    };
+    let mut heard = FirstKnown::default();
+    heard.add(&vec![(left.clone(), vector(7))].into());
+    // The receiver has spoken again, and the sender has yet to hear it.
+    let mut said = heard.clone();
+    said.add(&vec![(RING.clone(), vector(8))].into());
+    let (mut packer, mut unpacker) = (Packer::default(), Unpacker::default());
+    let sizes = [frame(&left, vector(7)), frame(&right, Vector::default())].map(|parcels| {
+        let bytes = packer.pack(&parcels, &heard, Effort::Light);
+        let Ok(Message::Batch(batch)) = decode(&bytes) else { panic!("it is no batch") };
+        assert_eq!(unpacker.unpack(&batch, &said).unwrap(), parcels);
+        bytes.len()
+    });
+    assert!(sizes[0] < 100, "{sizes:?}");
+}
+
+#[test]
 fn a_field_costs_less_than_its_dot() {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -139,7 +164,7 @@ fn a_field_costs_less_than_its_dot() {
     };
     let keys = (0..KEYS).map(&mut delta).collect();
     let frame = Frame { span: RING.clone(), base: Vector::default(), upto: Vector::default(), swept: true, keys };
-    let bytes = Packer::default().pack(&[frame.into()], Effort::Usual).len();
+    let bytes = Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Usual).len();
     // The dots alone have 2.4 bytes of entropy each.
     assert!(bytes < KEYS * 9 / 2, "{bytes} bytes");
 }

@@ -2,8 +2,7 @@
 
 use std::collections::HashMap;
 
-use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Span, Vector};
-use itertools::{EitherOrBoth, Itertools};
+use cellmesh_crdt::{Actor, Dot, Span, Vector};
 
 use super::Malformed;
 use super::column::{Column, Cursor, after_step, step};
@@ -42,23 +41,18 @@ impl Actors {
 
 /// Writes a vector as its differences from the closest of some that both ends have.
 pub(crate) fn put_vector(vector: &Vector, references: &[&Vector], actors: &mut Actors, out: &mut Column) {
-    let changes = |reference: &Vector| reference.pairs(vector).filter(|(_, old, new)| old != new).count();
-    let closest = references.iter().map(|reference| changes(reference)).zip(0..).min();
-    let (changes, choice) = closest.expect("there is always a reference");
-    out.count(changes * references.len() + choice);
+    let (choice, reference) = vector.closest(references.iter().copied());
+    out.count(reference.differences(vector).count() * references.len() + choice);
     // Entries are named by the gap since the last changed one, so a run of changes is a run of zeros.
-    let (mut gap, mut steps) = (0, Column::default());
-    for (actor, old, new) in references[choice].pairs(vector) {
-        if old == new {
-            gap += 1;
-            continue;
-        }
+    let (mut next, mut steps) = (0, Column::default());
+    for (actor, old, new) in reference.differences(vector) {
         if old == 0 {
             let mut id = Column::default();
             out.count(actors.number(actor, &mut id) << 1 | 1);
             out.bytes(&id.0);
         } else {
-            out.count(std::mem::take(&mut gap) << 1);
+            let rank = reference.rank(actor);
+            out.count((rank - std::mem::replace(&mut next, rank + 1)) << 1);
         }
         steps.put(&step(old, new));
     }
@@ -69,22 +63,18 @@ pub(crate) fn put_vector(vector: &Vector, references: &[&Vector], actors: &mut A
 pub(crate) fn get_vector(references: &[&Vector], actors: &mut Actors, input: &mut Cursor) -> Result<Vector, Malformed> {
     let head = input.count()?;
     let (changes, reference) = (head / references.len(), references[head % references.len()]);
-    if changes == 0 {
-        return Ok(reference.clone());
-    }
-    let (mut changed, mut unread) = (Vec::new(), reference.dots().iter());
+    let (mut changed, mut unread) = (Vec::new(), reference.dots());
     for _ in 0..changes {
         let name = input.count()?;
         changed.push(match name & 1 {
             1 => Dot { actor: actors.read(name >> 1, input)?.actor, sequence: 0 },
-            _ => *unread.nth(name >> 1).ok_or(Malformed("a vector changes an entry that is not there"))?,
+            _ => unread.nth(name >> 1).ok_or(Malformed("a vector changes an entry that is not there"))?,
         });
     }
     for dot in &mut changed {
         dot.sequence = after_step(dot.sequence, input.get()?);
     }
-    let merged = reference.dots().iter().merge_join_by(&changed, |old, new| old.actor.cmp(&new.actor));
-    Ok(merged.map(|pair: EitherOrBoth<_>| *pair.into_right()).collect())
+    Ok(reference.changed(changed))
 }
 
 /// Writes a span. One that starts where the last one ended, or repeats it, costs less.
@@ -110,28 +100,4 @@ pub(crate) fn get_span(last: &Span, input: &mut Cursor) -> Result<Span, Malforme
     };
     let end = if form & 1 == 1 { last.end.clone() } else { input.get()? };
     if start < end { Ok(start..end) } else { Err(Malformed("a span is empty")) }
-}
-
-/// Packs knowledge on its own: neighbouring stretches differ in few entries.
-pub(crate) fn pack_knowledge(knowledge: &Knowledge) -> Vec<u8> {
-    let (mut out, mut actors) = (Column::default(), Actors::default());
-    let mut last = (&(Border::End..Border::End), &Vector::default());
-    for (span, vector) in knowledge.iter() {
-        put_span(span, last.0, &mut out);
-        put_vector(vector, &[last.1, &Vector::default()], &mut actors, &mut out);
-        last = (span, vector);
-    }
-    out.0
-}
-
-/// Reads what [`pack_knowledge`] wrote.
-pub(crate) fn unpack_knowledge(bytes: &[u8]) -> Result<Knowledge, Malformed> {
-    let (mut input, mut actors, mut knowledge) = (Cursor(bytes), Actors::default(), Knowledge::default());
-    let (mut span, mut vector) = (Border::End..Border::End, Vector::default());
-    while !input.0.is_empty() {
-        span = get_span(&span, &mut input)?;
-        vector = get_vector(&[&vector, &Vector::default()], &mut actors, &mut input)?;
-        knowledge.set(span.clone(), vector.clone());
-    }
-    Ok(knowledge)
 }

@@ -212,7 +212,7 @@ pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
 /// Whether a large key's index shows that nothing of it survives, so that it need not be read.
 fn has_all_ended(key: &mut dyn Key, expiry: &Expiry, clock_ms: u64) -> bool {
     let writers = (expiry.has_deadline_passed(clock_ms) && key.index().is_some()).then(|| index::plain_writers(key));
-    writers.flatten().is_some_and(|writers| writers.dots().iter().all(|last| expiry.covers_all_up_to(*last)))
+    writers.flatten().is_some_and(|writers| writers.dots().all(|last| expiry.covers_all_up_to(last)))
 }
 
 fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {

@@ -266,7 +266,7 @@ impl Expiry {
             at_ms: self.deadline_ms(),
             roots,
             deadlines,
-            seen: Vector::from(self.seen().map(numbered).collect::<Vec<_>>()).dots().iter().copied().collect(),
+            seen: Vector::from(self.seen().map(numbered).collect::<Vec<_>>()).dots().collect(),
         })
     }
 
@@ -282,7 +282,7 @@ impl Expiry {
         seen.retain(|dot| dot.actor != actor);
         let claimed_roots = ending_claims().flat_map(|claim| &claim.roots);
         let seen = Vector::from(seen);
-        let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen.dots());
+        let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen);
         match self.latest_ms().filter(|latest_ms| *latest_ms > at_ms.unwrap_or_default()) {
             Some(latest_ms) => payload::encode(&(deadline, latest_ms)),
             None => payload::encode(&deadline),

@@ -21,7 +21,7 @@ impl Writers {
         let mut writers = Self { actor: key.actor(), highest_sequences: BTreeMap::new(), unmarked: BTreeSet::new() };
         match key.index().map(|index| index.writers()) {
             Some(highest) => {
-                let others = highest.dots().iter().filter(|dot| dot.actor != writers.actor);
+                let others = highest.dots().filter(|dot| dot.actor != writers.actor);
                 writers.highest_sequences = others.map(|dot| (dot.actor, dot.sequence)).collect();
                 let tags = super::tags(key);
                 super::for_each_numbered(key, tags, |unit| writers.note(unit));

@@ -195,7 +195,7 @@ impl Table {
         if let Some(entry) = self.entries.get_mut(&name) {
             let check = entry.check_mut(link);
             let upto = upto.join(&check.upto);
-            self.bytes += size_of_val(upto.dots()) - check.memory_bytes();
+            self.bytes += upto.memory_bytes() - check.memory_bytes();
             (check.asked_at, check.upto) = (None, upto);
             source.note_answer(check, lag, now);
         }

@@ -1,0 +1,89 @@
+//! Vectors that are long enough to share their memory, against plain maps.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Packed, Position, Vector};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+const ACTORS: u64 = 300;
+
+/// Every actor's entry, 0 included.
+type Naive = BTreeMap<Actor, u64>;
+
+fn dots(naive: &Naive) -> Vec<Dot> {
+    naive.iter().filter(|(_, sequence)| **sequence > 0).map(|(&actor, &sequence)| Dot { actor, sequence }).collect()
+}
+
+fn vector(naive: &Naive) -> Vector {
+    dots(naive).into()
+}
+
+/// Each edit gives a run of actors one entry. So vectors have any length, and much in common.
+fn naive() -> impl Strategy<Value = Naive> {
+    let edits = vec((0..ACTORS, prop_oneof![1..3_u64, 1..ACTORS], 0..3_u64), 0..8);
+    (prop_oneof![Just(ACTORS), 0..60_u64], edits).prop_map(|(known, edits)| {
+        let mut naive = Naive::from_iter((0..ACTORS).map(|actor| (Actor(actor), u64::from(actor < known))));
+        for (first, length, sequence) in edits {
+            naive.range_mut(Actor(first)..Actor(first + length)).for_each(|(_, entry)| *entry = sequence);
+        }
+        naive
+    })
+}
+
+fn each(left: &Naive, right: &Naive, pick: fn(u64, u64) -> u64) -> Naive {
+    left.iter().map(|(actor, sequence)| (*actor, pick(*sequence, right[actor]))).collect()
+}
+
+proptest! {
+    #![proptest_config(crate::seeded())]
+
+    #[test]
+    fn they_act_entry_by_entry(left in naive(), right in naive()) {
+        let (mine, theirs) = (vector(&left), vector(&right));
+        prop_assert_eq!(mine == theirs, left == right);
+        prop_assert_eq!(mine.join(&theirs), vector(&each(&left, &right, u64::max)));
+        prop_assert_eq!(mine.meet(&theirs), vector(&each(&left, &right, u64::min)));
+        prop_assert_eq!(mine.covers(&theirs), each(&left, &right, u64::max) == left);
+        let beyond = each(&left, &right, |mine, theirs| if mine > theirs { mine } else { 0 });
+        prop_assert_eq!(Vec::from_iter(mine.beyond(&theirs)), dots(&beyond));
+        let pairs = left.iter().map(|(actor, sequence)| (*actor, *sequence, right[actor]));
+        let differences = Vec::from_iter(pairs.filter(|(_, mine, theirs)| mine != theirs));
+        prop_assert_eq!(&Vec::from_iter(mine.differences(&theirs)), &differences);
+        let changes = differences.into_iter().rev().map(|(actor, _, sequence)| Dot { actor, sequence });
+        prop_assert_eq!(mine.changed(changes), theirs);
+    }
+
+    #[test]
+    fn they_are_read_and_written_as_their_dots(naive in naive(), actor in 0..ACTORS, sequence in 0..4_u64) {
+        let (mine, plain, actor) = (vector(&naive), dots(&naive), Actor(actor));
+        prop_assert_eq!(&Vec::from_iter(mine.dots()), &plain);
+        prop_assert_eq!(mine.get(actor), naive[&actor]);
+        let rank = plain.partition_point(|dot| dot.actor < actor);
+        prop_assert_eq!((mine.rank(actor), mine.dots().nth(rank)), (rank, plain.get(rank).copied()));
+        prop_assert_eq!(postcard::to_stdvec(&mine).unwrap(), postcard::to_stdvec(&plain).unwrap());
+        let dot = Dot { actor, sequence };
+        prop_assert_eq!(mine.with(dot), plain.into_iter().chain([dot]).collect());
+    }
+
+    #[test]
+    fn packed_knowledge_comes_back(stretches in vec((any::<[u8; 2]>(), any::<bool>(), naive()), 0..40)) {
+        let border = |at: u8, key: &[u8]| Border::at(Position(u64::from(at) << 56), key, &[]);
+        let stretch = |([start, length], is_inside, naive): ([u8; 2], bool, Naive)| {
+            let end = start.checked_add(length / 16).map_or(Border::End, |end| border(end, b""));
+            (border(start, if is_inside { b"key" } else { b"" })..end, vector(&naive))
+        };
+        let knowledge = Knowledge::from(Vec::from_iter(stretches.into_iter().map(stretch)));
+        let (actors, packed) = Packed::of(&knowledge);
+        prop_assert_eq!(packed.unpack(&actors), Some(knowledge));
+    }
+}
+
+#[test]
+fn a_vector_that_was_read_apart_shares_the_entries_of_ended_actors() {
+    let ended = || (1..=10_000).map(|bits| Dot { actor: Actor::from_random(bits * 7_919), sequence: 5 });
+    let live = |sequence| Dot { actor: Actor::from_random(40_000_000), sequence };
+    let [one, other] = [1, 2].map(|sequence| Vector::from_iter(ended().chain([live(sequence)])));
+    assert!(one.memory_bytes() > 160_000);
+    assert!(other.memory_bytes_beside(&one) < 8_000, "{} bytes", other.memory_bytes_beside(&one));
+}
