@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_drill::{Latencies, Tag};
-use cellmesh_harness::{Client, Cluster, Command, Status, Tier, render};
+use cellmesh_harness::{Client, Cluster, Command, Cut, Shape, Status, Tier, render};
 use clap::Args;
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -31,6 +31,15 @@ pub struct HotCounter {
     /// When to start, in seconds since 1970
     #[arg(long)]
     start: Option<u64>,
+    /// The round trip of each field cell's link, for cells on this machine
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u64,
+    /// The cap on each direction of those links
+    #[arg(long)]
+    link_kbit: Option<u32>,
+    /// How many of those cells are dark for the second quarter of the periods
+    #[arg(long, default_value_t = 0)]
+    dark: usize,
 }
 
 /// What one session met in one period.
@@ -42,6 +51,22 @@ struct Period {
 }
 
 impl HotCounter {
+    /// Whether the field cells must dial through the relay.
+    pub fn shapes_links(&self) -> bool {
+        self.round_trip_ms > 0 || self.link_kbit.is_some() || self.dark > 0
+    }
+
+    async fn shape_links(&self, cluster: &Cluster, hot_start: Instant) {
+        let fields = cluster.names_in(Tier::Field);
+        let bytes_per_second = self.link_kbit.map(|kilobits| f64::from(kilobits) * 125.0);
+        let shape = Shape { bytes_per_second, round_trip: Duration::from_millis(self.round_trip_ms) };
+        fields.iter().for_each(|cell| cluster.relay.shape(cell, shape));
+        sleep_until(hot_start + PERIOD * (self.periods / 4)).await;
+        fields.iter().take(self.dark).for_each(|cell| cluster.relay.isolate(cell, Cut::BlackHole));
+        sleep_until(hot_start + PERIOD * (self.periods / 2)).await;
+        cluster.relay.heal();
+    }
+
     /// `hosts` has one for each cell, or none.
     pub async fn measure(&self, cluster: &Cluster, hosts: &[String]) -> Result<()> {
         let (fields, hosts) = (cluster.names_in(Tier::Field), hosts.get(cluster.names_in(Tier::Core).len()..));
@@ -74,7 +99,8 @@ impl HotCounter {
             }
             anyhow::Ok((hot, other, statuses, end.elapsed()))
         });
-        let runs = try_join_all(runs).await?;
+        let (runs, ()) = tokio::join!(try_join_all(runs), self.shape_links(cluster, start + PERIOD));
+        let runs = runs?;
 
         println!("from s | p50 ms | p99 ms | p99 of other keys | most behind, s | most kbit/s up | down");
         for period in 0..=self.periods as usize {

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use cellmesh_drill::Tag;
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Remote};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Remote, Tier};
 use clap::{Parser, Subcommand};
 
 /// Measures large clusters and the balancer
@@ -88,7 +88,10 @@ async fn main() -> Result<()> {
             _ => CellPlan::field(name, Tag::held_by(index).map(|tag| tag.to_string())),
         }
     }));
-    plan.cells = plan.cells.into_iter().map(direct).collect();
+    let shapes_links = matches!(&options.case, Case::HotCounter(case) if case.shapes_links());
+    ensure!(!shapes_links || options.hosts.is_empty(), "shape the links between hosts yourself");
+    let route = |cell: CellPlan| if shapes_links && cell.tier == Tier::Field { cell } else { direct(cell) };
+    plan.cells = plan.cells.into_iter().map(route).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
     plan.directory = options.dir;
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
