@@ -239,18 +239,19 @@ impl Mesh {
         self.catch_up.checked.insert(range.span());
     }
 
-    /// Tells the replica what to serve and accept. While the notes cannot be logged it takes no frames for new ranges.
+    /// Tells the replica what to serve and accept. While the notes cannot be logged it opens no new range, since a
+    /// restart would not know to hand that over.
     pub(crate) fn open_replica(&mut self, is_logged: bool) {
         let map = self.own_map();
-        let staying = map.as_ref().map_or(Vec::new(), |map| self.staying(map));
+        let mut staying = map.as_ref().map_or(Vec::new(), |map| self.staying(map));
+        staying.retain(|(range, _)| is_logged || (self.is_filled(range) && self.notebook.has_logged_filling(range)));
         let served = staying.iter().filter(|(range, _)| self.may_serve(range));
         let served = served.map(|(range, _)| range.stretch).collect_vec();
         if served != self.catch_up.served {
             self.replica.set_served(served.iter().map(|stretch| stretch.positions()).collect());
             self.catch_up.served = served;
         }
-        let accepted = staying.iter().filter(|(range, _)| is_logged || self.is_filled(range));
-        let accepted: Spans = accepted.map(|(range, _)| range.span()).collect();
+        let accepted: Spans = staying.iter().map(|(range, _)| range.span()).collect();
         if accepted != self.catch_up.accepted {
             self.replica.set_accepted(accepted.clone());
             self.catch_up.accepted = accepted;

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, Border, CellId, Spans};
-use cellmesh_map::{Diff, DiffError, DiskId, Map, Stretch, Version};
+use cellmesh_map::{Diff, DiffError, DiskId, Map, Range, Stretch, Version};
 use cellmesh_replica::{Lsn, Note, Refusal, Replica};
 use rangemap::RangeMap;
 use serde::de::DeserializeOwned;
@@ -152,6 +152,11 @@ impl Notebook {
         self.logged_version >= self.needed_version
             && self.logged_seal.is_some() == self.seal.is_some()
             && self.logged_state.as_ref() == Some(&self.state)
+    }
+
+    /// Whether the log says that the range was filled, under any listing.
+    pub fn has_logged_filling(&self, range: &Range) -> bool {
+        self.logged_state.as_ref().is_some_and(|logged| logged.filled.contains_key(&range.span().start))
     }
 
     /// Whether a crash now would lose nothing of that.

@@ -277,3 +277,18 @@ fn a_full_disk_serves_again_after_a_restart() {
     world.restart("c1");
     assert!(world.run_until(|world| world.serves("c1", KEY)) < Duration::from_secs(1));
 }
+
+/// A write that it took there once it had room would be stranded by a crash before the note.
+#[test]
+fn a_full_disk_serves_no_range_that_it_has_no_note_of() {
+    let mut world = World::new(3, 3, &[field("ship", &["{west}"])]);
+    assert!(world.write("ship", "{west}stock"));
+    world.disks[&"ship".into()].set_fault(Fault::Full);
+    assert!(world.cell("ship").replica.write_back().is_err());
+    world.propose("c0", Change::Hold("ship".into(), "{empty}".parse().unwrap())).unwrap();
+    world.run_for(A_WHILE);
+    assert_eq!(["{west}stock", "{empty}stock"].map(|key| world.serves("ship", key)), [true, false]);
+    world.disks[&"ship".into()].set_fault(Fault::None);
+    world.cell("ship").replica.prepare_log().unwrap();
+    world.run_until(|world| world.serves("ship", "{empty}stock"));
+}
