@@ -227,7 +227,11 @@ impl Entry {
             Body::Whole(units) => units,
             Body::Split(overlay) => {
                 let owner = Owner { backing, position: self.position, key: &self.key };
-                return overlay.change(&owner, epoch, name, &mut self.dirtied_bytes, change);
+                let had_index = overlay.index.is_some();
+                let result = overlay.change(&owner, epoch, name, &mut self.dirtied_bytes, change);
+                // What suited a small key would go on growing with it.
+                self.memo.take_if(|_| !had_index && overlay.index.is_some());
+                return result;
             }
         };
         let found = find(units, name);

@@ -202,3 +202,43 @@ fn a_fold_that_a_closing_missed_does_not_count_in_a_large_key() {
     cell.replica.add_closings(&[(RING.clone(), closing)]).expect("the disk works");
     assert_eq!([cell.run("ZCARD z", 1), cell.run("ZCOUNT z 5 5", 1)], [20, 0].map(Reply::Integer));
 }
+
+#[test]
+fn random_members_of_a_large_key_take_little_memory_and_pops_never_repeat() {
+    let cell = Cell::open(MemoryDisk::default(), &indexed(1 << 20, 256), 1);
+    let add = |members: std::ops::Range<usize>| cell.run(&format!("SADD s {}", members.format(" ")), 1);
+    let numbers = |reply: Reply| {
+        let number = |member: &Reply| str::from_utf8(member.as_bytes()?).ok()?.parse::<usize>().ok();
+        reply.as_list().expect("a list").iter().map(|member| number(member).expect("a member")).collect_vec()
+    };
+    add(0..20_000);
+    let bytes_before = cell.replica.cache_bytes();
+    let drawn = numbers(cell.run("SRANDMEMBER s -20000", 1));
+    let tenths = drawn.iter().counts_by(|member| member / 2_000);
+    assert!(tenths.len() == 10 && tenths.values().all(|count| (1_800..2_200).contains(count)), "{tenths:?}");
+    assert!(!drawn.iter().map(usize::to_string).is_sorted());
+    assert!(cell.replica.cache_bytes() < bytes_before + 4 * 20_000);
+    add(20_000..25_000);
+
+    let mut popped = Vec::new();
+    for round in 0..40 {
+        popped.extend(numbers(cell.run("SPOP s 700", 1)));
+        add(25_000 + round * 300..25_300 + round * 300);
+        cell.replica.write_back().expect("the disk works");
+    }
+    popped.extend(numbers(cell.run("SPOP s 99999", 1)));
+    assert!(popped.into_iter().sorted().eq(0..37_000));
+}
+
+#[test]
+fn a_key_that_grows_large_gives_up_its_orders_in_memory() {
+    let bytes_after = |early: &str| {
+        let cell = Cell::open(MemoryDisk::default(), &indexed(1 << 20, 256), 1);
+        cell.run("ZADD z 1 first", 1);
+        cell.run(early, 1);
+        cell.run(&format!("ZADD z {}", (0..20_000).map(|member| format!("1 {member}")).join(" ")), 1);
+        cell.replica.cache_bytes()
+    };
+    let usual = bytes_after("ZSCORE z first");
+    assert_eq!([bytes_after("ZRANK z first"), bytes_after("ZRANDMEMBER z")], [usual; 2]);
+}

@@ -53,11 +53,8 @@ fn draw(entry: &mut Entry, kind: Kind, count: i64) -> Outcome<Vec<Blob>> {
     let draws = &mut index::of(entry.shown()).draws;
     *draws += 1;
     let mut random = SmallRng::seed_from_u64(seed ^ *draws);
-    let order = index::by_hash(entry.shown(), kind);
-    let size = order.len();
-    let ranks = match usize::try_from(count) {
+    Ok(index::pick(entry.shown(), kind, |size| match usize::try_from(count) {
         Ok(count) => seq::index::sample(&mut random, size, count.min(size)).into_vec(),
         Err(_) => (count..0).map(|_| random.random_range(0..size)).collect(),
-    };
-    Ok(ranks.into_iter().flat_map(|rank| order.range(rank..rank + 1)).map(|item| item.member.clone()).collect())
+    }))
 }

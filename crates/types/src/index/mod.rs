@@ -4,6 +4,7 @@
 //! first needs it, and then follows every change, local or merged.
 
 mod cursors;
+mod milestones;
 mod orders;
 mod rank_tree;
 mod ranking;
@@ -17,6 +18,7 @@ use cellmesh_crdt::{Blob, Closings, Key, Memo, Unit, Vector};
 
 use self::cursors::Cursors;
 pub(crate) use self::cursors::resume;
+use self::milestones::Milestones;
 pub(crate) use self::orders::Scored;
 use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
@@ -40,6 +42,8 @@ pub(crate) struct Indexes {
     counts: [Option<usize>; Kind::ALL.len()],
     by_score: Option<Box<Order<Scored>>>,
     by_hash: Option<Box<Order<Hashed>>>,
+    /// In place of that order, in a large key.
+    milestones: Option<Box<Milestones>>,
     by_target: Option<Box<Order<Incoming>>>,
     writers: Option<Box<Writers>>,
     /// Whether the closings give some unit another worth than the stored index does, if that has been looked into.
@@ -127,9 +131,20 @@ pub(crate) fn by_score(key: &mut dyn Key) -> Ranking<'_> {
     }
 }
 
-/// A collection's members in an order that gives each a number.
-pub(crate) fn by_hash(key: &mut dyn Key, kind: Kind) -> &RankTree<Hashed> {
-    order(key, kind, |indexes| &mut indexes.by_hash)
+/// Numbers a collection's members in some order, and returns those whose numbers are chosen, given their count.
+pub(crate) fn pick(key: &mut dyn Key, kind: Kind, choose: impl FnOnce(usize) -> Vec<usize>) -> Vec<Blob> {
+    key.ensure_index();
+    if key.index().is_none() {
+        let order = order(key, kind, |indexes| &mut indexes.by_hash);
+        let chosen = choose(order.len()).into_iter().flat_map(|number| order.range(number..number + 1));
+        return chosen.map(|item| item.member.clone()).collect();
+    }
+    let numbers = choose(count(key, kind));
+    let kept = of(key).milestones.take().filter(|milestones| milestones.kind == kind);
+    let mut milestones = kept.unwrap_or_else(|| Milestones::read(key, kind));
+    let members = milestones.members(key, &numbers);
+    of(key).milestones = Some(milestones);
+    members
 }
 
 /// The nodes that lead to this one, with the weights, in byte order.
@@ -207,6 +222,7 @@ impl Memo for Indexes {
         self.count_with(unit).into_iter().for_each(|count| *count -= 1);
         self.by_score.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
         self.by_hash.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
+        self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, -1));
         self.by_target.iter_mut().for_each(|order| order.before_change(unit, &self.closings));
     }
 
@@ -219,6 +235,7 @@ impl Memo for Indexes {
         self.count_with(unit).into_iter().for_each(|count| *count += 1);
         self.by_score.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.by_hash.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
+        self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, 1));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
     }
@@ -227,6 +244,7 @@ impl Memo for Indexes {
         size_of::<Self>()
             + self.by_score.as_ref().map_or(0, |order| order.memory_bytes())
             + self.by_hash.as_ref().map_or(0, |order| order.memory_bytes())
+            + self.milestones.as_ref().map_or(0, |milestones| milestones.memory_bytes())
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
