@@ -28,7 +28,7 @@ pub struct Config {
     pub units_per_row_max: usize,
     /// So is a key with more than a few units that take more memory than this, since a change rewrites its row.
     pub shared_row_bytes_max: usize,
-    /// A scan of a key with at most this many units keeps them all in the cache.
+    /// A scan of a key with at most this many units keeps them all in the cache, if they take a small part of it.
     pub units_cached_by_scan_max: u64,
     /// How keys with very many units are kept.
     pub large_keys: LargeKeys,

@@ -80,6 +80,7 @@ impl Replica {
             units_per_row_max: config.units_per_row_max,
             shared_row_bytes_max: config.shared_row_bytes_max,
             units_cached_by_scan_max: config.units_cached_by_scan_max,
+            bytes_cached_by_scan_max: (config.cache_bytes / 16).max(64 << 10),
             large_keys: config.large_keys,
         };
         Self {

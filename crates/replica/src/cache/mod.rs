@@ -38,8 +38,9 @@ pub(crate) type Epoch = u64;
 
 /// How many keys are encoded or looked at for eviction in one hold of a shard's lock.
 const KEYS_PER_HOLD: usize = 32;
-/// From how many shards each use of one evicts at most.
+/// From how many shards each use of one evicts at most, and for how much that it has added it takes one more.
 const HOLDS_PER_USE: usize = 16;
+const BYTES_PER_HOLD: usize = 1024;
 /// How often to try a busy shard, while holding others, before letting go of them.
 const LOCK_TRIES: usize = 200;
 /// How often a command tries a busy shard before it sleeps: some tens of microseconds, in which a pipeline's writes to
@@ -59,6 +60,7 @@ pub(crate) struct Backing {
     pub units_per_row_max: usize,
     pub shared_row_bytes_max: usize,
     pub units_cached_by_scan_max: u64,
+    pub bytes_cached_by_scan_max: usize,
     pub large_keys: LargeKeys,
 }
 
@@ -141,7 +143,8 @@ impl Cache {
 
     fn lock_at(&self, index: usize, tries: usize) -> LockedShard<'_> {
         let shard = &self.shards[index];
-        LockedShard { cache: EvictOnDrop(self), shard: spin_for(shard, tries).unwrap_or_else(|| shard.lock()) }
+        let shard = spin_for(shard, tries).unwrap_or_else(|| shard.lock());
+        LockedShard { shard, evict: EvictOnDrop { cache: self, added_bytes: 0 } }
     }
 
     pub fn use_count(&self) -> u64 {
@@ -239,14 +242,18 @@ fn spin_for(shard: &Mutex<Shard>, tries: usize) -> Option<MutexGuard<'_, Shard>>
 pub(crate) struct LockedShard<'a> {
     shard: MutexGuard<'a, Shard>,
     /// It comes second so that it drops after the guard.
-    cache: EvictOnDrop<'a>,
+    evict: EvictOnDrop<'a>,
 }
 
-struct EvictOnDrop<'a>(&'a Cache);
+struct EvictOnDrop<'a> {
+    cache: &'a Cache,
+    added_bytes: usize,
+}
 
 impl Drop for EvictOnDrop<'_> {
     fn drop(&mut self) {
-        self.0.evict(HOLDS_PER_USE);
+        let for_added = (self.added_bytes / BYTES_PER_HOLD).min(self.cache.shards.len() * HOLDS_PER_USE);
+        self.cache.evict(HOLDS_PER_USE + for_added);
     }
 }
 
@@ -266,7 +273,7 @@ impl DerefMut for LockedShard<'_> {
 
 impl Drop for LockedShard<'_> {
     fn drop(&mut self) {
-        self.shard.report(self.cache.0);
+        self.evict.added_bytes = self.shard.report(self.evict.cache);
     }
 }
 

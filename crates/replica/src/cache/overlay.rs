@@ -5,6 +5,7 @@ use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Unit, probe};
 
+use super::entry::weight;
 use super::index::StoredIndex;
 use super::owner::Owner;
 use super::page::Pressure;
@@ -147,15 +148,17 @@ impl Overlay {
         from: &[u8],
         visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        let mut visited = 0;
+        let (mut visited, mut bytes, may_load) = (0, 0, !self.rest.is_nothing());
         self.scan_both(owner, from, &mut |unit| {
             visited += 1;
+            bytes += if may_load { weight(unit) } else { 0 };
             visit(unit)
         })?;
         // A key that is read whole is likely to be read whole again. One that is only peeked at is not.
-        if visited > self.units / 2 && self.units <= owner.backing.units_cached_by_scan_max {
+        let Backing { units_cached_by_scan_max, bytes_cached_by_scan_max, .. } = *owner.backing;
+        if visited > self.units / 2 && self.units <= units_cached_by_scan_max && bytes <= bytes_cached_by_scan_max {
             self.was_scanned = true;
-            if !self.rest.is_nothing() {
+            if may_load {
                 self.rest.scan(owner, &[], 0, &mut |name, value| {
                     self.slots.get_or_make(name, || owner.decode(name, value)).map(|_| ControlFlow::Continue(()))
                 })?;

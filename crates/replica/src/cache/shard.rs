@@ -193,13 +193,14 @@ impl Shard {
         self.entries.insert_unique(hash(entry.position), entry, |entry| hash(entry.position));
     }
 
-    /// Brings the cache's total up to date, once this shard's share of it is noticeably off.
-    pub fn report(&mut self, cache: &Cache) {
+    /// Brings the cache's total up to date, once this shard's share of it is noticeably off. Returns the rise.
+    pub fn report(&mut self, cache: &Cache) -> usize {
         let Ledger { bytes, reported_bytes, .. } = &mut self.ledger;
-        if bytes.abs_diff(*reported_bytes) > cache.report_bytes {
-            cache.adjust_bytes(*reported_bytes, *bytes);
-            *reported_bytes = *bytes;
+        if bytes.abs_diff(*reported_bytes) <= cache.report_bytes {
+            return 0;
         }
+        cache.adjust_bytes(*reported_bytes, *bytes);
+        bytes.saturating_sub(replace(reported_bytes, *bytes))
     }
 
     /// Moves the eviction hand over some buckets, and evicts the keys that were not used since it last passed.

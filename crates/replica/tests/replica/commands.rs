@@ -159,6 +159,31 @@ fn the_cache_stays_near_its_budget() {
 }
 
 #[test]
+fn keys_that_are_read_whole_do_not_outrun_eviction() {
+    const BUDGET_BYTES: usize = 4 << 20;
+    let config = Config { cache_bytes: BUDGET_BYTES, ..Config::default() };
+    let mut cell = Cell::open(MemoryDisk::default(), config, 1);
+    // The last key alone is five times the budget.
+    let keys = Vec::from_iter((0..=100).map(|key| (key.to_string(), if key < 100 { 100 } else { 20_000 })));
+    for (name, value_bytes) in &keys {
+        let value = Blob::new(&vec![0; *value_bytes]);
+        cell.write(name, |key| (0..1000_u16).for_each(|unit| key.put(&unit.to_be_bytes(), b"", 0, value.clone())));
+        cell.trim_log().unwrap();
+    }
+    cell.crash(0, 2);
+    for (name, _) in &keys {
+        let mut peak_bytes = 0;
+        let read = cell.execute(&[name.as_bytes()], Access::Read, NOW, |keys, _| {
+            keys[0].scan(b"", &mut |_| std::ops::ControlFlow::Continue(()));
+            peak_bytes = cell.cache_bytes();
+        });
+        read.unwrap();
+        assert!(peak_bytes.max(cell.cache_bytes()) < BUDGET_BYTES / 4 * 5, "{} at key {name}", cell.cache_bytes());
+    }
+    assert_eq!(cell.units("100").len(), 1000);
+}
+
+#[test]
 fn writes_wait_while_the_store_is_behind() {
     let cell = Cell::open(MemoryDisk::default(), Config { unwritten_bytes_max: 2000, ..tiny() }, 1);
     let write = |index: usize| cell.try_write(&index.to_string(), |key| key.put(b"", b"", 0, "v".into()));
