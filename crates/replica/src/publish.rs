@@ -220,7 +220,7 @@ impl Replica {
         drop((expelled, outdated));
 
         let mut tail = self.tail.lock();
-        commits.into_iter().for_each(|commit| tail.recycle(commit.block));
+        commits.into_iter().for_each(|commit| tail.recycle(commit.block, self.config.unpublished_bytes_max));
         self.relieve(tail);
         true
     }

@@ -116,11 +116,12 @@ impl Tail {
         self.commit.merged.push(merged);
     }
 
-    /// Takes back the buffer of a published block.
-    pub fn recycle(&mut self, block: Block) {
+    /// Takes back the buffer of a published block, if that is not large beside what may be unpublished.
+    pub fn recycle(&mut self, block: Block, unpublished_bytes_max: usize) {
         self.unpublished_bytes -= block.content().len();
         let buffer = block.into_buffer();
-        if self.buffers.len() < REUSED_BUFFERS_MAX && buffer.capacity() <= REUSED_BUFFER_BYTES_MAX {
+        let bytes_max = REUSED_BUFFER_BYTES_MAX.min(unpublished_bytes_max / 2);
+        if self.buffers.len() < REUSED_BUFFERS_MAX && buffer.capacity() <= bytes_max {
             self.buffers.push(buffer);
         }
     }

@@ -44,11 +44,12 @@ impl Duty for Client {
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let mut count = 0;
         if self.is_readable && self.connection.wants_input() {
-            match unless_blocked(self.socket.read(buffer))? {
+            let bytes_max = buffer.len().min(self.connection.read_bytes_max());
+            match unless_blocked(self.socket.read(&mut buffer[..bytes_max]))? {
                 None => self.is_readable = false,
                 Some(0) => self.connection.handle_end(now),
                 Some(read) => {
-                    self.is_readable = read == buffer.len() || self.has_hung_up || !self.socket.short_read_drains();
+                    self.is_readable = read == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
                     count = read;
                 }
             }

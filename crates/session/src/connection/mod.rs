@@ -19,7 +19,7 @@ use std::time::Duration;
 pub(crate) use ahead::{ReadMode, Reads};
 use arrivals::Arrivals;
 use cellmesh_crdt::Now;
-use cellmesh_replica::Lsn;
+use cellmesh_replica::{Lsn, Refusal};
 use cellmesh_resp::{Reply, RequestParser};
 use cold::Cold;
 use replies::Replies;
@@ -31,6 +31,7 @@ use crate::Service;
 
 /// A buffer that has grown beyond this is freed once it is empty.
 const IDLE_BUFFER_BYTES_MAX: usize = 16 << 10;
+const BUSY_READ_BYTES: usize = 4 << 10;
 
 /// A client's connection, which is one session. Replies come in the order of the requests.
 pub struct Connection {
@@ -153,8 +154,16 @@ impl Connection {
     ///
     /// Some clients send a whole pipeline before they read, so one whose replies pile up is read on, up to the budget.
     pub fn wants_input(&self) -> bool {
-        let has_room = self.input.len() - self.input_start < self.session.service.config.buffered_bytes_free;
+        let has_room = self.input.len() - self.input_start < self.read_bytes_max().min(self.session.service.config.buffered_bytes_free);
         self.ended_at.is_none() && (has_room || self.needs_input || self.session.replies.is_backed_up())
+    }
+
+    /// How much the driver should read at once. Requests that would only wait for the disk are left in the socket.
+    pub fn read_bytes_max(&self) -> usize {
+        let is_busy = self.session.service.executor.replica.check_writable() == Err(Refusal::Busy);
+        // A long request is read in ever larger steps.
+        let begun_bytes = if self.needs_input { self.input.len() - self.input_start } else { 0 };
+        if is_busy && !self.session.replies.is_backed_up() { BUSY_READ_BYTES.max(begun_bytes) } else { usize::MAX }
     }
 
     /// The bytes that may go to the client now.

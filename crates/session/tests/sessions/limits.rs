@@ -26,6 +26,27 @@ fn a_client_that_never_reads_is_cut_off_within_the_budget() {
 }
 
 #[test]
+fn writes_that_would_only_wait_for_the_disk_are_left_in_the_socket() {
+    let mut world = World::new();
+    let set = |bytes: usize| format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}k\r\n${bytes}\r\n{}\r\n", "x".repeat(bytes));
+    world.connection(FIELD).poll(set(20 << 20).as_bytes(), Waker::noop(), world.now);
+    let (mut connection, pipeline, mut read_bytes) = (world.connection(FIELD), set(1000).repeat(100), 0);
+    let mut feed = |connection: &mut cellmesh_session::Connection, now| {
+        while connection.wants_input() && read_bytes < pipeline.len() {
+            let bytes = connection.read_bytes_max().min(pipeline.len() - read_bytes);
+            connection.poll(&pipeline.as_bytes()[read_bytes..][..bytes], Waker::noop(), now);
+            read_bytes += bytes;
+        }
+        read_bytes
+    };
+    assert!(feed(&mut connection, world.now) <= 8 << 10);
+    world.step();
+    assert_eq!(feed(&mut connection, world.now), pipeline.len());
+    world.step();
+    assert_eq!(connection.output(), "+OK\r\n".repeat(100).as_bytes());
+}
+
+#[test]
 fn a_long_pipeline_that_is_read_only_at_its_end_is_answered_in_full() {
     let mut world = World::new();
     let (mut connection, count) = (world.connection(FIELD), 100_000);
