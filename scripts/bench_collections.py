@@ -1,30 +1,26 @@
 """Times commands on a set, a hash, a ranked list and a graph at 1,000 members and at 5 million.
 
-Then it restarts the cell, and times and checks the first command of each kind that could have to read the whole key. It
-needs valkey-benchmark on the path. Run it as `PYTHONPATH=examples python3 scripts/bench_collections.py`.
+Then it restarts the cell, and times the first command of each kind that could have to read the whole key. Every reply is
+checked. Run it as `PYTHONPATH=examples python3 scripts/bench_collections.py`, after `cargo build --release --bins
+--examples`. `--link-bytes` needs valkey-benchmark on the path.
 """
 
 import argparse
 import json
 import os
-import statistics
+import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import redis
-from bench_commands import FILLS, benchmark, fill
+from bench_commands import FILLS, fill
 from local_cluster import LocalCluster, wait_until
 
-CASES = {
-    "s": ["SISMEMBER s M", "SADD s M"],
-    "h": ["HGET h M", "HSET h M N"],
-    "z": ["ZSCORE z M", "ZRANK z M", "ZADD z N M"],
-    "g": ["EDGE.GET g M hub", "EDGE.OUT g M", "EDGE.ADD g M hub 2"],
-}
+DRIVER = Path(__file__).parents[1] / "target/release/examples/members"
 CHANGES = {"s": "SADD s new", "h": "HINCRBY h new 1", "z": "ZADD z inf new", "g": "EDGE.ADD g new port 1"}
 FEW = 1000
-DEPTHS = (1, 16)
 
 
 def first_commands(key: str, members: int) -> dict[str, Callable[[Any], bool]]:
@@ -38,11 +34,14 @@ def first_commands(key: str, members: int) -> dict[str, Callable[[Any], bool]]:
     return commands[key] | {command: lambda count: count == 1 for command in (f"EXPIRE {key} 9999", f"DEL {key}")}
 
 
-def rates(port: int, case: str, members: int, arguments: argparse.Namespace) -> list[float]:
-    def run(depth: int) -> float:
-        return benchmark(port, case, ["--duration", arguments.seconds, "-r", members, "-c", 32, "-P", depth])
-
-    return [statistics.median(run(depth) for _ in range(arguments.repeats)) for depth in DEPTHS]
+def rates(port: int, key: str, members: int, arguments: argparse.Namespace) -> dict[str, list[float]]:
+    """Fills the key, and gives each command's rate at each depth."""
+    options = [f"--{name}={getattr(arguments, name)}" for name in ("seconds", "repeats", "depths")]
+    found: dict[str, list[float]] = {}
+    for line in subprocess.check_output([str(DRIVER), str(port), key, str(members), *options], text=True).splitlines():
+        command, _, rate = line.split()
+        found.setdefault(command, []).append(float(rate))
+    return found
 
 
 def sent_bytes(client: redis.Redis) -> int:
@@ -83,6 +82,7 @@ def main() -> None:
     parser.add_argument("--members", type=int, default=5_000_000, help="the large size")
     parser.add_argument("--seconds", type=int, default=1, help="the length of one run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, of which the median counts")
+    parser.add_argument("--depths", default="1,16", help="commands in each pipeline")
     parser.add_argument("--memory", default="1GiB", help="the cell's memory")
     parser.add_argument("--link-bytes", action="store_true", help="only measure what a change sends to another cell")
     arguments = parser.parse_args()
@@ -94,21 +94,16 @@ def main() -> None:
             print(f"`{CHANGES[key]}` sends {link_bytes(key, arguments.members, arguments.memory)} B", flush=True)
             continue
         os.sched_setaffinity(0, cores[4:] or cores)
-        found: dict[str, list[list[float]]] = {case: [] for case in CASES[key]}
+        found = []
         for members in (FEW, arguments.members):
             with LocalCluster(core=["home"], field={}, launcher=launcher, memory=arguments.memory) as cluster:
-                started = time.monotonic()
-                fill(cluster.ports["home"], FILLS[key], members)
-                print(f"filled {key} with {members} in {time.monotonic() - started:.1f} s", flush=True)
-                for case, sizes in found.items():
-                    sizes.append(rates(cluster.ports["home"], case, members, arguments))
+                found.append(rates(cluster.ports["home"], key, members, arguments))
                 if members > FEW:
                     time_after_restart(cluster, key, members)
-        for case, sizes in found.items():
-            cells = (
-                f"{few / 1000:.0f} → {many / 1000:.0f} ({few / many:.1f} x)" for few, many in zip(*sizes, strict=True)
-            )
-            print(f"| `{case}` | {' | '.join(cells)} |", flush=True)
+        for command in found[0]:
+            pairs = zip(found[0][command], found[1][command], strict=True)
+            cells = (f"{few / 1000:.0f} → {many / 1000:.0f} ({few / many:.1f} x)" for few, many in pairs)
+            print(f"| `{command}` | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

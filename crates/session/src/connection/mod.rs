@@ -154,7 +154,8 @@ impl Connection {
     ///
     /// Some clients send a whole pipeline before they read, so one whose replies pile up is read on, up to the budget.
     pub fn wants_input(&self) -> bool {
-        let has_room = self.input.len() - self.input_start < self.read_bytes_max().min(self.session.service.config.buffered_bytes_free);
+        let has_room = self.input.len() - self.input_start
+            < self.read_bytes_max().min(self.session.service.config.buffered_bytes_free);
         self.ended_at.is_none() && (has_room || self.needs_input || self.session.replies.is_backed_up())
     }
 
