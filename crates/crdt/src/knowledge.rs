@@ -1,5 +1,7 @@
 //! Knowledge: what a cell has seen, for each stretch of the ring.
 
+use std::sync::LazyLock;
+
 use itertools::Itertools;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -46,15 +48,38 @@ impl Knowledge {
 
     /// Whether all that the other knows is known here.
     pub fn covers_all(&self, other: &Self) -> bool {
-        other.iter().all(|(span, vector)| self.covers(span, vector))
+        self.gains(other).next().is_none()
     }
 
     /// The stretches where the other knows something that is not known here.
     pub fn lacks(&self, other: &Self) -> Spans {
-        let lacking = other.iter().flat_map(|(span, theirs)| {
-            self.pieces(span).into_iter().filter(|(_, mine)| !mine.covers(theirs)).map(|(piece, _)| piece)
-        });
-        lacking.collect()
+        self.gains(other).map(|(span, ..)| span).collect()
+    }
+
+    /// The same stretches in order, each with what is known here and what the other knows.
+    ///
+    /// It walks both side by side, since a link compares hundreds of stretches to find that one has changed.
+    pub fn gains<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Span, &'a Vector, &'a Vector)> {
+        static NOTHING: LazyLock<Vector> = LazyLock::new(Vector::default);
+        let mut theirs = other.iter().map(|(span, vector)| (&span.start, &span.end, vector)).peekable();
+        let reach = theirs.peek().map_or(Border::End, |(start, ..)| (*start).clone())..Border::End;
+        let mut mine = self.0.overlapping(reach).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let (start, last, vector) = *theirs.peek()?;
+                while mine.next_if(|(span, _)| span.end <= *start).is_some() {}
+                let (end, known) = match mine.peek().copied() {
+                    Some((span, known)) if span.start <= *start => (last.min(&span.end), known),
+                    Some((span, _)) => (last.min(&span.start), &*NOTHING),
+                    None => (last, &*NOTHING),
+                };
+                theirs.peek_mut()?.0 = end;
+                theirs.next_if(|_| end == last);
+                if !known.covers(vector) {
+                    return Some((start.clone()..end.clone(), known, vector));
+                }
+            }
+        })
     }
 
     /// The part that lies in the span.
@@ -74,9 +99,8 @@ impl Knowledge {
 
     /// Joins in all that the other knows.
     pub fn join(&mut self, other: &Self) {
-        for (span, vector) in other.iter() {
-            self.raise(span, vector);
-        }
+        let joined = Vec::from_iter(self.gains(other).map(|(span, known, theirs)| (span, known.join(theirs))));
+        self.0.extend(joined);
     }
 
     /// Replaces what is known over the span, also by less.

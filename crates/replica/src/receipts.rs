@@ -209,16 +209,14 @@ impl Replica {
     /// one's receipts count.
     pub fn receipt_stretches(&self, base: &Knowledge, upto: &Knowledge, taker: Option<Taker>) -> Vec<UnreadReceipts> {
         let (index, mut stretches) = (self.receipts.read(), BTreeMap::new());
-        for (span, known) in upto.iter() {
-            for (_, before) in base.pieces(span) {
-                for (actor, last, first) in known.differences(&before).filter(|(_, last, first)| last > first) {
-                    let Some(latest) = index.actors.get(&actor) else { continue };
-                    let of_taker = |taker| latest.since_start.get(&taker).copied().unwrap_or(0).max(latest.at_start);
-                    let last = last.min(taker.map_or(latest.of_all, of_taker));
-                    if last > first {
-                        let stretch = stretches.entry(actor).or_insert((first, last));
-                        *stretch = (first.min(stretch.0), last.max(stretch.1));
-                    }
+        for (_, before, known) in base.gains(upto) {
+            for Dot { actor, sequence: last } in known.beyond(before) {
+                let Some(latest) = index.actors.get(&actor) else { continue };
+                let of_taker = |taker| latest.since_start.get(&taker).copied().unwrap_or(0).max(latest.at_start);
+                let (first, last) = (before.get(actor), last.min(taker.map_or(latest.of_all, of_taker)));
+                if last > first {
+                    let stretch = stretches.entry(actor).or_insert((first, last));
+                    *stretch = (first.min(stretch.0), last.max(stretch.1));
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Vectors and the interval map, against a table with one entry for each position and actor.
 
-use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, Span, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, Span, Spans, Vector};
 use proptest::prelude::*;
 
 const POSITIONS: usize = 12;
@@ -26,6 +26,19 @@ fn stretch() -> impl Strategy<Value = (usize, usize)> {
     (0..POSITIONS).prop_flat_map(|start| (Just(start), start + 1..=POSITIONS))
 }
 
+/// It has long stretches, and gaps.
+fn table() -> impl Strategy<Value = [Naive; POSITIONS]> {
+    prop::collection::vec((stretch(), prop_oneof![Just([0; 3]), naive()]), 0..8).prop_map(|stretches| {
+        let mut table = [[0; 3]; POSITIONS];
+        stretches.into_iter().for_each(|((start, end), naive)| table[start..end].fill(naive));
+        table
+    })
+}
+
+fn knowledge(table: [Naive; POSITIONS]) -> Knowledge {
+    Vec::from_iter((0..POSITIONS).map(|at| (span(at, at + 1), vector(table[at])))).into()
+}
+
 proptest! {
     #![proptest_config(crate::seeded())]
 
@@ -34,6 +47,16 @@ proptest! {
         prop_assert_eq!(vector(left).join(&vector(right)), vector(each(left, right, u64::max)));
         prop_assert_eq!(vector(left).meet(&vector(right)), vector(each(left, right, u64::min)));
         prop_assert_eq!(vector(left).covers(&vector(right)), each(left, right, u64::max) == left);
+    }
+
+    #[test]
+    fn two_tables_are_compared_place_by_place(left in table(), right in table()) {
+        let (mut mine, theirs) = (knowledge(left), knowledge(right));
+        let joined = std::array::from_fn(|at| each(left[at], right[at], u64::max));
+        let lacking = Spans::from_iter((0..POSITIONS).filter(|&at| joined[at] != left[at]).map(|at| span(at, at + 1)));
+        prop_assert_eq!((mine.covers_all(&theirs), mine.lacks(&theirs)), (lacking.is_empty(), lacking));
+        mine.join(&theirs);
+        prop_assert_eq!(mine, knowledge(joined));
     }
 
     #[test]
