@@ -70,7 +70,7 @@ impl Replica {
         unit.name.len() + row.len() + apart.iter().map(|(_, payload)| payload.len()).sum::<usize>()
     }
 
-    /// The size of the stored knowledge, with its table of actors. That is all that is kept of an actor but its writes.
+    /// The size of the stored knowledge, with its table of actors. The closings of rounds are not counted.
     pub fn knowledge_bytes(&self) -> usize {
         self.cache.backing.store.get(Table::Meta, meta::ROW_KEY).ok().flatten().map_or(0, |row| row.len())
     }

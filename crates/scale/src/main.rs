@@ -29,6 +29,9 @@ struct Options {
     /// Requests a second to each core cell, one in five of them a write
     #[arg(long, default_value_t = 500)]
     rate: u32,
+    /// The setting `horizon`, if not the default. A short one lets collection rounds end
+    #[arg(long)]
+    horizon: Option<String>,
     /// Keep the cells' data and logs in this new folder
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -93,7 +96,7 @@ async fn main() -> Result<()> {
     let route = |cell: CellPlan| if shapes_links && cell.tier == Tier::Field { cell } else { direct(cell) };
     plan.cells = plan.cells.into_iter().map(route).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
-    plan.directory = options.dir;
+    (plan.directory, plan.horizon) = (options.dir, options.horizon);
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
         Some(password) => {
             ensure!(
