@@ -1,9 +1,10 @@
 //! Threads of low priority for a backlog's heavy work. They exist only while there is some.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use cellmesh_sync::Background;
+use cellmesh_sync::{Background, MIND_EVERY};
 use parking_lot::Mutex;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
@@ -73,8 +74,15 @@ impl Background for NiceThreads {
         };
         let asked_at = Instant::now();
         pool.in_place_scope(|scope| {
-            scope.spawn(|_| self.time(asked_at, job));
+            let (running, ended) = mpsc::channel::<()>();
+            scope.spawn(move |_| {
+                self.time(asked_at, job);
+                drop(running);
+            });
             meanwhile();
+            while ended.recv_timeout(MIND_EVERY) == Err(RecvTimeoutError::Timeout) {
+                meanwhile();
+            }
         });
     }
 
@@ -89,6 +97,19 @@ mod tests {
     use rustix::process::getpriority_process;
 
     use super::*;
+
+    #[tokio::test]
+    async fn the_waiting_thread_goes_on_with_its_chore() {
+        let (tell, told) = mpsc::channel();
+        let (mut chores, mut seen) = (0, Err(RecvTimeoutError::Timeout));
+        let seen_there = &mut seen;
+        let mut job = move || *seen_there = told.recv_timeout(Duration::from_secs(60));
+        NiceThreads::new(1).run(&mut job, &mut || {
+            chores += 1;
+            (chores == 3).then(|| tell.send(()));
+        });
+        assert_eq!(seen, Ok(()));
+    }
 
     #[tokio::test]
     async fn only_the_job_runs_at_low_priority() {

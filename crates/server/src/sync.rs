@@ -1,16 +1,17 @@
 //! Drives the data protocol: two tasks for each link, which hand all but light work to blocking threads.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, Link, Pace, Path, Status, Step};
+use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Pace, Path, Status, Step};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
 use crate::background::NiceThreads;
 use crate::{Clock, Options, Storage};
@@ -238,11 +239,7 @@ impl Shared {
     async fn run(self: Arc<Self>, connection: Arc<Connection>, half: Half) {
         let (mut published, mut step) = (self.storage.watch_published(), Step::default());
         while connection.socket.is_open() {
-            let asked_at = Instant::now();
-            let turn = if step.backlog { self.backlog_turns[half as usize].acquire().await.ok() } else { None };
-            if turn.is_some() && half == Half::Send {
-                self.background.note_waiting(asked_at.elapsed());
-            }
+            let turn = if step.backlog { self.wait_for_turn(&connection, half).await } else { None };
             published.mark_unchanged();
             // Most polls of a calm link do less than it takes to wake another thread.
             let polled = match self.poll(&connection, half, Effort::Light).transpose() {
@@ -272,6 +269,21 @@ impl Shared {
                     synced.unwrap_or_else(|refusal| connection.fail(&refusal.into()));
                 }
             }
+        }
+    }
+
+    async fn wait_for_turn(&self, connection: &Arc<Connection>, half: Half) -> Option<SemaphorePermit<'_>> {
+        let (asked_at, mut turn) = (Instant::now(), pin!(self.backlog_turns[half as usize].acquire()));
+        if half == Half::Receive {
+            return turn.await.ok();
+        }
+        loop {
+            if let Ok(turn) = tokio::time::timeout(MIND_EVERY, &mut turn).await {
+                self.background.note_waiting(asked_at.elapsed());
+                return turn.ok();
+            }
+            let (storage, connection) = (self.storage.clone(), connection.clone());
+            tokio::task::spawn_blocking(move || connection.link.mind_history(storage.replica())).await.ok()?;
         }
     }
 

@@ -23,7 +23,7 @@ mod weight;
 mod wire;
 
 pub use ahead::{AheadConfig, AheadStep, AheadTotals, Freshness, Neighbor, ReadAhead};
-pub use background::Background;
+pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use link::{Half, Lane, Link, Path, Step, source_of};

@@ -233,6 +233,7 @@ impl Link {
         self.note_copies(replica);
         let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
         if escort.is_holding() {
+            sender.read_history(replica);
             return escort.resume(replica, path, now.uptime);
         }
         let events = std::mem::take(&mut self.inbox.lock().for_sender);
@@ -241,6 +242,12 @@ impl Link {
         let step =
             escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
+    }
+
+    /// Reads history and sends nothing. Call it every [`MIND_EVERY`](crate::MIND_EVERY) while a poll of the sending half
+    /// is put off.
+    pub fn mind_history(&self, replica: &Replica) {
+        self.sender.lock().read_history(replica);
     }
 
     /// Does the half's step if that is brief and waits for nothing. If it returns none, the half must be polled in full.
@@ -338,21 +345,19 @@ impl Link {
         Duration::from_millis(peer.incoming.milliseconds.max(peer.outgoing.milliseconds))
     }
 
-    /// Whether the link has no backlog and trails writes that never pause by no more than its windows.
+    /// Whether the link has no backlog and trails writes that never pause by no more than a few seconds.
     ///
     /// It is judged over calls that come at most two seconds apart, and is false for their first three seconds.
     pub fn keeps_up(&self, replica: &Replica, now: Now) -> bool {
         // A window that takes several batches is reported as a backlog for a moment.
         const TRICKLE_BYTES: u64 = 16 << 10;
         let (spans, published) = (self.spans(), replica.published());
-        let shared =
-            |knowledge: &Knowledge| Vec::from_iter(spans.iter().flat_map(|span| knowledge.pieces(span))).into();
         let (peer, mut steadiness) = (self.peer.lock(), self.steadiness.lock());
-        if peer.wanted != spans || peer.incoming.bytes.max(peer.outgoing.bytes) > TRICKLE_BYTES {
+        if peer.incoming.bytes.max(peer.outgoing.bytes) > TRICKLE_BYTES {
             steadiness.end_run();
             return false;
         }
-        steadiness.look(shared(&published.knowledge), &shared(&peer.confirmed), now.uptime)
+        peer.wanted == spans && steadiness.look(spans, &published.knowledge, &peer.confirmed, now.uptime)
     }
 
     /// The state of the link.

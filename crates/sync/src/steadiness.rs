@@ -2,14 +2,19 @@
 //!
 //! Its two ends then never know quite the same. But one look cannot tell such a link from one whose last window is
 //! still on its way after the writes have stopped, and a client that waits for that must not be told too soon. So it
-//! takes a run of looks, in which the knowledge keeps growing and both ends come to cover what the first one saw.
+//! takes a run of looks, in which the knowledge keeps growing and both ends cover what an earlier one saw.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use cellmesh_crdt::Knowledge;
+use cellmesh_crdt::{Knowledge, Spans};
 
-/// How long a run must last.
-const RUN: Duration = Duration::from_secs(3);
+use crate::spans::without;
+
+/// How far the ends may trail each other, and so how long a run must last.
+const LAG_MAX: Duration = Duration::from_secs(3);
+/// The least time between two looks that are kept as goals.
+const GOAL_EVERY: Duration = Duration::from_millis(500);
 /// A longer gap between looks ends a run, since the writes may have stopped in it.
 const LOOK_GAP_MAX: Duration = Duration::from_millis(2500);
 /// Knowledge that stands still for longer ends a run.
@@ -19,9 +24,9 @@ const STILL_MAX: Duration = Duration::from_millis(800);
 pub(crate) struct Steadiness(Option<Run>);
 
 struct Run {
-    began: Duration,
-    /// All that either end knew then.
-    goal: Knowledge,
+    /// All that either end knew at some looks, from the last that is [`LAG_MAX`] old.
+    goals: VecDeque<(Duration, Knowledge)>,
+    spans: Spans,
     looked_at: Duration,
     grew_at: Duration,
     mine: Knowledge,
@@ -32,20 +37,38 @@ impl Steadiness {
         self.0 = None;
     }
 
-    /// Takes a look at a link with no backlog, and returns whether it is keeping up.
-    pub fn look(&mut self, mine: Knowledge, theirs: &Knowledge, now: Duration) -> bool {
+    /// Takes a look at a link with no backlog, whose ends both want the spans. Returns whether it is keeping up.
+    pub fn look(&mut self, spans: Spans, mine: &Knowledge, theirs: &Knowledge, now: Duration) -> bool {
+        let mine = over(mine, &spans);
+        let mut both = over(theirs, &spans);
+        both.join(&mine);
         let goes_on = |run: &&mut Run| {
             now <= run.looked_at + LOOK_GAP_MAX && (run.mine != mine || now <= run.grew_at + STILL_MAX)
         };
         let Some(run) = self.0.as_mut().filter(goes_on) else {
-            let mut goal = mine.clone();
-            goal.join(theirs);
-            self.0 = Some(Run { began: now, goal, looked_at: now, grew_at: now, mine });
+            self.0 = Some(Run { goals: [(now, both)].into(), spans, looked_at: now, grew_at: now, mine });
             return false;
         };
-        let grew = run.mine != mine;
-        let keeps_up = grew && now >= run.began + RUN && mine.covers_all(&run.goal) && theirs.covers_all(&run.goal);
-        (run.looked_at, run.grew_at, run.mine) = (now, if grew { now } else { run.grew_at }, mine);
+        if run.spans != spans {
+            // Nothing says how old the writes in a new span are.
+            let added = over(&both, &without(&spans, &run.spans));
+            for (_, goal) in &mut run.goals {
+                *goal = over(goal, &spans);
+                goal.join(&added);
+            }
+        }
+        if run.goals.back().is_some_and(|(at, _)| now >= *at + GOAL_EVERY) {
+            run.goals.push_back((now, both));
+        }
+        let due = run.goals.partition_point(|(at, _)| now >= *at + LAG_MAX);
+        run.goals.drain(..due.saturating_sub(1));
+        let (grew, (_, goal)) = (run.mine != mine, &run.goals[0]);
+        let keeps_up = grew && due > 0 && mine.covers_all(goal) && theirs.covers_all(goal);
+        (run.looked_at, run.grew_at, run.spans, run.mine) = (now, if grew { now } else { run.grew_at }, spans, mine);
         keeps_up
     }
+}
+
+fn over(knowledge: &Knowledge, spans: &Spans) -> Knowledge {
+    Vec::from_iter(spans.iter().flat_map(|span| knowledge.pieces(span))).into()
 }

@@ -118,7 +118,8 @@ impl Sender {
             for (mut piece, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
                 if !base.covers(&upto) {
                     let threads = self.share.threads_for(self.sweep.is_dense);
-                    let chunk = threads.get(|| Chunk::scan(&snapshot, piece, base, upto, &mut room))?;
+                    let scan = || Chunk::scan(&snapshot, piece, base, upto, &mut room);
+                    let chunk = threads.minding(self, scan, |_| (), |sender| sender.read_history(replica)).0?;
                     self.sweep.is_dense = room.is_used_up();
                     piece = chunk.frame.span.clone();
                     room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
@@ -157,6 +158,7 @@ impl Sender {
     pub(super) fn send<T>(
         &mut self,
         batch: Sealed,
+        replica: &Replica,
         now: Duration,
         step: &mut Step,
         meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
@@ -167,7 +169,9 @@ impl Sender {
         let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
         let first_known = self.first_known.clone();
         let pack = || packer.pack(&{ parcels }, &first_known, effort);
-        let (message, other) = self.share.threads_for(is_backlog && is_large).beside(pack, || meanwhile(self, step));
+        let threads = self.share.threads_for(is_backlog && is_large);
+        let (message, other) =
+            threads.minding(self, pack, |sender| meanwhile(sender, step), |sender| sender.read_history(replica));
         self.outlet.packer = packer;
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
         self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);

@@ -124,13 +124,18 @@ impl Sender {
         is_light.then(|| self.work(history_end, replica, path, now, Step::default())).transpose()
     }
 
+    /// Takes new records. What can be followed no longer is swept.
+    pub fn read_history(&mut self, replica: &Replica) {
+        for span in self.tail.read(replica, &self.config, self.share.bytes(&self.config)) {
+            self.sweep.add(span);
+        }
+    }
+
     /// Takes new records, and closes the window if it is time. Returns the end of history as it was before that.
     fn follow_history(&mut self, replica: &Replica, path: Path, now: Duration) -> u64 {
         let published = replica.published();
         let share_bytes = self.share.bytes(&self.config);
-        for span in self.tail.read(replica, &self.config, share_bytes) {
-            self.sweep.add(span);
-        }
+        self.read_history(replica);
         if self.timer.closes(&self.tail, !self.sweep.is_done(), share_bytes, &self.config, path, now) {
             self.tail.close_window();
         }
@@ -150,14 +155,14 @@ impl Sender {
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
         let load_next = |sender: &mut Self, step: &mut Step| sender.try_to_load(replica, path, credit_bytes, now, step);
         let load = match self.unpacked.take() {
-            Some(batch) => self.send(batch, now, &mut step, load_next)?,
+            Some(batch) => self.send(batch, replica, now, &mut step, load_next)?,
             None => load_next(self, &mut step)?,
         };
         if let Some(batch) = load.map(|load| self.seal(load)) {
             if batch.is_sweep && self.outlet.is_fast(&self.config, path) {
                 self.unpacked = Some(batch);
             } else {
-                self.send(batch, now, &mut step, |_, _| ());
+                self.send(batch, replica, now, &mut step, |_, _| ());
             }
         }
         step.backlog = self.has_backlog();
@@ -169,7 +174,7 @@ impl Sender {
             if now >= rest_at {
                 self.outlet.rest();
                 let empty = self.seal(Load::default());
-                self.send(empty, now, &mut step, |_, _| ());
+                self.send(empty, replica, now, &mut step, |_, _| ());
             } else {
                 step.again_at(rest_at);
             }

@@ -90,36 +90,6 @@ fn a_link_that_is_up_takes_a_new_pace() {
 }
 
 #[test]
-fn a_link_under_steady_writes_keeps_up_but_not_once_they_stop() {
-    let mut net = Net::new(2, LONG_HISTORY);
-    net.config.pace = Pace::FIELD;
-    net.connect(0, 1);
-    let keeps_up = |net: &Net| net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock());
-    for tick in 0..800_u32 {
-        net.set(0, "hot", &tick.to_le_bytes());
-        net.tick();
-        assert!(!net.is_caught_up());
-        assert!(keeps_up(&net) == (tick > 700) || (600..=700).contains(&tick), "at tick {tick}");
-    }
-    assert!(!keeps_up(&net));
-    net.catch_up();
-}
-
-#[test]
-fn a_link_keeps_up_though_its_windows_take_several_batches() {
-    let mut net = Net::new(2, LONG_HISTORY);
-    (net.config.pace, net.config.batch_bytes_min, net.config.batch_bytes_max) = (Pace::FIELD, 1, 1);
-    net.connect(0, 1);
-    let mut has_kept_up = false;
-    for tick in 0..1000_u32 {
-        net.set(0, &format!("key{}", tick % 8), &tick.to_le_bytes());
-        net.tick();
-        has_kept_up |= net.ends[&(1, 0)].link.keeps_up(&net.cells[1].replica, net.clock());
-    }
-    assert!(has_kept_up);
-}
-
-#[test]
 fn nothing_is_echoed_and_chunks_stream_on() {
     let mut net = Net::new(3, LONG_HISTORY);
     let floor_bytes = fill(&mut net, 0, "key", 2000, 2000);

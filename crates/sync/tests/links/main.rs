@@ -4,6 +4,7 @@ mod ahead;
 mod costs;
 mod faults;
 mod freshness;
+mod keeping_up;
 mod net;
 mod oracle;
 mod receipts;

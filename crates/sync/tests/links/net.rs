@@ -20,7 +20,7 @@ pub struct Cell {
     pub replica: Arc<Replica>,
     pub ahead: ReadAhead,
     fetch_messages: Vec<(u64, Bytes)>,
-    budget: Arc<Budget>,
+    pub budget: Arc<Budget>,
 }
 
 /// One end of a link, and what it has sent that has not arrived.
@@ -34,7 +34,7 @@ pub struct End {
     lanes: [VecDeque<(Duration, Bytes)>; 2],
     fetch_lane: VecDeque<(Duration, Bytes)>,
     /// When the wire will have carried all the batches so far.
-    free_at: Duration,
+    pub free_at: Duration,
 }
 
 impl End {

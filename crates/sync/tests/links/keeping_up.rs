@@ -1,0 +1,141 @@
+//! Links under writes that never pause.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Key, Now, Spans};
+use cellmesh_replica::{Access, Notes, Replica};
+use cellmesh_sync::{Background, Budget, Pace};
+
+use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
+use crate::net::{Net, TICK, everything, tag};
+
+/// Writes a key at a cell in each tick, and returns at how many of them the link of cell 0 kept up.
+fn write_for(net: &mut Net, cell: usize, key: &str, seconds: u32) -> usize {
+    let ticks = (Duration::from_secs(seconds.into()).div_duration_f64(TICK)) as u32;
+    let look = |tick: &u32| {
+        net.set(cell, key, &tick.to_le_bytes());
+        net.tick();
+        net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock())
+    };
+    (0..ticks).filter(look).count()
+}
+
+fn set_spans(net: &mut Net, spans: Spans) {
+    net.link(0, 1).set_spans(spans.clone());
+    net.link(1, 0).set_spans(spans);
+}
+
+#[test]
+fn a_link_under_steady_writes_keeps_up_but_not_once_they_stop() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.config.pace = Pace::FIELD;
+    net.connect(0, 1);
+    let keeps_up = |net: &Net| net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock());
+    for tick in 0..800_u32 {
+        net.set(0, "hot", &tick.to_le_bytes());
+        net.tick();
+        assert!(!net.is_caught_up());
+        assert!(keeps_up(&net) == (tick > 700) || (600..=700).contains(&tick), "at tick {tick}");
+    }
+    assert!(!keeps_up(&net));
+    net.catch_up();
+}
+
+#[test]
+fn a_link_keeps_up_though_its_windows_take_several_batches() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    (net.config.pace, net.config.batch_bytes_min, net.config.batch_bytes_max) = (Pace::FIELD, 1, 1);
+    net.connect(0, 1);
+    let mut has_kept_up = false;
+    for tick in 0..1000_u32 {
+        net.set(0, &format!("key{}", tick % 8), &tick.to_le_bytes());
+        net.tick();
+        has_kept_up |= net.ends[&(1, 0)].link.keeps_up(&net.cells[1].replica, net.clock());
+    }
+    assert!(has_kept_up);
+}
+
+#[test]
+fn a_link_stops_keeping_up_when_it_stalls() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.connect(0, 1);
+    assert!(write_for(&mut net, 0, "hot", 5) > 0);
+    net.delay = Duration::from_secs(60);
+    write_for(&mut net, 0, "hot", 4);
+    assert_eq!(write_for(&mut net, 0, "hot", 2), 0);
+}
+
+#[test]
+fn a_link_keeps_up_though_a_span_left_it_between_two_looks() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.connect(0, 1);
+    assert!(write_for(&mut net, 0, "{east}hot", 5) > 0);
+    set_spans(&mut net, Spans::from_iter([tag("east")]));
+    net.run(Duration::from_millis(200));
+    assert!(write_for(&mut net, 0, "{east}hot", 1) > 0);
+}
+
+#[test]
+fn a_link_does_not_keep_up_while_it_lacks_what_the_peer_had_in_a_new_span() {
+    let mut net = Net::new(2, LONG_HISTORY);
+    net.set(1, "{west}old", b"1");
+    net.connect(0, 1);
+    set_spans(&mut net, Spans::from_iter([tag("east")]));
+    assert!(write_for(&mut net, 0, "{east}hot", 5) > 0);
+    // The bulk lane from the peer stalls, and the other goes on.
+    net.ends.get_mut(&(1, 0)).expect("it is listed").free_at = net.now + Duration::from_secs(2);
+    set_spans(&mut net, everything());
+    net.run(Duration::from_millis(200));
+    assert_eq!(write_for(&mut net, 0, "{east}hot", 1), 0);
+    assert!(write_for(&mut net, 0, "{east}hot", 2) > 0);
+}
+
+/// Threads so starved that, during each job, the cell takes more writes than its history holds.
+struct Starved(Arc<Replica>, Now);
+
+impl Background for Starved {
+    fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut()) {
+        let Self(replica, now) = self;
+        let history_end = replica.published().history.end;
+        meanwhile();
+        while replica.published().history.start <= history_end {
+            let put = |keys: &mut [&mut dyn Key], _: &mut Notes| keys[0].put(b"", b"", 1, [0; 1000][..].into());
+            replica.execute(&[b"hot"], Access::Write, *now, put).expect("the write is taken");
+            replica.settle().expect("the write is saved");
+            meanwhile();
+        }
+        job();
+    }
+
+    fn slowdown(&self) -> f32 {
+        50.0
+    }
+}
+
+#[test]
+fn a_link_that_waits_for_a_processor_keeps_its_place_in_history() {
+    let mut net = Net::new(2, 1 << 20);
+    net.cells[0].budget =
+        Budget::with_background(64 << 20, Arc::new(Starved(net.cells[0].replica.clone(), net.clock())));
+    net.connect(0, 1);
+    net.run(Duration::from_secs(1));
+    fill(&mut net, 0, "key", 100, 5000);
+    net.run(Duration::from_secs(5));
+    assert!(net.cells[0].replica.published().history.start > 100, "no job was starved");
+    assert!(net.is_caught_up());
+    assert_eq!(net.counters(0, 1).chunks_sent, 0);
+}
+
+#[test]
+fn a_link_that_waits_for_its_turn_keeps_its_place_in_history() {
+    let mut net = Net::new(2, NO_HISTORY);
+    net.connect(0, 1);
+    net.run(Duration::from_secs(1));
+    for index in 0..100 {
+        net.set(0, &format!("key{index}"), &[0; 1000]);
+        net.ends[&(0, 1)].link.mind_history(&net.cells[0].replica);
+    }
+    net.catch_up();
+    assert_eq!(net.counters(0, 1).chunks_sent, 0);
+}
