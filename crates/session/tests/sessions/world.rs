@@ -228,8 +228,9 @@ impl World {
             }
         }
         self.message_count += messages.len();
-        // Streams keep no order between them.
-        messages.sort_by_key(|(.., message)| Direction::of(message) == Ok(Direction::Asks(0)));
+        // Streams keep no order between them, so the first goes before or after the others by turns.
+        let goes_last = self.message_count.count_ones().is_multiple_of(2);
+        messages.sort_by_key(|(.., message)| (Direction::of(message) == Ok(Direction::Asks(0))) == goes_last);
         for (from, to, message) in messages.into_iter().filter(|(from, ..)| !self.muted.contains(from)) {
             let cell = self.cells.get_mut(to).unwrap();
             match Direction::of(&message).unwrap() {
