@@ -27,7 +27,7 @@ pub(crate) struct Tree {
     pub parents: BTreeMap<Position, CellId>,
     pub has_backlog: bool,
     /// Since when no link has had a backlog.
-    calm_since: Option<Duration>,
+    pub calm_since: Option<Duration>,
     /// Over how many links this cell reaches a home for all that it holds.
     hops: Option<u8>,
     /// Since when no link has led towards the voters.
@@ -111,7 +111,9 @@ impl Mesh {
         let present = present.filter(|home| usable.contains(home));
         let present = present.filter(|home| self.peers[*home].attached_out.0.contains(&range.span().start));
         let mut parent = present.or(usable.first().copied()).cloned();
-        if parent.as_ref() != Some(&preferred) && usable.contains(&&preferred) && self.may_return_to(&preferred) {
+        let is_staying = range.member(self.name()).is_some_and(|own| own.status != Status::Leaving);
+        let is_away = parent.as_ref() != Some(&preferred) && usable.contains(&&preferred);
+        if is_away && is_staying && self.may_return_to(&preferred, range) {
             probe!("mesh: went back to the preferred home");
             parent = Some(preferred.clone());
         }
@@ -124,13 +126,6 @@ impl Mesh {
         plan.dials.insert(preferred);
         plan.dials.extend(parent.clone());
         parent
-    }
-
-    /// Going back spreads the field cells evenly, but in a backlog it would send what is in flight twice. A backlog
-    /// comes in waves, so a moment without one is not its end.
-    fn may_return_to(&mut self, home: &CellId) -> bool {
-        let calm_since = self.tree.calm_since.unwrap_or(self.now.uptime);
-        self.has_passed(self.peers[home].linked_at.max(calm_since) + self.config.return_delay)
     }
 
     /// Whether the first dial to this cell has neither failed nor outlasted the patience.

@@ -18,7 +18,7 @@ pub struct Config {
     pub scout_period: Duration,
     /// How often a cell that reaches no voter hears a retired core cell out, and for how long at most.
     pub hearing_period: Duration,
-    /// How long a field cell's preferred home must be linked before the cell goes back to it.
+    /// How long a field cell's preferred home must be linked, and how far it may be behind, when the cell goes back to it.
     pub return_delay: Duration,
     /// How long a starting core cell catches up with each home, if its disk is not known to be old.
     pub core_catch_up: Duration,

@@ -49,7 +49,7 @@ impl Handovers {
     }
 }
 
-fn claim_on(range: &Range) -> Claim {
+pub(crate) fn claim_on(range: &Range) -> Claim {
     Claim { stretch: range.stretch, version: range.list_version }
 }
 
@@ -135,12 +135,17 @@ impl Mesh {
         self.peer_mut(from).covers.extend(goals.into_iter().map(|(claim, goal)| (claim.stretch.start, (claim, goal))));
     }
 
-    /// Tells each leaver what is on this disk now. A request under an older list is dropped: the leaver asks again.
+    pub(crate) fn on_covered(&mut self, from: &CellId, claims: &[Claim]) {
+        self.handovers.confirm(from, claims);
+        self.peer_mut(from).trials.confirm(claims);
+    }
+
+    /// Tells each asker what is on this disk now. A request under an older list is dropped: the asker asks again.
     pub(crate) fn confirm_covers(&mut self) {
         let Some(map) = self.own_map() else { return };
         let (name, known) = (self.name().clone(), self.replica.published().knowledge);
-        let leavers = self.peers.iter().filter(|(_, peer)| !peer.covers.is_empty());
-        for cell in leavers.map(|(cell, _)| cell.clone()).collect_vec() {
+        let askers = self.peers.iter().filter(|(_, peer)| !peer.covers.is_empty());
+        for cell in askers.map(|(cell, _)| cell.clone()).collect_vec() {
             let mut covered = Vec::new();
             self.peer_mut(&cell).covers.retain(|_, (claim, goal)| {
                 let is_home_under_list = |range: &Range| {

@@ -10,6 +10,7 @@ mod clock;
 mod config;
 mod gossip;
 mod handover;
+mod homecoming;
 mod lineage;
 mod marks;
 mod mesh;

@@ -192,7 +192,7 @@ impl Mesh {
             Ok(Message::Ask(questions)) => self.on_ask(from, questions),
             Ok(Message::Tell(questions, goal, confirmed)) => self.on_tell(from, questions, &goal, &confirmed),
             Ok(Message::Cover(goals)) => self.on_cover(from, goals),
-            Ok(Message::Covered(claims)) => self.handovers.confirm(from, &claims),
+            Ok(Message::Covered(claims)) => self.on_covered(from, &claims),
             Ok(Message::Report(report)) => self.on_report(from, report),
             Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),

@@ -61,7 +61,7 @@ pub(crate) enum Message {
     Ask(Vec<Question>),
     /// What the sender knew when it could first answer these questions, and what the asker had confirmed to it there.
     Tell(Vec<Question>, #[serde(with = "Packed")] Knowledge, #[serde(with = "Packed")] Knowledge),
-    /// Say when your disk covers what I, a leaver, know under these replica lists.
+    /// Say when your disk covers what I know under these replica lists. I am leaving them, or would attach to you.
     Cover(Vec<(Claim, Knowledge)>),
     /// The sender's disk covers that.
     Covered(Vec<Claim>),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Knowledge, Position, Spans, Tier};
 use cellmesh_map::{Claim, DiskId, Version};
 
+use crate::homecoming::Trials;
 use crate::lineage::Stamp;
 use crate::message::Question;
 use crate::recall::Search;
@@ -46,6 +47,8 @@ pub(crate) struct Peer {
     pub questions: BTreeMap<Position, Question>,
     /// What it waits for this cell to cover, by the first position of each range.
     pub covers: BTreeMap<Position, (Claim, Knowledge)>,
+    /// What this cell waits for it to cover, before going back to it.
+    pub trials: Trials,
 }
 
 impl Peer {
@@ -70,6 +73,7 @@ impl Peer {
             is_mark_due: true,
             questions: BTreeMap::new(),
             covers: BTreeMap::new(),
+            trials: Trials::default(),
         }
     }
 

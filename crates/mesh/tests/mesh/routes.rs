@@ -43,6 +43,31 @@ fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
 }
 
 #[test]
+fn a_field_cell_does_not_go_back_to_a_home_that_still_lacks_its_writes() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.run_for(A_WHILE);
+    let preferred = world.partners("ship", KEY)[0].to_owned();
+    world.cut.insert(("ship".into(), preferred.as_str().into()));
+    world.clogged.insert(preferred.as_str().into());
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    world.cut.clear();
+    world.run_for(A_WHILE);
+    assert_ne!(world.partners("ship", KEY), [&preferred]);
+
+    // It gets the first write only now, and is as far behind with the second.
+    world.clogged.clear();
+    world.run_until(|world| world.known_writes(&preferred, KEY) == 1);
+    world.clogged.insert(preferred.as_str().into());
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    assert_ne!(world.partners("ship", KEY), [&preferred]);
+
+    world.clogged.clear();
+    world.run_until(|world| world.partners("ship", KEY) == [&preferred]);
+}
+
+#[test]
 fn homes_stay_connected_whichever_one_link_is_cut() {
     for (left, right) in [("c0", "c1"), ("c0", "c2"), ("c1", "c2")] {
         let mut world = World::new(3, 3, &[]);
