@@ -1,5 +1,6 @@
 //! The drill: load, blackout, splits and moves, return, merge, check.
 
+mod clocks;
 mod floor;
 mod links;
 mod merge;
@@ -149,6 +150,7 @@ impl Drill {
             self.cluster.serve_all().await?;
         } else {
             self.cluster.wait_until_caught_up().await?;
+            self.measure_clocks().await?;
         }
         if !self.options.balance {
             self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;

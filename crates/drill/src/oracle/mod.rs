@@ -56,6 +56,12 @@ impl Oracle {
         self.start.elapsed().as_nanos() as u64
     }
 
+    /// Notes how far each cell's clock is ahead of any one clock.
+    pub fn note_clocks(&self, offsets_ns: &[i64]) {
+        let slowest_ns = offsets_ns.iter().copied().min().unwrap_or(0);
+        self.timeline.write().clock_leads_ns = offsets_ns.iter().map(|offset| offset.abs_diff(slowest_ns)).collect();
+    }
+
     /// Notes that every replica has every write so far.
     pub fn note_settled(&self) {
         self.timeline.write().settled_ns = self.now_ns();

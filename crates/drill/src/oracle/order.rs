@@ -1,6 +1,7 @@
 //! What a client can know about whether one request had seen another.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 /// Three-valued truth, ordered from no to yes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,9 +41,28 @@ pub struct Timeline {
     /// These cells reached no other during `darkness_ns`.
     pub dark_cells: Range<u16>,
     pub darkness_ns: Range<u64>,
+    /// How far each cell's clock is ahead of the slowest one. Empty if they share a clock.
+    pub clock_leads_ns: Arc<[u64]>,
 }
 
 impl Timeline {
+    /// The earliest time that a write may have been given, on the slowest clock.
+    pub fn earliest_ns(&self, write: Moment) -> u64 {
+        write.sent_ns + self.clock_lead_ns(write.cell)
+    }
+
+    /// The latest such time. A cell keeps up with the times of all the writes that it has heard of.
+    pub fn latest_ns(&self, write: Moment) -> u64 {
+        let was_dark = self.dark_cells.contains(&write.cell) && self.darkness_ns.contains(&write.answered_ns);
+        let heard_until_ns = if was_dark { self.darkness_ns.start } else { write.answered_ns };
+        let heard_ns = heard_until_ns.saturating_add(self.clock_leads_ns.iter().copied().max().unwrap_or(0));
+        heard_ns.max(write.answered_ns.saturating_add(self.clock_lead_ns(write.cell)))
+    }
+
+    fn clock_lead_ns(&self, cell: u16) -> u64 {
+        self.clock_leads_ns.get(usize::from(cell)).copied().unwrap_or(0)
+    }
+
     /// Whether the cell that ran `request` had seen `write` by then.
     pub fn saw(&self, request: Moment, write: Moment) -> Seen {
         let is_same_session = request.cell == write.cell;

@@ -43,16 +43,18 @@ impl Outcomes {
         let lasting_ns = (writes.iter().rev())
             .filter(|(write, seen)| matches!(write.effect, Effect::Assign(_)) && *seen == Seen::Yes)
             .find(|(write, _)| !may_be_removed(write))
-            .map(|(write, _)| write.moment.sent_ns);
+            .map(|(write, _)| timeline.earliest_ns(write.moment));
         let assignment_count = writes.iter().filter(|(write, _)| matches!(write.effect, Effect::Assign(_))).count();
         let slack_ns = (CLOCK_SLACK_MS + assignment_count as u64) * 1_000_000;
+        let is_clearly_earlier =
+            |write: &Write| lasting_ns > Some(timeline.latest_ns(write.moment).saturating_add(slack_ns));
 
         let mut bases = BTreeSet::new();
         let mut increments = Increments::default();
         for (write, seen) in writes {
             match (write.effect, replaced(write).unwrap_or(Seen::No)) {
                 (Effect::Remove, _) | (_, Seen::Yes) => {}
-                (Effect::Assign(_), _) if lasting_ns > Some(write.moment.answered_ns.saturating_add(slack_ns)) => {}
+                (Effect::Assign(_), _) if is_clearly_earlier(write) => {}
                 (Effect::Assign(value), _) => _ = bases.insert(value),
                 (Effect::Add(amount), Seen::No) if *seen == Seen::Yes => increments.certain.push(amount),
                 (Effect::Add(amount), _) if *seen == Seen::Yes => {
@@ -167,8 +169,14 @@ mod tests {
 
     /// The outcomes after a settled `SET 10` and then these writes of (cell, effect), a second apart.
     fn outcomes(dark: bool, writes: &[(u16, Effect)]) -> String {
+        outcomes_by_clocks(&[], dark, writes)
+    }
+
+    /// The same, with each cell's clock ahead by so many milliseconds.
+    fn outcomes_by_clocks(leads_ms: &[u64], dark: bool, writes: &[(u16, Effect)]) -> String {
+        let clock_leads_ns = leads_ms.iter().map(|lead| lead * 1_000_000).collect();
         let dark_cells = if dark { 0..3 } else { 0..0 };
-        let timeline = Timeline { settled_ns: 2, dark_cells, darkness_ns: 3..Moment::NEVER };
+        let timeline = Timeline { settled_ns: 2, dark_cells, darkness_ns: 3..Moment::NEVER, clock_leads_ns };
         let writes: Vec<_> = (0..)
             .zip([(9, Assign(10))].iter().chain(writes))
             .map(|(second, &(cell, effect))| {
@@ -196,6 +204,17 @@ mod tests {
         assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Assign(2))]), "2");
         assert_eq!(outcomes(false, &[(0, Assign(1)), (1, Remove)]), "1 or nothing");
         assert_eq!(outcomes(false, &[(0, Add(1)), (0, Add(4)), (1, Assign(100))]), "100 or 104 to 105");
+    }
+
+    #[test]
+    fn the_later_assignment_is_judged_by_its_cells_clock() {
+        let writes = [(0, Assign(1)), (1, Assign(2))];
+        assert_eq!(outcomes_by_clocks(&[900, 0], true, &writes), "2");
+        assert_eq!(outcomes_by_clocks(&[960, 0], true, &writes), "1 or 2");
+        assert_eq!(outcomes_by_clocks(&[1900, 1000], true, &writes), "2");
+        // Only a linked cell can have taken its time from a third.
+        assert_eq!(outcomes_by_clocks(&[0, 0, 1500], true, &writes), "2");
+        assert_eq!(outcomes_by_clocks(&[0, 0, 1500], false, &writes), "1 or 2");
     }
 
     #[test]
