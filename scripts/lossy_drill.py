@@ -7,36 +7,18 @@ field cell beside its line. Options that this script does not know go to the dri
 
 import argparse
 import contextlib
-import multiprocessing
 import os
 import subprocess
 import sys
 import tempfile
 
-from packets import LINKS, Line, ip, namespace
+from packets import LINKS, Line, join_directly, namespace
 
 CORE_ADDRESS = "198.51.100.1"
 # Addresses are taken from one block of 256, four for each field cell.
 FIELD_CELLS_MAX = 63
 # No connection outlasts a real blackout, so none may outlast this one.
 DARK_SECONDS_MIN = 10
-
-
-def carry(line: Line, cut_flag: str) -> None:
-    # A line that waits for a processor would count against the cells.
-    os.nice(-10)
-    while True:
-        line.carry(lambda: os.path.exists(cut_flag))
-
-
-def join_clients(core: str, field: str, number: int) -> str:
-    """Joins the namespaces with no line between them. Returns the field cell's address on that way."""
-    near, far = (f"203.0.113.{4 * number + end}" for end in (1, 2))
-    ip(core, f"link add clients{number} type veth peer name clients netns {field}")
-    for host, device, address in ((core, f"clients{number}", near), (field, "clients", far)):
-        ip(host, f"address add {address}/30 dev {device}")
-        ip(host, f"link set {device} up")
-    return far
 
 
 def parse() -> tuple[argparse.Namespace, list[str]]:
@@ -62,10 +44,8 @@ def main() -> int:
         for number in range(options.field):
             field = stack.enter_context(namespace(f"field{number + 1}"))
             line = Line((core, CORE_ADDRESS), (field, f"198.51.100.{number + 2}"), shape)
-            carrier = multiprocessing.get_context("fork").Process(target=carry, args=(line, f"{folder}/cut"))
-            carrier.start()
-            stack.callback(carrier.kill)
-            places[f"field-{number + 1}"] = (field, join_clients(core, field, number))
+            stack.enter_context(line.carried(lambda: os.path.exists(f"{folder}/cut")))
+            places[f"field-{number + 1}"] = (field, join_directly(core, field, number))
 
         drill = [options.program, "drill", "--core", str(options.core), "--field", str(options.field)]
         drill += ["--hosts", ",".join(address for _, address in places.values()), "--password", "lossy-drill"]

@@ -6,6 +6,7 @@ It needs root and iproute2.
 import collections
 import contextlib
 import fcntl
+import multiprocessing
 import os
 import random
 import select
@@ -40,15 +41,25 @@ def ip(host: str, arguments: str) -> None:
 
 
 @contextlib.contextmanager
-def namespace(label: str) -> Iterator[str]:
-    """Yields the name of a new namespace, which reaches nothing but itself."""
+def namespace(label: str, is_new: bool = True) -> Iterator[str]:
+    """Yields the name of a new namespace, which reaches nothing but itself, or a name for this process's own."""
     name = f"cm{os.getpid()}{label}"
-    subprocess.check_call(["ip", "netns", "add", name])
+    subprocess.check_call(["ip", "netns", *(["add", name] if is_new else ["attach", name, str(os.getpid())])])
     try:
         ip(name, "link set lo up")
         yield name
     finally:
         subprocess.check_call(["ip", "netns", "delete", name])
+
+
+def join_directly(host: str, other: str, number: int) -> str:
+    """Joins the namespaces with no line between them. Returns the other's address on that way."""
+    near, far = (f"203.0.113.{4 * number + end}" for end in (1, 2))
+    ip(host, f"link add clients{number} type veth peer name clients netns {other}")
+    for end, device, address in ((host, f"clients{number}", near), (other, "clients", far)):
+        ip(end, f"address add {address}/30 dev {device}")
+        ip(end, f"link set {device} up")
+    return far
 
 
 def open_device(host: str, address: str, peer_address: str) -> int:
@@ -99,6 +110,23 @@ class Line:
             packet = os.read(source, 2048)
             if not is_cut():
                 self.ways[source].send(packet, time.time())
+
+    @contextlib.contextmanager
+    def carried(self, is_cut: Callable[[], bool]) -> Iterator[None]:
+        """Has a process of its own carry the packets meanwhile."""
+
+        def carry() -> None:
+            # A line that waits for a processor would count against the cells.
+            os.nice(-10)
+            while True:
+                self.carry(is_cut)
+
+        carrier = multiprocessing.get_context("fork").Process(target=carry)
+        carrier.start()
+        try:
+            yield
+        finally:
+            carrier.kill()
 
     def carried_bytes(self) -> int:
         return sum(way.carried_bytes for way in self.ways.values())
