@@ -36,19 +36,18 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
         return unit_names.iter().for_each(|name| remove_unit(key, name));
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
-    let mut remains = MemoryKey::beside(key);
+    let (mut scratch, mut remains) = (MemoryKey::beside(key), Vec::new());
     index::for_each_numbered(key, tags, |unit| {
-        remains.replace_unit(unit.clone());
-        remove_unit(&mut remains, &unit.name);
+        scratch.replace_unit(unit.clone());
+        remove_unit(&mut scratch, &unit.name);
+        for part in scratch.units().flat_map(|left| &left.parts) {
+            let payload = number::strongest_version(part).map(|version| version.payload.clone());
+            remains.extend(payload.map(|payload| (unit.name.clone(), part.name.clone(), payload)));
+        }
+        scratch.clear();
     });
     expiry::leaving_traces(key, |key| key.clear());
-    for unit in remains.units() {
-        for part in &unit.parts {
-            if let Some(version) = number::strongest_version(part) {
-                key.put(&unit.name, &part.name, 0, version.payload.clone());
-            }
-        }
-    }
+    remains.into_iter().for_each(|(unit_name, part, payload)| key.put(&unit_name, &part, 0, payload));
 }
 
 /// The names of all units of a collection, if removing each takes fewer bytes than writing its expiry's notes again.
