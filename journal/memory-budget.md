@@ -35,5 +35,28 @@ The code and an empty cell are 35 MiB, and 256 connections with pipelines of 4 K
 The first version looked only after writes. A run that held 224 of 256 MiB under `HSET` then went to 281 in the reads that
 checked it, so it now looks while the size grows for any reason.
 
-That did not end those spikes: one command builds a large key's index faster than any look can answer, and still takes
-128 MiB to 146 for a moment. It would have to be built in pieces.
+## The overruns that were left
+
+We blamed the remaining spikes on building a large key's index. A heap profile and a trace of the resident size showed otherwise.
+
+| overrun, MiB | cause | cure |
+| --- | --- | --- |
+| 146 of 128, at the first `HLEN` | A scan caches a key of up to 4,096 units, which may be megabytes, yet evicted only as much as a `GET` does. | A use evicts in proportion to what it added, and a scan caches no key above a 16th of the cache. |
+| 70 of 64, under 4 KB `SET`s | 16 MiB of requests had been read, only to wait for the disk. | While writes wait, they are left in their sockets. |
+| 243 of 204, three homes overloaded | One message of fetched keys was bounded by the link's rate alone, and took 70 MB decoded. | Its size is capped. |
+| 146 of 128, the same | Links had an eighth of the whole budget, which a small one cannot spare. | They get at most a quarter of what scales. |
+
+Unmapping the program's code under pressure was tried too. Most of it was back within seconds, so it took 7 MiB off the
+count, and it frees no memory.
+
+## What is not bounded
+
+`DEL` of a hash of 2 million incremented fields took a cell with 256 MiB to 2.1 GiB. Each removed number must leave a stub, and
+a cut for each other writer's run, and all are one write.
+
+| option | flaw |
+| --- | --- |
+| delete in pieces | A crash, or a forwarded request that is given up, leaves half a `DEL`. |
+| one stub for the key | Cuts hold each run's total, so they cannot be shared, and after a restart every run is another writer's. |
+| hide the key, and delete behind that | Merges change the totals that the cuts must record, so they would have to wait, also across a restart. Sound, but not built. |
+| refuse | The key could not be deleted even where the machine has the memory. |

@@ -32,8 +32,13 @@ A cursor must fit in 64 bits, and members are stored in byte order, so it cannot
 | byte order, with the hash of the next name as the cursor (chosen) | a cell that does not remember the cursor must search for it |
 
 The table of open cursors came back as a mere cache. A miss searches on from the last cursor that the cell gave out, so a
-client that asks replicas in turn stays cheap. If the member is gone too, the scan starts again, which `SCAN` allows. The
-index by hash still gives uniform random members for `SPOP` and `SRANDMEMBER`.
+client that asks replicas in turn stays cheap. If the member is gone too, the scan starts again, which `SCAN` allows.
+
+## Random members
+
+The index by hash still gives uniform random members of a small key. It takes 48 B a member and twice that while it is
+built, which for 5 million does not fit a small budget. A large key keeps every 64th name and the counts between
+instead, so a draw steps over some 32 members. Seeking to a random name would need no memory, but is far from uniform.
 
 ## Set algebra
 

@@ -14,10 +14,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
 use crate::background::NiceThreads;
+use crate::storage::link_bytes;
 use crate::{Clock, Options, Storage};
-
-/// The part of a cell's memory that links may fill with frames.
-const MEMORY_DIVISOR: u64 = 8;
 
 /// Moves data between this cell and its peers.
 #[derive(Clone)]
@@ -73,7 +71,7 @@ impl Syncer {
             clock,
             runtime: Handle::current(),
             tier,
-            budget: Budget::with_background((options.memory_bytes / MEMORY_DIVISOR) as usize, background.clone()),
+            budget: Budget::with_background(link_bytes(options.memory_bytes as usize), background.clone()),
             background,
             backlog_turns: [(); 2].map(|()| Semaphore::new(turns)),
             state: RwLock::default(),

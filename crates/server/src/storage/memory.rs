@@ -28,6 +28,11 @@ pub(super) fn scalable_bytes(budget_bytes: usize) -> usize {
     budget_bytes.saturating_sub((20 * MIB + budget_bytes / 16 * 9).min(128 * MIB))
 }
 
+/// What links may fill with frames. Most of a small budget goes to what does not shrink with it.
+pub(crate) fn link_bytes(budget_bytes: usize) -> usize {
+    (budget_bytes / 8).min(scalable_bytes(budget_bytes) / 4)
+}
+
 pub(super) struct Governor {
     budget_bytes: usize,
     looked_at: Instant,

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use self::chore::Chore;
+pub(crate) use self::memory::link_bytes;
 use self::steps::{Bells, Rare};
 
 type SyncListener = Box<dyn Fn() + Send + Sync>;
