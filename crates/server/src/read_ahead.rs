@@ -5,7 +5,7 @@ use std::task::Waker;
 
 use bytes::Bytes;
 use cellmesh_net::{Handler, Lane, Link, Network};
-use cellmesh_sync::{AheadConfig, AheadStep, Neighbor, ReadAhead};
+use cellmesh_sync::{AheadConfig, AheadStep, Half, Neighbor, ReadAhead};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -94,6 +94,7 @@ impl Driver {
         for (id, message) in step.messages.drain(..) {
             with_id(id).map(|connection| connection.socket.send(Lane::Fetch, message));
         }
+        step.hurried.iter().filter_map(|id| with_id(*id)).for_each(|connection| connection.wake(Half::Send));
         for (id, error) in &step.failures {
             with_id(*id).inspect(|connection| connection.fail(error));
         }

@@ -320,7 +320,7 @@ impl Connection {
         }
     }
 
-    fn wake(&self, half: Half) {
+    pub fn wake(&self, half: Half) {
         self.due(half).notify_one();
     }
 

@@ -9,7 +9,7 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::{Link, Neighbor, Path, ReadAhead};
+use cellmesh_sync::{Half, Link, Neighbor, Path, ReadAhead};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
@@ -113,6 +113,10 @@ impl World {
         let step = process.ahead.poll(messages, &neighbors, &waker, now);
         assert!(step.failures.is_empty(), "cell {cell} refused fetches: {:?}", step.failures);
         process.ahead_awaits_log = step.on_synced.is_some();
+        let hurried = process.ends.iter().filter(|(_, end)| step.hurried.contains(&end.connection));
+        Vec::from_iter(hurried.map(|(&peer, _)| peer))
+            .into_iter()
+            .for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
         step.messages
             .into_iter()
             .for_each(|(connection, message)| self.send_over(cell, connection, Lane::Fetch, message));

@@ -107,6 +107,9 @@ pub fn source_of(cell: &CellId) -> Source {
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
+    priorities: Vec<(Span, i64)>,
+    /// What goes before any priority.
+    urgent: Spans,
     for_sender: Vec<send::Event>,
     for_receiver: Vec<receive::Event>,
     receipts: Vec<Receipt>,
@@ -114,6 +117,14 @@ struct Inbox {
     spans_so_far: Spans,
     /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
     packed_bytes: (usize, usize),
+}
+
+impl Inbox {
+    fn reorder(&mut self) {
+        let urgent = self.urgent.iter().map(|span| (span.clone(), i64::MAX));
+        let priorities = self.priorities.iter().cloned().chain(urgent).collect();
+        self.for_sender.push(send::Event::Priorities(Priorities(priorities)));
+    }
 }
 
 impl Link {
@@ -148,8 +159,18 @@ impl Link {
 
     /// Sets the order in which this end sends a backlog, highest first. The default is 0, and later entries win.
     pub fn set_priorities(&self, priorities: &[(Span, i64)]) {
-        let priorities = priorities.iter().filter(|(span, _)| !span.is_empty()).cloned().collect();
-        self.inbox.lock().for_sender.push(send::Event::Priorities(Priorities(priorities)));
+        let mut inbox = self.inbox.lock();
+        inbox.priorities = priorities.iter().filter(|(span, _)| !span.is_empty()).cloned().collect();
+        inbox.reorder();
+    }
+
+    /// Sets the spans that go first, since reads wait for them.
+    pub(crate) fn set_urgent(&self, spans: Spans) {
+        let mut inbox = self.inbox.lock();
+        if inbox.urgent != spans {
+            inbox.urgent = spans;
+            inbox.reorder();
+        }
     }
 
     /// Limits the rate at which this end sends batches.

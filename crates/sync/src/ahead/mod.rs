@@ -9,16 +9,19 @@
 
 mod announce;
 mod channel;
+mod delivery;
 mod draft;
 mod filter;
 mod handover;
 mod kept;
 mod mark;
 mod overlay;
+mod responder;
 mod source;
 mod survey;
 mod table;
 mod tally;
+mod turn;
 mod wire;
 mod worker;
 mod written;
@@ -90,7 +93,7 @@ impl Default for AheadConfig {
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,
             overlay_bytes_max: 64 << 20,
-            merged_keys_max: 512,
+            merged_keys_max: 512000,
             orphan_after: Duration::from_secs(10),
         }
     }
@@ -150,6 +153,8 @@ impl Neighbor<'_> {
 pub struct AheadStep {
     /// Messages for the fetch lanes of these links, in order.
     pub messages: Vec<(u64, Bytes)>,
+    /// Links whose sending half must be polled.
+    pub hurried: Vec<u64>,
     /// Links that must end.
     pub failures: Vec<(u64, Error)>,
     /// Poll again at this uptime.

@@ -38,13 +38,8 @@ impl Fetched {
         if replica.latest(&span).0.pieces(&span).len() > 1 {
             return None;
         }
-        let (mut units, mut weight) = (Vec::new(), 0);
-        key.scan(&[], &mut |unit| {
-            weight += weight::of_unit(unit);
-            units.push(unit.clone());
-            if weight > weight_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        (weight <= weight_max).then(|| Self::new(name.clone(), Vector::default(), key.seen(), units))
+        let (units, is_whole) = first_units(key, weight_max);
+        is_whole.then(|| Self::new(name.clone(), Vector::default(), key.seen(), units))
     }
 
     pub fn delta(&self) -> &KeyDelta {
@@ -103,6 +98,22 @@ impl Fetched {
         let keys = Vec::from_iter((!delta.units.is_empty()).then_some(delta));
         Frame { span: span.clone(), base, upto: upto.clone(), swept: true, keys }
     }
+}
+
+/// A key's units until they weigh more than this, and whether they never did.
+pub(super) fn first_units(key: &mut dyn Key, weight_max: usize) -> (Vec<Unit>, bool) {
+    let (mut units, mut weight) = (Vec::new(), 0);
+    key.scan(&[], &mut |unit| {
+        weight += weight::of_unit(unit);
+        units.push(unit.clone());
+        if weight > weight_max { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    (units, weight <= weight_max)
+}
+
+/// A frame that only names a key and carries a vector.
+pub(super) fn bare(key: Blob, known: Vector) -> Frame {
+    Fetched::new(key, known.clone(), known, Vec::new()).frame
 }
 
 /// The entries of a vector that another does not cover.

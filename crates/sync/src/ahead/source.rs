@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Position, Span, Spans, Vector};
+use cellmesh_crdt::{Border, Position, Span, Spans, Vector};
 use rangemap::RangeMap;
 
 use super::Lag;
@@ -40,8 +40,9 @@ pub(super) struct Source {
     pub filter: Filter,
     /// Where reads lately found no filter, and when.
     pub misses: BTreeMap<Position, Duration>,
-    /// The fetches under way, oldest first. Those that have ended go when they reach the front.
-    pub asked: VecDeque<(Duration, Blob)>,
+    /// When the fetches were asked that no later one has overtaken. Only their wait says how full the link is.
+    pub asked_at: VecDeque<Duration>,
+    pub fetches_under_way: usize,
     /// When its link ended.
     pub lost_at: Option<Duration>,
     /// Rises with each event that ends answers, so that it tells those before it from those after.

@@ -16,12 +16,15 @@ use crate::wire::{self, Batch, Compressor, Decompressor, Effort, FrameCodec, Mal
 /// What is said about one key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Note {
-    /// Send the key, unless you have this digest for it. The frame's `base` is what I know of it.
-    Ask { digest: [u8; 8], hops: u8 },
-    /// I have nothing for you. The frame's `upto` is what I know of the key.
+    /// Send the key, unless you have this digest for it. The frame's `base` is what I know of it. With no
+    /// digest, I can take it only as frames.
+    Ask { digest: Option<[u8; 8]>, hops: u8 },
+    /// I have nothing for you, or no more than the frames that you have confirmed. The frame's `upto` is what I know of the key.
     Same(Lag),
     /// The frame is the key. The receipts are those of its writes beyond the `base`.
     State(Lag, Vec<Receipt>),
+    /// The key comes as frames, and the answer after them.
+    Coming,
     /// The link cannot bring it in time, or I cannot read it.
     Refused,
 }

@@ -8,8 +8,9 @@ use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
 
 use super::announce::{Heard, Pending, add};
-use super::channel::{Channel, Touch, Turn};
-use super::table::Chores;
+use super::channel::{Channel, Touch};
+use super::table::{Ask, Chores};
+use super::turn::Turn;
 use super::written::Written;
 use super::{AheadStep, Neighbor, ReadAhead, kept};
 
@@ -25,7 +26,7 @@ const TIDIED_BATCHES_MAX: usize = 16;
 /// A tick stops tidying once it has this many orphans to merge.
 const ORPHANS_MAX: usize = 128;
 
-/// How often history is read while it grows. A busy cell turns it over in a moment.
+/// How often history is read while it grows, since a busy cell turns it over in a moment. Confirmations are too.
 const READ_EVERY: Duration = Duration::from_millis(25);
 
 type Links<'a> = BTreeMap<u64, &'a Neighbor<'a>>;
@@ -91,6 +92,8 @@ impl Worker {
         let lsn = if turn.has_read { ahead.replica.appended() } else { Lsn::default() };
         for (id, channel) in &mut self.channels {
             self.unsynced.extend(channel.take_messages(ahead).into_iter().map(|message| (lsn, *id, message)));
+            step.hurried
+                .extend(channel.responder.deliveries.update(links[id].link, &ahead.config, now.uptime).then_some(*id));
         }
         let synced = ahead.replica.synced();
         while let Some((_, id, message)) = self.unsynced.pop_front_if(|(lsn, ..)| *lsn <= synced) {
@@ -101,7 +104,9 @@ impl Worker {
             || self.has_no_old_notes && self.channels.values().all(Channel::is_idle) && ahead.table.lock().is_idle();
         step.again = match ticks {
             _ if has_surveyed => Some(now.uptime),
-            _ if is_history_moving => Some(self.tick_at.min(now.uptime + READ_EVERY)),
+            _ if is_history_moving || self.channels.values().any(|it| it.responder.awaits_confirmation()) => {
+                Some(self.tick_at.min(now.uptime + READ_EVERY))
+            }
             true => (ahead.is_active() || !is_idle()).then(|| self.tick_at.max(now.uptime + TIDY_EVERY)),
             // A change that came between two ticks is announced at the next.
             false => Some(self.tick_at),
@@ -120,8 +125,10 @@ impl Worker {
             has_surveyed = has_surveyed || channel.serve_survey(links[id], turn);
         }
         let asks = turn.ahead.table.lock().take_asks();
-        for ask in asks {
-            self.channels.get_mut(&ask.link).into_iter().for_each(|channel| channel.ask(&ask, turn));
+        for Ask { link, key, hops } in asks {
+            if let Some(channel) = self.channels.get_mut(&link) {
+                channel.ask(key, hops, turn);
+            }
         }
         self.channels.iter_mut().for_each(|(id, channel)| channel.ask_for_surveys(*id, turn));
         has_surveyed

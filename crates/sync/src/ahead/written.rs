@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use cellmesh_crdt::{Border, Spans};
 use cellmesh_replica::{Origin, Record, Source};
 
-use super::channel::{Marks, Touch, Turn};
+use super::channel::{Marks, Touch};
 use super::mark::Mark;
+use super::turn::Turn;
 
 const RECORDS_PER_READ: u64 = 256;
 

@@ -432,6 +432,73 @@ fn a_large_collection_with_a_small_change_is_fetched() {
     assert_eq!((freshness, payloads.len()), (Freshness::Current, 24_999));
 }
 
+/// The ship has 3,000 members in a key that all cells share, which is far more than an overlay takes.
+fn ship_with_large_key(key: &str, changes: impl FnOnce(&mut Net)) -> Net {
+    let mut net = ship_just_linked(AheadConfig { overlay_bytes_max: 200_000, ..AheadConfig::default() }, |net| {
+        (0..3000).for_each(|member| net.write(HOME, key, Change::Put(member, 0, Blob::default())));
+        changes(net);
+    });
+    net.run(Duration::from_secs(3));
+    net
+}
+
+#[test]
+fn a_key_that_is_too_large_for_the_overlay_goes_first() {
+    let [key] = late();
+    let mut net = ship_with_large_key(&key, |net| net.write(SHIP, &key, Change::Put(3000, 0, "new".into())));
+    let (freshness, payloads, took) = read(&mut net, FAR, &key);
+    assert_eq!((freshness, payloads.len()), (Freshness::Current, 3001));
+    assert!(took < Duration::from_secs(5), "two queues of frames took {took:?}");
+    net.run(Duration::from_secs(6));
+    assert_eq!(read(&mut net, FAR, &key).2, Duration::ZERO);
+    for member in 0..10 {
+        net.write(SHIP, &key, Change::Remove(member, 0));
+        net.run(Duration::from_secs(6));
+        let (freshness, payloads, _) = read(&mut net, FAR, &key);
+        assert_eq!((freshness, payloads.len()), (Freshness::Current, 3000 - member as usize));
+    }
+    assert!(!net.is_caught_up());
+    net.catch_up();
+}
+
+#[test]
+fn a_key_that_outgrows_the_overlay_only_once_it_is_merged_goes_first() {
+    let [key] = late();
+    let mut net = ship_just_linked(AheadConfig { overlay_bytes_max: 200_000, ..AheadConfig::default() }, |net| {
+        for (member, cell) in (0..800).zip([SHIP, HOME].into_iter().cycle()) {
+            net.write(cell, &key, Change::Put(member, 0, Blob::default()));
+        }
+        fill(net, HOME, "more", 1000, 5000);
+    });
+    net.run(Duration::from_secs(3));
+    let (freshness, payloads, _) = read(&mut net, HOME, &key);
+    assert_eq!((freshness, payloads.len()), (Freshness::Current, 800));
+}
+
+#[test]
+fn a_large_key_that_takes_the_link_too_long_is_stale_at_once_after_one_wait() {
+    let [key, other] = late();
+    let mut noise = StdRng::seed_from_u64(1).random_iter::<u8>();
+    let mut net = ship_with_large_key(&key, |net| {
+        let mut put = |member| Change::Put(member, 0, Vec::from_iter(noise.by_ref().take(1000)).into());
+        (3000..4500).for_each(|member| net.write(SHIP, &key, put(member)));
+    });
+    assert!(net.cells[HOME].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock()).is_pending());
+    net.run(Duration::from_secs(9));
+    assert_eq!(read(&mut net, HOME, &late::<3>()[2]).0, Freshness::Current);
+    assert_eq!(read(&mut net, HOME, &key).0, Freshness::Stale);
+    loop {
+        assert_eq!(read(&mut net, HOME, &other).0, Freshness::Current);
+        let (freshness, payloads, took) = read(&mut net, HOME, &key);
+        if freshness == Freshness::Current {
+            assert_eq!(payloads.len(), 4500);
+            break;
+        }
+        assert!(took < Duration::from_millis(450) && net.now < Duration::from_secs(60), "{took:?} at {:?}", net.now);
+        net.run(Duration::from_secs(1));
+    }
+}
+
 /// Reads 600 new keys of 2 kB at the home, with memory for a quarter of them.
 fn read_many_keys() -> (Net, [String; 600]) {
     let keys = late();

@@ -184,6 +184,7 @@ impl Net {
         let step = self.cells[cell].ahead.poll(messages, &Vec::from_iter(neighbors), Waker::noop(), clock);
         assert!(step.failures.is_empty(), "{:?}", step.failures);
         for ((_, to), end) in self.ends.range_mut(own) {
+            step.hurried.contains(&end.id).then(|| end.wake());
             for (_, message) in step.messages.iter().filter(|(id, _)| *id == end.id) {
                 let sending = Duration::from_secs_f64(message.len() as f64 / self.bytes_per_second as f64);
                 end.fetch_lane.push_back((self.now + sending + self.delay, message.clone()));

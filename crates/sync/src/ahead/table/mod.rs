@@ -173,14 +173,15 @@ impl Table {
             return false;
         }
         let Some(source) = self.sources.get_mut(&link) else { return false };
-        let is_slow = source.asked.front().is_some_and(|(asked_at, _)| now >= *asked_at + config.queue_time_max);
-        if is_slow || source.asked.len() >= config.fetches_max {
+        let is_slow = source.asked_at.front().is_some_and(|asked_at| now >= *asked_at + config.queue_time_max);
+        if is_slow || source.fetches_under_way >= config.fetches_max {
             return false;
         }
         self.bytes += if entry.is_none() { ENTRY_BYTES + name.1.len() } else { 0 };
         let check = self.entries.entry(name.clone()).or_default().check_mut(link);
         check.asked_at = Some(now);
-        source.asked.push_back((now, name.1.clone()));
+        source.asked_at.push_back(now);
+        source.fetches_under_way += 1;
         self.asks.push(Ask { link, key: name.1.clone(), hops });
         true
     }
@@ -189,9 +190,19 @@ impl Table {
         std::mem::take(&mut self.asks)
     }
 
+    /// The peer has got as far as this fetch, so the link no longer holds it or those before it.
+    pub fn note_taken_up(&mut self, link: u64, key: &[u8]) {
+        let asked_at = self.entries.get(&name(key)).and_then(|entry| entry.check(link)?.asked_at);
+        if let Some(source) = self.sources.get_mut(&link) {
+            while source.asked_at.pop_front_if(|at| Some(*at) <= asked_at).is_some() {}
+        }
+    }
+
     /// Ends a fetch. `upto` is what the peer knew of the key beyond this cell.
     pub fn answer(&mut self, link: u64, key: &[u8], lag: Lag, upto: Vector, now: Duration) {
+        self.note_taken_up(link, key);
         let (name, Some(source)) = (name(key), self.sources.get_mut(&link)) else { return };
+        source.fetches_under_way -= 1;
         if let Some(entry) = self.entries.get_mut(&name) {
             let check = entry.check_mut(link);
             let upto = upto.join(&check.upto);
@@ -200,8 +211,6 @@ impl Table {
             source.note_answer(check, lag, now);
         }
         self.waiting.remove(&name).into_iter().flatten().for_each(Waker::wake);
-        let asked_at = |key: &[u8]| self.entries.get(&self::name(key))?.check(link)?.asked_at;
-        while source.asked.pop_front_if(|(at, key)| asked_at(key) != Some(*at)).is_some() {}
     }
 
     /// Whether anything is known of single keys.
