@@ -38,7 +38,7 @@ pub(crate) fn start(
     options: &Options,
 ) -> Arc<ReadAhead> {
     let overlay_bytes_max = (options.memory_bytes / MEMORY_DIVISOR) as usize;
-    let config = AheadConfig { overlay_bytes_max, ..AheadConfig::default() };
+    let config = AheadConfig::for_overlay(overlay_bytes_max);
     let (ahead, (woken, waker)) = (Arc::new(ReadAhead::new(config, storage.replica().clone())), notifying_waker());
     let driver =
         Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });

@@ -27,6 +27,15 @@ pub(crate) fn overlay(left: &Knowledge, right: &Knowledge, span: &Span) -> Vec<(
     left.pieces(span).into_iter().flat_map(cut).collect()
 }
 
+/// As much of the knowledge in the span as this many stretches can say.
+pub(crate) fn coarsen(knowledge: &Knowledge, span: &Span, stretches_max: usize) -> Knowledge {
+    let pieces = knowledge.pieces(span);
+    let least =
+        |(left, known): (Span, Vector), (right, other): (Span, Vector)| (left.start..right.end, known.meet(&other));
+    let groups = pieces.chunks(pieces.len().div_ceil(stretches_max).max(1));
+    Vec::from_iter(groups.filter_map(|group| group.iter().cloned().reduce(least))).into()
+}
+
 /// The order in which a backlog crosses a link: highest first, and 0 where none is set.
 #[derive(Default)]
 pub(crate) struct Priorities(pub RangeMap<Border, i64>);

@@ -101,6 +101,21 @@ async fn thousands_of_counters_are_read_ahead_while_they_are_incremented() -> Re
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_values_are_read_ahead_and_then_replaced() -> Result<()> {
+    let writes = Vec::from_iter((0..2000).map(|index| format!("SET {{crates}}:state:{index} packed")));
+    let cluster = behind_a_backlog(&[], &Vec::from_iter(writes.iter().map(String::as_str))).await?;
+    let (_, homes, _) = placement(&cluster, "{crates}:a").await?;
+    let mut client = strict(&cluster, &homes[0]).await?;
+    for first in (0..2000).step_by(200) {
+        let keys = (first..first + 200).map(|index| format!("{{crates}}:state:{index}"));
+        let commands = Vec::from_iter(keys.flat_map(|key| [command!["GET", key], command!["SET", key, "sent"]]));
+        let replies = Vec::from_iter(client.pipeline(&commands).await?.iter().map(render));
+        assert_eq!(replies, ["packed", "OK"].repeat(200));
+    }
+    Ok(())
+}
+
 /// Each case has a write that both cells have, one made in the dark, a read, a write after it, and the read's last reply.
 const WRITES_AFTER_READS: [[&str; 5]; 12] = [
     ["SET K 1", "SET K 50", "GET K", "INCR K", "51"],

@@ -79,6 +79,16 @@ pub struct AheadConfig {
     pub orphan_after: Duration,
 }
 
+impl AheadConfig {
+    /// The defaults for an overlay of this size.
+    pub fn for_overlay(overlay_bytes_max: usize) -> Self {
+        /// The cell and each of its links have the knowledge of a key that was merged by itself.
+        const MERGED_KEY_BYTES: usize = 2048;
+        let merged_keys_max = Self::default().merged_keys_max.min(overlay_bytes_max / MERGED_KEY_BYTES);
+        Self { overlay_bytes_max, merged_keys_max, ..Self::default() }
+    }
+}
+
 impl Default for AheadConfig {
     fn default() -> Self {
         Self {
@@ -93,7 +103,7 @@ impl Default for AheadConfig {
             tick: Duration::from_millis(250),
             fetches_max: 1 << 14,
             overlay_bytes_max: 64 << 20,
-            merged_keys_max: 512000,
+            merged_keys_max: 1 << 14,
             orphan_after: Duration::from_secs(10),
         }
     }

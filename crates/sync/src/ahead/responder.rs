@@ -13,8 +13,8 @@ use super::table::Demand;
 use super::turn::Turn;
 use super::wire::Note;
 use super::{Lag, Neighbor};
-use crate::Link;
 use crate::receipts::{self, RECEIPT_BYTES};
+use crate::{Link, weight};
 
 /// A link that is not full shows less than its rate, so this much may always be queued.
 const QUEUED_BYTES_FREE: usize = 128 << 10;
@@ -58,6 +58,8 @@ pub(super) struct Responder {
     /// Fetches outside the link's spans. They are refused behind the next announcement, which will explain it.
     pub strays: Vec<Blob>,
     pub deliveries: Deliveries,
+    /// Whether requests were left for when the lane has less queued.
+    is_held_back: bool,
 }
 
 impl Responder {
@@ -69,8 +71,9 @@ impl Responder {
         self.count() == 0 && self.deliveries.is_idle()
     }
 
-    pub fn awaits_confirmation(&self) -> bool {
-        !self.delivered.is_empty()
+    /// Whether it waits for something that wakes nobody.
+    pub fn awaits_link(&self) -> bool {
+        !self.delivered.is_empty() || self.is_held_back
     }
 
     /// Marks that overtake an answer would not end it, so the answer must say that it is behind.
@@ -89,7 +92,15 @@ impl Responder {
         let (config, now, mut answers) = (&turn.ahead.config, turn.now.uptime, Vec::new());
         let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
         let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
+        // On a fast link that room is more than either end's memory.
+        let mut weight = path.queued_bytes;
+        self.is_held_back = false;
         for request in std::mem::take(&mut self.requests) {
+            self.is_held_back |= weight > turn.key_bytes_max().max(QUEUED_BYTES_FREE);
+            if self.is_held_back {
+                self.requests.push(request);
+                continue;
+            }
             let (lag_max, renewed_after) = (config.relayed_for, config.relayed_for / 2);
             let (hops, since) = (request.hops + 1, request.since);
             let demand = Demand { from: Some(neighbor), hops, since, lag_max, renewed_after, waker: None };
@@ -99,7 +110,10 @@ impl Responder {
                 continue;
             };
             match self.judge(&request, lag, link, &mut room_bytes, turn) {
-                Outcome::Answer(note, frame) => answers.push((note, frame)),
+                Outcome::Answer(note, frame) => {
+                    weight += weight::of_key(&frame.keys[0]);
+                    answers.push((note, frame));
+                }
                 // Frames carry only what the replica itself has.
                 Outcome::Delivery
                     if self.deliveries.start(Position::of(&request.key), link, now)

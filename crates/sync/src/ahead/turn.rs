@@ -31,7 +31,7 @@ impl Turn<'_> {
         self.ahead.execute(&[name], Access::Relay, self.now, |keys, _| look(keys[0], has_state)).ok()?.value
     }
 
-    fn key_bytes_max(&self) -> usize {
+    pub fn key_bytes_max(&self) -> usize {
         self.ahead.config.overlay_bytes_max / 4
     }
 

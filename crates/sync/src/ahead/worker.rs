@@ -26,7 +26,7 @@ const TIDIED_BATCHES_MAX: usize = 16;
 /// A tick stops tidying once it has this many orphans to merge.
 const ORPHANS_MAX: usize = 128;
 
-/// How often history is read while it grows, since a busy cell turns it over in a moment. Confirmations are too.
+/// How often history is read while it grows, since a busy cell turns it over in a moment. So often is a link looked at that answers wait for.
 const READ_EVERY: Duration = Duration::from_millis(25);
 
 type Links<'a> = BTreeMap<u64, &'a Neighbor<'a>>;
@@ -104,7 +104,7 @@ impl Worker {
             || self.has_no_old_notes && self.channels.values().all(Channel::is_idle) && ahead.table.lock().is_idle();
         step.again = match ticks {
             _ if has_surveyed => Some(now.uptime),
-            _ if is_history_moving || self.channels.values().any(|it| it.responder.awaits_confirmation()) => {
+            _ if is_history_moving || self.channels.values().any(|it| it.responder.awaits_link()) => {
                 Some(self.tick_at.min(now.uptime + READ_EVERY))
             }
             true => (ahead.is_active() || !is_idle()).then(|| self.tick_at.max(now.uptime + TIDY_EVERY)),

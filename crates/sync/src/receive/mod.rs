@@ -19,9 +19,12 @@ use self::credit::Credit;
 use self::removals::Search;
 use crate::budget::Share;
 use crate::peer::{Peer, credit_for};
-use crate::spans::{within, without};
+use crate::spans::{coarsen, within, without};
 use crate::wire::{Batch, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker};
 use crate::{Background, Config, Error, Lane, Step, weight};
+
+/// Keys that were merged one by one cut the knowledge into so many stretches that telling them could fill a link.
+const RETOLD_STRETCHES_MAX: usize = 256;
 
 /// Writes count as going on for this long after the last.
 const WRITES_PAUSE: Duration = Duration::from_secs(2);
@@ -179,7 +182,7 @@ impl Receiver {
                     self.told_at = now;
                 } else if now >= self.told_at + self.config.retell_every {
                     self.told_at = now;
-                    self.want(self.wanted.clone(), replica);
+                    self.tell(self.wanted.clone(), RETOLD_STRETCHES_MAX, replica);
                 }
             }
         }
@@ -211,13 +214,17 @@ impl Receiver {
     }
 
     fn want(&mut self, spans: Spans, replica: &Replica) {
+        self.tell(spans, usize::MAX, replica);
+    }
+
+    fn tell(&mut self, spans: Spans, stretches_max: usize, replica: &Replica) {
         if spans.is_empty() {
             return;
         }
         let mut knowledge = Knowledge::default();
         for span in spans.iter() {
             let (known, lsn) = replica.latest(span);
-            knowledge.join(&known);
+            knowledge.join(&coarsen(&known, span, stretches_max));
             self.lsn = self.lsn.max(lsn);
             self.wanted.insert(span.clone());
         }

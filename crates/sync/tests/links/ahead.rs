@@ -530,6 +530,33 @@ fn more_keys_are_read_ahead_than_memory_holds() {
 }
 
 #[test]
+fn keys_that_writes_have_merged_cost_the_link_nothing_later() {
+    let (mut net, keys) = read_many_keys();
+    keys.iter().for_each(|key| net.set(HOME, key, b"replaced"));
+    net.run(Duration::from_secs(10));
+    net.take_bytes();
+    net.run(Duration::from_secs(20));
+    assert!(pieces(&net, HOME) > 1000 && net.carried[&(HOME, SHIP)] < 30_000, "{:?}", net.carried);
+}
+
+#[test]
+fn answers_come_in_messages_that_the_overlay_has_room_for() {
+    let keys: [String; 600] = late();
+    let config = AheadConfig { overlay_bytes_max: 1_000_000, ..AheadConfig::default() };
+    let mut net = ship_just_linked(config, |net| keys.iter().for_each(|key| net.set(SHIP, key, &[1; 2000])));
+    net.run(Duration::from_secs(1));
+    net.bytes_per_second = 500_000;
+    let names = Vec::from_iter(keys.iter().map(String::as_bytes));
+    let _ = net.cells[HOME].ahead.poll_current(&names, Waker::noop(), net.clock());
+    let fetched = |net: &Net| net.cells[HOME].ahead.keys(Position(0)..=Position(u64::MAX), 1000).len();
+    while fetched(&net) == 0 {
+        net.tick();
+    }
+    assert!(fetched(&net) < 130, "{} keys came at once", fetched(&net));
+    assert!(keys.iter().all(|key| read(&mut net, HOME, key).0 == Freshness::Current));
+}
+
+#[test]
 fn replicas_agree_after_the_source_of_many_fetched_keys_is_lost() {
     let (mut net, keys) = read_many_keys();
     net.cut(SHIP, HOME);

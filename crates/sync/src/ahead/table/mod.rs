@@ -76,6 +76,8 @@ pub(super) struct Table {
     asks: Vec<Ask>,
     /// The pending keys that writes have merged by themselves, and which so have knowledge of their own.
     merged: BTreeSet<Position>,
+    /// Where in those the next tick looks for keys that the backlog has reached.
+    merged_cursor: Position,
     written_at: Duration,
     worker: Option<Waker>,
     pub totals: AheadTotals,

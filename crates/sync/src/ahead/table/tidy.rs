@@ -12,6 +12,8 @@ use crate::ahead::source::Check;
 
 /// The entries that are tidied in one go.
 const ENTRIES_MAX: usize = 256;
+/// The same for the keys that writes have merged.
+const MERGED_KEYS_MAX: usize = 1024;
 
 /// The work on the disk that tidying has found.
 #[derive(Default)]
@@ -27,7 +29,7 @@ pub(in crate::ahead) struct Chores {
 
 impl Table {
     pub fn is_idle(&self) -> bool {
-        self.entries.is_empty() && !self.is_pending(&RING)
+        self.entries.is_empty() && self.merged.is_empty() && !self.is_pending(&RING)
     }
 
     /// The spans that commands must look at, if that is just those which are pending.
@@ -54,7 +56,10 @@ impl Table {
         });
         let is_cut_out = |span: &Span| known.pieces(span).len() > 1;
         let is_pending = |span: &Span| self.sources.values().any(|source| source.pending.overlaps(span));
-        self.merged.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| is_pending(&at) && is_cut_out(&at)));
+        let mut looked_at = Vec::from_iter(self.merged.range(self.merged_cursor..).take(MERGED_KEYS_MAX + 1).copied());
+        self.merged_cursor = looked_at.get(MERGED_KEYS_MAX).copied().unwrap_or_default();
+        looked_at.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| !is_pending(&at) || !is_cut_out(&at)));
+        looked_at.iter().for_each(|at| _ = self.merged.remove(at));
         self.handovers.expire(&self.config, now);
         self.end_waits(&Pending::new());
     }
