@@ -87,6 +87,20 @@ async fn a_scan_is_counted_and_lists_what_was_fetched() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_walk_waits_for_a_span_that_the_link_can_bring() -> Result<()> {
+    let dark = ["SET {crew}:new 1", "DEL {crew}:gone", "SET {tools}:new 1"];
+    let cluster = behind_a_backlog(&["SET {crew}:gone 1", "SET {crew}:old 1"], &dark).await?;
+    for cell in ["core-1", "core-2"] {
+        let mut client = strict(&cluster, cell).await?;
+        let listed = client.show("KEYS {crew}:*").await?;
+        assert!(["[{crew}:new, {crew}:old]", "[{crew}:old, {crew}:new]"].contains(&&*listed), "{listed}");
+        assert_eq!(client.show("SCAN 0 MATCH {tools}:*").await?, "[0, [{tools}:new]]");
+        assert!(client.show("DBSIZE").await?.contains("TRYAGAIN"));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn thousands_of_counters_are_read_ahead_while_they_are_incremented() -> Result<()> {
     let writes = Vec::from_iter((0..2000).map(|index| format!("INCRBY {{crates}}:count:{index} 10")));
     let cluster = behind_a_backlog(&[], &Vec::from_iter(writes.iter().map(String::as_str))).await?;

@@ -1,5 +1,7 @@
 //! Commands over all keys of the cluster. They walk the ring range by range, and a cursor is a position on it.
 
+use std::time::Duration;
+
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
@@ -11,6 +13,9 @@ use crate::forward::{Failure, Job};
 use crate::work::{Filter, Page, Purpose, Scan, Work};
 
 const DEFAULT_COUNT: usize = 10;
+
+/// How often a step is tried while it waits for a backlog.
+const RETRY: Duration = Duration::from_millis(20);
 
 /// A walk from `from` on, until about `count` keys have been seen.
 pub(super) struct Walk {
@@ -47,17 +52,17 @@ impl Walk {
 
     /// The pages joined into one, whose `next` is the cursor.
     pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
-        let page = self.join_pages(port).await?;
-        // A backlog's keys cannot be fetched without their names.
+        let page = self.join_pages(port, mode).await?;
         if page.is_stale {
             mode.answer_stale(&port.service.executor).map_err(str::to_owned)?;
         }
         Ok(page)
     }
 
-    async fn join_pages(self, port: &Port) -> Result<Page, Failure> {
+    async fn join_pages(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let (mut all, mut bytes) = (Page { next: Some(self.from.max(bounds.start)), ..Page::default() }, 0);
+        let (mut reads_ahead, mut patience) = (mode != ReadMode::Local, port.service.executor.ahead.wait_max());
         loop {
             if self.is_held_only {
                 all.next = all.next.and_then(|next| first_served(&port.service.executor.view.load(), next));
@@ -71,12 +76,21 @@ impl Walk {
                 count,
                 filter: self.filter.clone(),
                 purpose: self.purpose,
+                reads_ahead,
             };
-            let is_write = self.purpose == Purpose::Delete;
+            let (is_write, began_at) = (self.purpose == Purpose::Delete, port.now().uptime);
             let page: Page = match port.fetch(Job { is_write, ..Job::read(Work::Scan(Box::new(scan)), start) }).await {
                 Err(_) if is_write && all.wanted_count > 0 => return Err(Failure::Uncertain),
                 page => page?,
             };
+            if page.is_put_off {
+                port.sleep(RETRY).await;
+                patience = patience.saturating_sub(port.now().uptime - began_at);
+                reads_ahead = !patience.is_zero();
+                continue;
+            }
+            // One stale step makes the whole walk so.
+            reads_ahead &= !page.is_stale;
             bytes += page.keys.iter().map(|key| key.len() + size_of::<Reply>()).sum::<usize>();
             if bytes > port.service.config.request.request_bytes_max {
                 return Err("ERR too many keys for one reply; use SCAN".to_owned().into());
@@ -156,5 +170,5 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
         return Err(error("NOPERM No permissions to access all keys"));
     }
     let walk = Walk::everything(Filter::default(), Purpose::Delete);
-    Ok(session.task(async |port| walk.join_pages(&port).await.map(|_| Reply::OK.into())))
+    Ok(session.task(async |port| walk.join_pages(&port, ReadMode::Local).await.map(|_| Reply::OK.into())))
 }

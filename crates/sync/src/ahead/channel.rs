@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Frame, Position, Spans, Vector};
+use cellmesh_crdt::{Blob, Border, Frame, Position, Span, Spans, Vector};
 
 use super::announce::{Announcement, HOPS_MAX, Herald, Pending, add};
 use super::mark::{Mark, PackedMarks};
@@ -13,6 +13,7 @@ use super::survey::{Inquirer, Signal, Surveyor};
 use super::turn::Turn;
 use super::wire::{Codec, News, Note, Touched};
 use super::{Lag, Neighbor, ReadAhead};
+use crate::spans::within;
 use crate::wire::Malformed;
 use crate::{Error, Path};
 
@@ -73,6 +74,12 @@ impl Channel {
             };
             self.news.signals.extend(answer.map(|answer| (slot, answer)));
         }
+        for (span, hops) in news.wanted_spans.into_iter().filter(|(span, _)| !span.is_empty()) {
+            let takes = |part: &Span| self.responder.hasten(part, neighbor, hops + 1, turn);
+            let is_coming = hops < HOPS_MAX && within(&shared, &span).iter().all(takes);
+            self.news.refused_spans.extend((!is_coming).then_some(span));
+        }
+        news.refused_spans.iter().for_each(|span| ahead.table.lock().note_span_refused(link, span));
         for Touched { hops, is_old, marks } in news.touched {
             let (marks, mut table) = (marks.as_ref().map(PackedMarks::unpack), ahead.table.lock());
             match &marks {
@@ -163,6 +170,10 @@ impl Channel {
         let known = turn.knowledge(&key).least(&Border::around_key(Position::of(&key), &key));
         self.asked.insert(key.clone(), hops);
         self.keys.push((Note::Ask { digest: None, hops }, bare(key, known)));
+    }
+
+    pub fn ask_for_span(&mut self, span: Span, hops: u8) {
+        self.news.wanted_spans.push((span, hops));
     }
 
     pub fn serve(&mut self, neighbor: &Neighbor, turn: &mut Turn) {

@@ -127,6 +127,12 @@ enum Lag {
     Unknown,
 }
 
+impl From<Lag> for Freshness {
+    fn from(lag: Lag) -> Self {
+        if lag == Lag::Unknown { Self::Stale } else { Self::Current }
+    }
+}
+
 impl Lag {
     fn since(first_lacked_at: Duration, now: Duration) -> Self {
         Self::Behind(now.saturating_sub(first_lacked_at))
@@ -250,12 +256,15 @@ impl ReadAhead {
             Demand { from: None, hops: 0, since: since.min(now.uptime), lag_max, renewed_after, waker: Some(waker) };
         let mut table = self.table.lock();
         let lag = table::worst(keys.iter().map(|key| table.require(key, &demand, now.uptime)));
-        lag.map(|lag| if lag == Lag::Unknown { Freshness::Stale } else { Freshness::Current })
+        lag.map(Freshness::from)
     }
 
-    /// Whether a backlog may hold keys in this span, which only their names could fetch.
-    pub fn is_pending(&self, span: &Span) -> bool {
-        self.is_active() && self.table.lock().is_pending(span)
+    /// Has links send a span first, for a walk over its keys. Nothing wakes the caller, who must ask again.
+    pub fn poll_span(&self, span: &Span, now: Now) -> Poll<Freshness> {
+        if !self.is_active() {
+            return Poll::Ready(Freshness::Current);
+        }
+        self.table.lock().require_span(span, None, 0, now.uptime).map(Freshness::from)
     }
 
     /// The first keys of the overlay in a range, in order. Keys at one position come together.

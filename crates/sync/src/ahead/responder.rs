@@ -3,18 +3,18 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Position, Span, Vector, probe};
 
 use super::channel::Marks;
-use super::delivery::{Deliveries, has_arrived};
+use super::delivery::{Deliveries, has_arrived, lacks_at_most};
 use super::mark::Mark;
 use super::overlay::{self, bare};
 use super::table::Demand;
 use super::turn::Turn;
 use super::wire::Note;
-use super::{Lag, Neighbor};
+use super::{AheadConfig, Lag, Neighbor, ReadAhead};
 use crate::receipts::{self, RECEIPT_BYTES};
-use crate::{Link, weight};
+use crate::{Link, Path, weight};
 
 /// A link that is not full shows less than its rate, so this much may always be queued.
 const QUEUED_BYTES_FREE: usize = 128 << 10;
@@ -90,8 +90,7 @@ impl Responder {
     /// Answers the requests whose keys this cell has from its other peers.
     pub fn serve(&mut self, neighbor @ &Neighbor { link, path, .. }: &Neighbor, turn: &mut Turn) -> Vec<(Note, Frame)> {
         let (config, now, mut answers) = (&turn.ahead.config, turn.now.uptime, Vec::new());
-        let room_bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
-        let mut room_bytes = room_bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes);
+        let mut room_bytes = room_bytes(path, config);
         // On a fast link that room is more than either end's memory.
         let mut weight = path.queued_bytes;
         self.is_held_back = false;
@@ -148,6 +147,16 @@ impl Responder {
         answers
     }
 
+    /// Has a span sent first, by this cell and by those behind it. Returns whether it may come in time.
+    pub fn hasten(&mut self, span: &Span, neighbor: &Neighbor, hops: u8, turn: &Turn) -> bool {
+        let (ReadAhead { config, table, replica, .. }, now) = (turn.ahead, turn.now.uptime);
+        // Most data compresses to half or less.
+        let fits = || lacks_at_most(2 * room_bytes(neighbor.path, config), span, neighbor.link, replica);
+        let is_coming = (self.deliveries.contains_span(span) || fits())
+            && table.lock().require_span(span, Some(neighbor), hops, now) != Poll::Ready(Lag::Unknown);
+        is_coming && self.deliveries.start_span(span, now)
+    }
+
     fn judge(&self, request: &Request, lag: Lag, link: &Link, room_bytes: &mut usize, turn: &mut Turn) -> Outcome {
         let Request { key, base, digest, .. } = request;
         if self.deliveries.contains(Position::of(key)) {
@@ -173,6 +182,12 @@ impl Responder {
         let fits = turn.look_at_news(key, base).is_some_and(|news| wire_bytes(&news) <= *room_bytes);
         if fits { Outcome::Delivery } else { Outcome::Refusal }
     }
+}
+
+/// What the link can still carry before reads give up.
+fn room_bytes(path: Path, config: &AheadConfig) -> usize {
+    let bytes = (path.bytes_per_second as f64 * config.queue_time_max.as_secs_f64()) as usize;
+    bytes.max(QUEUED_BYTES_FREE).saturating_sub(path.queued_bytes)
 }
 
 /// About what an answer takes on the link.

@@ -11,6 +11,7 @@ use rangemap::RangeMap;
 use super::Lag;
 use super::announce::{Origin, Pending, add};
 use super::filter::Filter;
+use super::table::Haste;
 use crate::spans::{entries_within, without};
 
 /// The most places that wait for a survey.
@@ -43,6 +44,7 @@ pub(super) struct Source {
     /// When the fetches were asked that no later one has overtaken. Only their wait says how full the link is.
     pub asked_at: VecDeque<Duration>,
     pub fetches_under_way: usize,
+    pub hastes: Vec<Haste>,
     /// When its link ended.
     pub lost_at: Option<Duration>,
     /// Rises with each event that ends answers, so that it tells those before it from those after.

@@ -1,7 +1,7 @@
 //! The messages of a fetch lane. Each holds some notes, and a batch with one frame for each note that has a key.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Frame, RING, overlap};
+use cellmesh_crdt::{Frame, RING, Span, overlap};
 use cellmesh_replica::{Receipt, Replica};
 use serde::{Deserialize, Serialize};
 
@@ -45,11 +45,15 @@ pub(super) struct News {
     pub announcement: Option<Announcement>,
     pub signals: Vec<(u8, Signal)>,
     pub touched: Vec<Touched>,
+    /// Spans to send first, each with the hops of that wish, and those of the peer's that would take too long.
+    pub wanted_spans: Vec<(Span, u8)>,
+    pub refused_spans: Vec<Span>,
 }
 
 impl News {
     pub fn is_empty(&self) -> bool {
-        self.announcement.is_none() && self.signals.is_empty() && self.touched.is_empty()
+        let has_spans = !self.wanted_spans.is_empty() || !self.refused_spans.is_empty();
+        self.announcement.is_none() && self.signals.is_empty() && self.touched.is_empty() && !has_spans
     }
 
     fn ends_backlog(&self) -> bool {

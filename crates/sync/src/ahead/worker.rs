@@ -130,6 +130,12 @@ impl Worker {
                 channel.ask(key, hops, turn);
             }
         }
+        let span_asks = std::mem::take(&mut turn.ahead.table.lock().span_asks);
+        for (link, span, hops) in span_asks {
+            if let Some(channel) = self.channels.get_mut(&link) {
+                channel.ask_for_span(span, hops);
+            }
+        }
         self.channels.iter_mut().for_each(|(id, channel)| channel.ask_for_surveys(*id, turn));
         has_surveyed
     }

@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::costs::{NO_HISTORY, fill};
-use crate::net::{End, Net, TICK, everything};
+use crate::net::{End, Net, TICK, everything, tag};
 use crate::oracle::Change;
 
 const SHIP: usize = 0;
@@ -497,6 +497,29 @@ fn a_large_key_that_takes_the_link_too_long_is_stale_at_once_after_one_wait() {
         assert!(took < Duration::from_millis(450) && net.now < Duration::from_secs(60), "{took:?} at {:?}", net.now);
         net.run(Duration::from_secs(1));
     }
+}
+
+#[test]
+fn a_span_goes_first_if_the_links_can_bring_it_in_time() {
+    let mut net = returning_ship(|net| {
+        net.set(SHIP, "{late}:0", b"new");
+        fill(net, SHIP, "{large}", 300, 5000);
+    });
+    let walk = |net: &mut Net, name: &str| {
+        let started = net.now;
+        loop {
+            match net.cells[FAR].ahead.poll_span(&tag(name), net.clock()) {
+                Poll::Ready(freshness) => return (freshness, net.now - started),
+                Poll::Pending => net.tick(),
+            }
+        }
+    };
+    assert!(net.oracle.read(&net.cells[FAR], net.clock(), "{late}:0").is_empty());
+    assert_eq!(walk(&mut net, "late").0, Freshness::Current);
+    assert_eq!(net.oracle.read(&net.cells[FAR], net.clock(), "{late}:0"), [Blob::from("new")]);
+    let (freshness, took) = walk(&mut net, "large");
+    assert!(freshness == Freshness::Stale && took < Duration::from_secs(1), "{freshness:?} after {took:?}");
+    assert_eq!(walk(&mut net, "large"), (Freshness::Stale, Duration::ZERO));
 }
 
 /// Reads 600 new keys of 2 kB at the home, with memory for a quarter of them.

@@ -3,6 +3,7 @@
 mod announcements;
 mod changes;
 mod tidy;
+mod walks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, Position, Span, Vector, overlap, probe};
 
 pub(super) use self::tidy::Chores;
+pub(super) use self::walks::Haste;
 use super::handover::Handovers;
 use super::kept::Kept;
 use super::source::{Check, Source};
@@ -74,6 +76,8 @@ pub(super) struct Table {
     cursor: Name,
     waiting: BTreeMap<Name, Vec<Waker>>,
     asks: Vec<Ask>,
+    /// The spans to ask for, each with its link and hops.
+    pub span_asks: Vec<(u64, Span, u8)>,
     /// The pending keys that writes have merged by themselves, and which so have knowledge of their own.
     merged: BTreeSet<Position>,
     /// Where in those the next tick looks for keys that the backlog has reached.

@@ -48,6 +48,7 @@ impl Table {
         self.sources.retain(|link, source| {
             source.filter.age(now.saturating_sub(config.trusted_for + config.wait_max));
             source.misses.retain(|_, at| now < *at + config.trusted_for);
+            source.hastes.retain(|it| now < it.since + 2 * config.wait_max && source.pending.overlaps(&it.span));
             if has_too_many_marks {
                 source.filter = Filter::default();
             }
