@@ -21,6 +21,16 @@ impl Knowledge {
         self.0.iter()
     }
 
+    /// The stretches that reach into the span, uncut.
+    pub fn stretches_over(&self, span: Span) -> impl Iterator<Item = &Span> {
+        self.0.overlapping(span).map(|(stretch, _)| stretch)
+    }
+
+    /// The number of stretches where something is known.
+    pub fn stretch_count(&self) -> usize {
+        self.0.len()
+    }
+
     /// What is known of the unit just after this border.
     pub fn at(&self, border: &Border) -> Vector {
         self.0.get(border).cloned().unwrap_or_default()

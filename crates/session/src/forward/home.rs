@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Dot, Knowledge, Now, Position, Tier};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Knowledge, Now, Position, Span, Spans, Tier, overlap};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply};
 use itertools::Itertools;
@@ -21,6 +21,8 @@ use crate::{Pending, Service};
 
 /// A forwarding cell stops using an epoch within a round trip of its first refusal.
 const REFUSED_EPOCHS_MAX: usize = 4096;
+/// A range with more stretches of knowledge is not reported whole.
+const STRETCHES_MAX: usize = 64;
 /// Changes to the map that one link may have waiting.
 const CHANGES_MAX: usize = 64;
 
@@ -64,6 +66,8 @@ struct Batch {
     lsn: Lsn,
     /// Whether some answer may show more than the log holds up to `lsn`.
     shows_more: bool,
+    /// Whether some answer shows more keys than those at `positions`.
+    has_walked: bool,
     /// Its start, with the replies so far.
     message: Vec<u8>,
 }
@@ -265,6 +269,7 @@ impl Home {
             batch.add(executor.run_request(request, caller, now)?, |reply, message| reply.write(protocol, message))
         } else {
             batch.shows_more = true;
+            batch.has_walked |= matches!(work, Work::Scan(_));
             batch.add(executor.run(work, caller, protocol, now)?, |reply, message| message.extend_from_slice(reply))
         };
         batch.shows_more |= !keys.is_empty();
@@ -299,17 +304,36 @@ impl Home {
         });
     }
 
+    /// The ranges of the answers. Reading ahead can cut one into thousands of stretches, and then only theirs are told.
+    fn spans_to_report(&self, batch: &Batch) -> Vec<Span> {
+        let executor = &self.service.executor;
+        let (table, mut spans) = (executor.table.load(), Vec::new());
+        for (index, positions) in &batch.positions.iter().sorted_unstable().chunk_by(|at| table.index_of(**at)) {
+            let range = table.stretch(index).span();
+            let is_cut_up =
+                |knowledge: &Knowledge| knowledge.stretches_over(range.clone()).nth(STRETCHES_MAX).is_some();
+            // A report on the whole range is what joins the stretches again.
+            let stays_so = || executor.ahead.is_active() || is_cut_up(&executor.replica.published().knowledge);
+            if batch.has_walked || !is_cut_up(&self.reported) || !stays_so() {
+                spans.push(range);
+                continue;
+            }
+            let around = positions.map(|at| Border::around(*at..=*at));
+            let around = around.flat_map(|at| self.reported.stretches_over(at.clone()).cloned().chain([at]));
+            spans.extend(Spans::from_iter(around).iter().filter_map(|span| overlap(span, &range)));
+        }
+        spans
+    }
+
     /// What this cell has learnt in the ranges of these answers since it last told the peer, if anything.
     ///
     /// Reads of keys that did not change just now need only the published knowledge. That is synced already, so they
     /// wait for no other client's write, and is older, so another replica has it sooner.
     fn report(&mut self, batch: &Batch) -> Option<(Knowledge, Lsn)> {
         let executor = &self.service.executor;
-        let table = executor.table.load();
         let published = Some(executor.replica.published()).filter(|at| batch.lsn <= at.lsn && !batch.shows_more);
         let (mut report, mut report_lsn) = (Knowledge::default(), None);
-        for index in batch.positions.iter().map(|position| table.index_of(*position)).sorted_unstable().dedup() {
-            let span = table.stretch(index).span();
+        for span in self.spans_to_report(batch) {
             let (mut known, lsn) = match &published {
                 Some(published) => (published.knowledge.within(&span), published.lsn),
                 None => executor.replica.latest(&span),

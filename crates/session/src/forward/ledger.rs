@@ -15,6 +15,9 @@ pub(super) type Stamp = u64;
 /// Counts the links on which one peer has reported.
 pub(super) type Generation = u64;
 
+/// Each key that was read ahead has a stretch of its own. Checkpoints are copies, so they get rarer as those grow.
+const STRETCHES_PER_INTERVAL: usize = 512;
+
 /// Links that are told apart. Older ones count as one.
 const FORMER_LEDGERS_MAX: usize = 8;
 
@@ -93,6 +96,8 @@ impl Ledger {
     }
 
     pub fn record(&mut self, report: &Knowledge, now: Duration, checkpoint_interval: Duration) {
+        let checkpoint_interval =
+            checkpoint_interval * (1 + self.latest.stretch_count() / STRETCHES_PER_INTERVAL) as u32;
         if self.checkpoints.last().is_none_or(|last| now >= last.taken + checkpoint_interval) {
             self.checkpoints.push(Checkpoint { taken: now, stamp: self.stamp, known: self.latest.clone() });
             self.thin(now);
