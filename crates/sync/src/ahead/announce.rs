@@ -85,6 +85,10 @@ impl Herald {
         &self.announced
     }
 
+    pub fn shared(&self) -> &Spans {
+        &self.shared
+    }
+
     /// Whether there is nothing to announce until something else happens.
     pub fn is_idle(&self) -> bool {
         self.announced.is_empty() && self.falling_due.is_empty()

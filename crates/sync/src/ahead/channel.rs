@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Frame, Position, Span, Spans, Vector};
+use cellmesh_crdt::{Blob, Border, Frame, Position, Span, Spans};
 
 use super::announce::{Announcement, HOPS_MAX, Herald, Pending, add};
 use super::mark::{Mark, PackedMarks};
@@ -103,12 +103,9 @@ impl Channel {
         if let Note::Ask { digest, hops } = note {
             if self.responder.count() > turn.ahead.config.fetches_max {
                 return Err(Malformed("the peer has too many fetches under way"));
-            } else if is_shared && hops <= HOPS_MAX {
-                let (base, digest) = (fetched.frame.base, digest.map(u64::from_le_bytes));
-                self.responder.requests.push(Request { key, base, digest, hops, since: turn.now.uptime });
-            } else {
-                self.responder.strays.push(key);
             }
+            let (base, digest) = (fetched.frame.base, digest.map(u64::from_le_bytes));
+            self.responder.requests.push(Request { key, base, digest, hops, since: turn.now.uptime });
             return Ok(());
         }
         if note == Note::Coming {
@@ -135,9 +132,7 @@ impl Channel {
         Ok(())
     }
 
-    pub fn announce(&mut self, announcement: Option<Announcement>) {
-        self.keys.extend(self.responder.strays.drain(..).map(|key| (Note::Refused, bare(key, Vector::default()))));
-        let Some(announcement) = announcement else { return };
+    pub fn announce(&mut self, announcement: Announcement) {
         if announcement.pending.is_empty() {
             self.is_followed = false;
             self.surveyor.forget_pages();
@@ -177,6 +172,7 @@ impl Channel {
     }
 
     pub fn serve(&mut self, neighbor: &Neighbor, turn: &mut Turn) {
+        self.keys.extend(self.responder.refuse_outside(self.herald.shared()));
         let answers = self.responder.serve(neighbor, turn);
         self.is_followed |= !answers.is_empty();
         self.keys.extend(answers);

@@ -3,8 +3,9 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Position, Span, Spans, Vector, probe};
 
+use super::announce::HOPS_MAX;
 use super::channel::Marks;
 use super::delivery::{Deliveries, has_arrived, lacks_at_most};
 use super::mark::Mark;
@@ -45,7 +46,7 @@ struct Delivered {
 }
 
 enum Outcome {
-    Answer(Note, Frame),
+    Answer(Note, Box<Frame>),
     Delivery,
     Refusal,
 }
@@ -55,8 +56,6 @@ pub(super) struct Responder {
     /// Those that wait for this cell's own fetches.
     pub requests: Vec<Request>,
     delivered: Vec<Delivered>,
-    /// Fetches outside the link's spans. They are refused behind the next announcement, which will explain it.
-    pub strays: Vec<Blob>,
     pub deliveries: Deliveries,
     /// Whether requests were left for when the lane has less queued.
     is_held_back: bool,
@@ -64,7 +63,7 @@ pub(super) struct Responder {
 
 impl Responder {
     pub fn count(&self) -> usize {
-        self.requests.len() + self.delivered.len() + self.strays.len()
+        self.requests.len() + self.delivered.len()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -85,6 +84,14 @@ impl Responder {
                 *lag = Lag::Behind(Duration::ZERO).max(*lag);
             }
         }
+    }
+
+    /// Refuses the fetches outside the spans of the last announcement, which has told the peer why.
+    pub fn refuse_outside(&mut self, shared: &Spans) -> Vec<(Note, Frame)> {
+        let is_outside = |it: &Request| it.hops > HOPS_MAX || !shared.contains(&Border::before(Position::of(&it.key)));
+        let delivered = self.delivered.extract_if(.., |it| is_outside(&it.request)).map(|it| it.request);
+        let outside = self.requests.extract_if(.., |it| is_outside(it)).chain(delivered);
+        outside.map(|request| (Note::Refused, bare(request.key, Vector::default()))).collect()
     }
 
     /// Answers the requests whose keys this cell has from its other peers.
@@ -111,7 +118,7 @@ impl Responder {
             match self.judge(&request, lag, link, &mut room_bytes, turn) {
                 Outcome::Answer(note, frame) => {
                     weight += weight::of_key(&frame.keys[0]);
-                    answers.push((note, frame));
+                    answers.push((note, *frame));
                 }
                 // Frames carry only what the replica itself has.
                 Outcome::Delivery
@@ -165,7 +172,7 @@ impl Responder {
         if let Some(mine) = digest.and_then(|_| turn.look(key)) {
             if *digest == Some(mine.digest()) || base.covers(&mine.frame.upto) {
                 let frame = Frame { upto: mine.frame.upto, ..bare(key.clone(), base.clone()) };
-                return Outcome::Answer(Note::Same(lag), frame);
+                return Outcome::Answer(Note::Same(lag), frame.into());
             }
             let frame = mine.for_peer(base.clone());
             let bytes = wire_bytes(&frame);
@@ -173,7 +180,7 @@ impl Responder {
                 let receipts = receipts::of_fetch(&frame, link.is_to_holder(), left_bytes, &turn.ahead.replica);
                 let Some(receipts) = receipts else { return Outcome::Refusal };
                 *room_bytes = left_bytes.saturating_sub(receipts.len() * RECEIPT_BYTES);
-                return Outcome::Answer(Note::State(lag, receipts), frame);
+                return Outcome::Answer(Note::State(lag, receipts), frame.into());
             } else if bytes <= QUEUED_BYTES_FREE {
                 return Outcome::Refusal;
             }

@@ -164,7 +164,7 @@ impl Worker {
                 });
             let heard = Heard { pending, renewed, reached, has_new_reach, waits: &waits };
             let announcement = channel.herald.update(links[id].link, heard, replica, now.uptime);
-            channel.announce(announcement);
+            announcement.into_iter().for_each(|announcement| channel.announce(announcement));
         }
     }
 
