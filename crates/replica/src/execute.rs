@@ -89,7 +89,7 @@ impl Replica {
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
         let mut open = [OpenKey::new(self, entry, served, ledger.epoch, now)];
-        let mut notes = Notes::new(self, std::slice::from_ref(&position));
+        let mut notes = Notes::new(self);
         let value = command(&mut [&mut open[0]], &mut notes);
         let outcome = self.finish(&mut open, notes, value);
         ledger.account(open[0].entry);
@@ -119,7 +119,7 @@ impl Replica {
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 
         let open = entries.iter_mut().zip(served).map(|(entry, served)| OpenKey::new(self, entry, served, epoch, now));
-        let (mut open, mut notes) = (open.collect_vec(), Notes::new(self, &positions));
+        let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
         let value = command(&mut open.iter_mut().map(|key| key as &mut dyn Key).collect_vec(), &mut notes);
         let outcome = self.finish(&mut open, notes, value);
         drop(open);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::ops::{Bound, ControlFlow};
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::Blob;
 use itertools::{EitherOrBoth, Itertools};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -93,8 +93,6 @@ pub(crate) fn row_key(name: &[u8]) -> Vec<u8> {
 /// The notes as one command sees them. What it puts is saved in the command's own record.
 pub struct Notes<'a> {
     replica: &'a Replica,
-    /// Those of the command's keys.
-    pub(crate) positions: &'a [Position],
     pub(crate) written: Vec<Note>,
     pub(crate) receipt: Option<Token>,
     /// The record that what was read depends on.
@@ -102,8 +100,8 @@ pub struct Notes<'a> {
 }
 
 impl<'a> Notes<'a> {
-    pub(crate) fn new(replica: &'a Replica, positions: &'a [Position]) -> Self {
-        Self { replica, positions, written: Vec::new(), receipt: None, read_lsn: Cell::default() }
+    pub(crate) fn new(replica: &'a Replica) -> Self {
+        Self { replica, written: Vec::new(), receipt: None, read_lsn: Cell::default() }
     }
 
     /// A note's value. If the store cannot be read, the whole command is refused.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Position, RING, Span, Vector};
+use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -16,8 +17,7 @@ use crate::{Note, Notes, Refusal, Replica, StorageError};
 
 /// Then the dot and the position. The digit is the version of the format.
 const BY_DOT: &[u8] = b"receipt1/dot/";
-/// Then the token's fingerprint and the position, so that a cell can speak only for its own keys.
-/// Only for writes that ran elsewhere: those that ran here have their replies.
+/// Then the token's fingerprint and the position, so that a cell can speak only for its own keys. The value is the dot.
 const BY_TOKEN: &[u8] = b"receipt1/token/";
 /// Then the position and the dot, so that a fetch finds the receipts of one key. The value is the token.
 const BY_POSITION: &[u8] = b"receipt1/position/";
@@ -152,9 +152,9 @@ impl Notes<'_> {
         self.receipt = Some(token);
     }
 
-    /// Whether the token's write to these keys ran at another cell, or on a disk of this one that is lost.
-    pub fn has_receipt(&self, token: Token) -> bool {
-        self.positions.iter().any(|position| self.get(&token.note_name(*position)).is_some())
+    /// The dot of the token's write to these keys, wherever it ran.
+    pub fn receipt(&self, token: Token, positions: &[Position]) -> Option<Dot> {
+        positions.iter().find_map(|position| decode(&self.get(&token.note_name(*position))?).ok())
     }
 }
 
@@ -169,15 +169,9 @@ impl Replica {
 
     /// Files the receipts among a write's notes under the write's dot.
     pub(crate) fn file_receipts(&self, notes: &mut Vec<Note>, dot: Dot) {
-        for index in 0..notes.len() {
-            let note = &mut notes[index];
-            if note.name.starts_with(OF_THIS_WRITE)
-                && let Some(Ok(Saved { token, .. })) = note.value.as_deref().map(decode)
-            {
-                let [by_dot, _, by_position] =
-                    Receipt { dot, position: Position(words_in::<1>(&note.name)[0]), token }.note_names();
-                note.name = by_dot;
-                notes.push(Note::encoding(&by_position, &token));
+        for note in notes.extract_if(.., |note| note.name.starts_with(OF_THIS_WRITE)).collect_vec() {
+            if let Some(Ok(Saved { seconds, token })) = note.value.as_deref().map(decode) {
+                notes.extend(Receipt { dot, position: Position(words_in::<1>(&note.name)[0]), token }.notes(seconds));
                 self.receipts.write().add(dot, token.taker);
             }
         }
@@ -186,15 +180,7 @@ impl Replica {
     /// Saves receipts from another cell.
     pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
         let seconds = self.receipts.read().seconds;
-        let notes = receipts.iter().flat_map(|receipt| {
-            let [by_dot, by_token, by_position] = receipt.note_names();
-            [
-                Note::encoding(&by_dot, &Saved { seconds, token: receipt.token }),
-                Note::encoding(&by_token, &()),
-                Note::encoding(&by_position, &receipt.token),
-            ]
-        });
-        self.put_notes(notes.collect())?;
+        self.put_notes(receipts.iter().flat_map(|receipt| receipt.notes(seconds)).collect())?;
         let mut index = self.receipts.write();
         receipts.iter().for_each(|receipt| index.add(receipt.dot, receipt.token.taker));
         Ok(())
@@ -274,9 +260,9 @@ impl Replica {
         Ok(receipts)
     }
 
-    /// As [`Notes::has_receipt`], for keys that need not be served here.
+    /// Whether the token's write to these keys has run anywhere. They need not be served here.
     pub fn has_receipt(&self, token: Token, positions: &[Position]) -> Result<bool, Refusal> {
-        let has_receipt = Notes::new(self, positions).has_receipt(token);
+        let has_receipt = Notes::new(self).receipt(token, positions).is_some();
         self.health.check_readable().map(|()| has_receipt)
     }
 
@@ -348,8 +334,8 @@ impl Replica {
         for actor in actors {
             if self.receipts_of(actor, 0, 1)?.first().is_some_and(is_old) {
                 let page = self.receipts_of(actor, 0, count_max - deletions.len() / 3)?;
-                let names = page.into_iter().take_while(is_old).flat_map(|(receipt, _)| receipt.note_names());
-                deletions.extend(names.map(|name| Note { name, value: None }));
+                let notes = page.into_iter().take_while(is_old).flat_map(|(receipt, seconds)| receipt.notes(seconds));
+                deletions.extend(notes.map(|note| Note { value: None, ..note }));
             }
         }
         if deletions.is_empty() { Ok(()) } else { self.put_notes(deletions).map(drop) }
@@ -358,10 +344,13 @@ impl Replica {
 
 impl Receipt {
     /// Those under [`BY_DOT`], [`BY_TOKEN`] and [`BY_POSITION`].
-    fn note_names(&self) -> [Blob; 3] {
+    fn notes(&self, seconds: u64) -> [Note; 3] {
         let Self { dot, position, token } = *self;
-        let by_position = name_under(BY_POSITION, [position.0, dot.actor.0, dot.sequence]);
-        [ReceiptCursor::at(dot, position).note_name(), token.note_name(position), by_position]
+        [
+            Note::encoding(&ReceiptCursor::at(dot, position).note_name(), &Saved { seconds, token }),
+            Note::encoding(&token.note_name(position), &dot),
+            Note::encoding(&name_under(BY_POSITION, [position.0, dot.actor.0, dot.sequence]), &token),
+        ]
     }
 
     /// Whether the knowledge covers its write.

@@ -8,7 +8,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Now, probe};
-use cellmesh_replica::{Lsn, Token};
+use cellmesh_replica::{Executed, Lsn, Token};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use itertools::Itertools;
@@ -158,8 +158,10 @@ async fn earlier_reply(
     time_left: &mut Duration,
 ) -> Result<(Option<Blob>, Lsn), Failure> {
     let executor = &port.service.executor;
-    let (recalled, lsn) = executor.tokens.recall(&executor.cell, token, port.protocol, &executor.view.load())?;
-    if let Recalled::Reply(reply) = recalled {
+    let Executed { value, lsn, dot } =
+        executor.tokens.recall(&executor.cell, token, &job.positions, port.protocol, &executor.view.load())?;
+    if let Recalled::Reply(reply) = value {
+        port.note_written(job.written(&executor.cell, dot));
         return Ok((Some(reply), lsn));
     }
     if let Some(binding) = executor.tokens.binding(token)? {

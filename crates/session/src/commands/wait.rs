@@ -81,6 +81,8 @@ fn by_range(port: &Port, unconfirmed: &Unconfirmed) -> Vec<Followed> {
         // The writer's entry rose only in the ranges that it wrote to, and no other cell can get further than it.
         let all_up_to_dot = vec![(span.clone(), Vector::from_iter([written.dot]))].into();
         let writes = port.service.router().answered_by(&written.writer, &span, &all_up_to_dot);
+        // A token may be repeated at a cell that has given its range up.
+        let writes = if writes == Knowledge::default() { all_up_to_dot } else { writes };
         for range in view.map.iter().flat_map(|map| map.ranges_in(written.hull)) {
             let writes = writes.within(&range.span());
             if writes.iter().next().is_some() {

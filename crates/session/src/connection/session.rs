@@ -253,7 +253,10 @@ impl Session {
                     .for_each(|(index, job)| self.start(Ticket::Task(self.task_step, index), job, now));
             }
         };
-        (self.task, self.task_step) = (None, self.task_step + 1);
+        for written in self.task.take().iter().flat_map(Task::take_written) {
+            self.writes.note(&written.writer, written.dot, written.hull, &self.table);
+        }
+        self.task_step += 1;
         match ending {
             Ending::Reply(reply) => self.replies.push(&reply, self.protocol),
             Ending::Encoded(reply, lsn) => {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::split::Join;
-use crate::forward::{Failure, Job, Outcome};
+use crate::forward::{Failure, Job, Outcome, Written};
 use crate::{Pending, Service};
 
 /// How a task ends.
@@ -49,6 +49,7 @@ struct Exchange {
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
+    written: Vec<Written>,
 }
 
 pub(crate) struct Task {
@@ -82,6 +83,10 @@ impl Task {
         }
     }
 
+    pub(super) fn take_written(&self) -> Vec<Written> {
+        std::mem::take(&mut self.exchange.lock().written)
+    }
+
     pub(super) fn deliver(&self, index: usize, outcome: Outcome) {
         if let Some(place) = self.exchange.lock().outcomes.get_mut(index) {
             *place = Some(outcome);
@@ -92,6 +97,11 @@ impl Task {
 impl Port {
     pub fn now(&self) -> Now {
         self.exchange.lock().now
+    }
+
+    /// Counts a write that no job reports as the session's own.
+    pub fn note_written(&self, written: Option<Written>) {
+        self.exchange.lock().written.extend(written);
     }
 
     /// Runs the jobs side by side. Their outcomes come in the same order.

@@ -186,8 +186,8 @@ impl Executor {
             Work::Recall { token, positions } => {
                 // A field cell that holds the keys by now waits for the write.
                 self.host.hurry();
-                let (recalled, lsn) = self.tokens.recall(caller.cell, token, protocol, &self.view.load())?;
-                Ok(Ran::value(&recalled, lsn, positions))
+                let recalled = self.tokens.recall(caller.cell, token, positions, protocol, &self.view.load())?;
+                Ok(Ran { dot: recalled.dot, ..Ran::value(&recalled.value, recalled.lsn, positions) })
             }
             Work::Scan(scan) => self.scan(scan, caller, now),
             Work::Copy(key, _) => self.inspect(key, caller, now, KeyCopy::of),
@@ -262,9 +262,14 @@ impl Executor {
         let is_write = steps.iter().flatten().any(|call| call.command.is_write);
         let token = script.token.as_ref().filter(|_| is_write);
 
+        let mut earlier_dot = None;
         let executed = self.ahead.execute(&keys, access(is_write), now, |locked, notes| {
-            if let Some(saved) = token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, protocol)) {
-                return saved;
+            let positions = || keys.iter().map(|key| Position::of(key)).collect_vec();
+            if let Some((reply, dot)) =
+                token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, &positions(), protocol))
+            {
+                earlier_dot = dot;
+                return reply;
             }
             let mut locked: BTreeMap<&[u8], &mut dyn Key> =
                 keys.iter().copied().zip(locked.iter_mut().map(|key| &mut **key as &mut dyn Key)).collect();
@@ -290,7 +295,8 @@ impl Executor {
         for key in keys.iter().filter(|key| script.is_transaction && hash_tag(key).is_some()) {
             self.host.note_transaction(Position::of(key));
         }
-        Ok(Ran::of_keys(executed, &keys))
+        // `WAIT` follows a repeat as it would the first try.
+        Ok(Ran::of_keys(Executed { dot: executed.dot.or(earlier_dot), ..executed }, &keys))
     }
 
     fn inspect<T: Serialize>(

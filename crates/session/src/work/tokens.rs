@@ -10,10 +10,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, probe};
+use cellmesh_crdt::{Blob, CellId, Dot, Now, Position, probe};
 use cellmesh_map::DiskId;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Lsn, Note, Notes, Refusal, Replica, StorageError, Token};
+use cellmesh_replica::{Access, Executed, Lsn, Note, Notes, Refusal, Replica, StorageError, Token};
 use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -67,17 +67,23 @@ impl Tokens {
         Ok(Self { replica, life, earlier_running_time, claimed: Mutex::default(), sweep_from: Mutex::default() })
     }
 
-    /// The reply from the first time that `origin` sent this token. The keys' locks keep two tries apart.
-    pub fn saved_reply(notes: &Notes, origin: &CellId, token: &[u8], protocol: Protocol) -> Option<Blob> {
-        let Some(saved) = notes.get(&reply_name(origin, token)) else {
-            return notes.has_receipt(Token::new(origin, token)).then(|| Self::forgotten(protocol));
-        };
+    /// The reply from the first time that `origin` sent this token, and the dot if it wrote. The keys' locks keep two
+    /// tries apart.
+    pub fn saved_reply(
+        notes: &Notes,
+        origin: &CellId,
+        token: &[u8],
+        positions: &[Position],
+        protocol: Protocol,
+    ) -> Option<(Blob, Option<Dot>)> {
+        let (saved, dot) = (notes.get(&reply_name(origin, token)), notes.receipt(Token::new(origin, token), positions));
+        let Some(saved) = saved else { return dot.map(|_| (Self::forgotten(protocol), None)) };
         let reply = match decode::<SavedReply>(&saved) {
             Ok((_, SavedReply { resp3: Some(reply), .. })) if protocol == Protocol::Resp3 => reply,
             Ok((_, saved)) => saved.resp2,
             Err(damage) => encode_reply(&Reply::error(format!("UNCERTAIN {damage}")), protocol),
         };
-        Some(reply)
+        Some((reply, dot))
     }
 
     /// The reply to a token that has a receipt here, and no more.
@@ -100,17 +106,18 @@ impl Tokens {
         &self,
         origin: &CellId,
         token: &[u8],
+        positions: &[Position],
         protocol: Protocol,
         view: &View,
-    ) -> Result<(Recalled, Lsn), Refusal> {
-        let access = cellmesh_replica::Access::Read;
-        let found = self
-            .replica
-            .execute(&[], access, Now::default(), |_, notes| Self::saved_reply(notes, origin, token, protocol))?;
+    ) -> Result<Executed<Recalled>, Refusal> {
+        let Executed { value, lsn, .. } = self.replica.execute(&[], Access::Read, Now::default(), |_, notes| {
+            Self::saved_reply(notes, origin, token, positions, protocol)
+        })?;
         // A cell serves only once the map names the disk that it runs on.
         let is_listed = view.attached || (!view.served.is_empty() && view.loading.is_empty());
         let disk = disk_of(&view.cell, view).filter(|_| is_listed);
-        Ok((found.value.map_or(Recalled::Missing(disk), Recalled::Reply), found.lsn))
+        let (value, dot) = value.map_or((Recalled::Missing(disk), None), |(reply, dot)| (Recalled::Reply(reply), dot));
+        Ok(Executed { value, lsn, dot })
     }
 
     pub fn binding(&self, token: &[u8]) -> Result<Option<Binding>, Refusal> {

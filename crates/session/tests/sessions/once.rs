@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Position;
 use cellmesh_map::{Change, DiskId};
 use cellmesh_replica::memory::MemoryDisk;
 
@@ -44,6 +45,38 @@ fn a_transaction_that_only_reads_keeps_its_place_whatever_its_token() {
         let replies = world.run_at(FIELD, "MULTI; GET k; MESH ONCE t EXEC; INCR k");
         assert_eq!(replies, format!("OK; QUEUED; [{value}]; {}", value + 1));
     }
+}
+
+#[test]
+fn wait_after_a_repeat_counts_the_copies_of_the_first_write() {
+    let mut world = World::new();
+    let [home, second] = world.homes("k");
+    for (cell, token) in [(home, "a"), (FIELD, "b")] {
+        let line = format!("MESH ONCE {token} INCR k; WAIT 1 50");
+        let first = world.run_at(cell, &line);
+        assert!(first.ends_with("; 0"));
+        assert_eq!(world.run_at(cell, &line), first);
+        world.replicate(home, second);
+        assert_eq!(world.run_at(cell, &line), first.replace("; 0", "; 1"));
+    }
+    assert_eq!(world.run_at(home, "MESH ONCE c INCR k"), "3");
+    world.restart(home);
+    assert_eq!(world.run_at(home, "MESH ONCE c INCR k; WAIT 1 50"), "3; 0");
+}
+
+#[test]
+fn wait_after_a_repeat_follows_a_write_whose_range_has_left() {
+    let mut world = World::new();
+    let [home, second] = world.homes("k");
+    assert_eq!(world.run_at(home, "MESH ONCE t INCR k"), "1");
+    world.replicate(home, second);
+    let third = CORES.into_iter().find(|core| ![home, second].contains(core)).unwrap();
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: home.into(), to: third.into() }).unwrap();
+    world.activate_all();
+    CORES.into_iter().for_each(|core| world.tell_map(core));
+    let position = Position::of(b"k");
+    world.cells[home].replica.drop_range(position..=position, Vec::new()).unwrap();
+    assert_eq!(world.run_at(home, "MESH ONCE t INCR k; WAIT 3 50"), "1; 1");
 }
 
 #[test]
