@@ -58,12 +58,20 @@ pub struct Event {
     pub action: Action,
     /// It is a read, or in one transaction with a read.
     pub has_read: bool,
+    /// Its command also names a key of another tag.
+    pub spans_tags: bool,
     pub sent: Time,
     pub answered: Time,
     pub outcome: Outcome,
 }
 
 impl Event {
+    /// A request that was a command of its own.
+    pub fn new(source: Source, action: Action, period: Range<Time>, outcome: Outcome) -> Self {
+        let has_read = action == Action::Read;
+        Self { source, action, has_read, spans_tags: false, sent: period.start, answered: period.end, outcome }
+    }
+
     pub fn cell(&self) -> Option<usize> {
         match self.source {
             Source::Session { cell, .. } => Some(cell),

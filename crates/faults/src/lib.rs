@@ -12,10 +12,12 @@ mod keys;
 mod listings;
 mod nemesis;
 mod options;
+mod parcel;
 mod report;
 mod rounds;
 mod session;
 mod settle;
+mod subscribers;
 mod workload;
 
 pub use options::Options;

@@ -24,6 +24,7 @@ use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
 use crate::session::{Habits, Session, Token};
 use crate::settle::Breach;
+use crate::subscribers::Subscription;
 use crate::workload::{PAIR_LANE, TURN_REQUESTS_MAX};
 use crate::{Options, Report};
 
@@ -32,6 +33,8 @@ const SESSIONS_PER_CELL: usize = 16;
 const WAITING_ONE_IN: usize = 4;
 /// In a round with a long backlog, one session in this many asks for strict reads.
 const STRICT_ONE_IN: usize = 3;
+/// In any other round, one session in this many asks for local reads.
+const LOCAL_ONE_IN: usize = 5;
 
 pub struct Suite {
     pub options: Options,
@@ -42,6 +45,8 @@ pub struct Suite {
     /// By cell: the `MESH ONCE` requests that will be sent again if a disk is lost.
     pub tokens: Mutex<HashMap<usize, Vec<Token>>>,
     pub repeats_answered: AtomicU64,
+    /// By cell, while it is open.
+    pub subscriptions: Mutex<HashMap<usize, Subscription>>,
     start: Instant,
     supply: Mutex<Supply>,
     /// The keys used in this round.
@@ -89,6 +94,7 @@ impl Suite {
             is_loading: AtomicBool::default(),
             tokens: Mutex::default(),
             repeats_answered: AtomicU64::default(),
+            subscriptions: Mutex::default(),
             start: Instant::now(),
             supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), first_number }),
             touched: Mutex::default(),
@@ -101,6 +107,8 @@ impl Suite {
         let mut breaches = Vec::new();
         let first_number = self.supply.lock().first_number;
         self.preload_large_collections(first_number).await?;
+        let holders = self.cells.iter().positions(|cell| !cell.holds.is_empty());
+        let _subscribers: JoinSet<_> = holders.map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
         while breaches.is_empty() && self.now() < self.options.duration {
             let began = self.now();
             self.load(report.rounds, nemesis.as_ref()).await?;
@@ -153,6 +161,7 @@ impl Suite {
             let habits = Habits {
                 waits_for_copies: index.is_multiple_of(WAITING_ONE_IN),
                 is_strict: weather == Some(Weather::Backlog) && index.is_multiple_of(STRICT_ONE_IN),
+                is_local: weather != Some(Weather::Backlog) && index.is_multiple_of(LOCAL_ONE_IN),
             };
             Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, habits, random).run(pause)
         };

@@ -6,15 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellmesh_harness::{Command, PATIENCE, Replies, Reply, ReplyExt, Requests, command, render};
+use itertools::Itertools;
 use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
 
 use crate::history::{Event, Outcome, Source, Time};
 use crate::keys::{Action, Key};
+use crate::parcel::{Parcel, Request};
 use crate::rounds::Suite;
-use crate::workload::{Request, Workload};
+use crate::workload::Workload;
 
-const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
+pub const RECONNECT_PAUSE: Duration = Duration::from_millis(50);
 /// A session whose last write went with a disk is refused for good, so it starts anew after this many refusals.
 const REFUSALS_MAX: usize = 200;
 /// A session keeps this many saved `MESH ONCE` requests. It sends them again on a new connection, or once it has them all.
@@ -22,8 +24,8 @@ const SAVED_KEPT: usize = 8;
 
 type Connection = (Requests, Replies);
 
-/// A `MESH ONCE` request, with its reply if it was saved.
-pub type Token = (Request, Option<Reply>);
+/// A `MESH ONCE` request, with its replies if it was saved.
+pub type Token = (Parcel, Option<Vec<Reply>>);
 
 #[derive(Clone, Copy, Default)]
 pub struct Habits {
@@ -31,6 +33,8 @@ pub struct Habits {
     pub waits_for_copies: bool,
     /// Asks for `MESH READS STRICT`.
     pub is_strict: bool,
+    /// Asks for `MESH READS LOCAL`.
+    pub is_local: bool,
 }
 
 pub struct Session {
@@ -39,7 +43,7 @@ pub struct Session {
     workload: Workload,
     habits: Habits,
     /// `MESH ONCE` requests whose answers were lost.
-    unanswered: Vec<(Request, Event)>,
+    unanswered: Vec<(Parcel, Vec<Event>)>,
     /// `MESH ONCE` requests that were saved, with their replies. The cell cannot know that these arrived.
     saved: Vec<Token>,
 }
@@ -60,7 +64,7 @@ impl Session {
             }
             sleep(RECONNECT_PAUSE).await;
         }
-        self.unanswered.into_iter().for_each(|(request, event)| self.suite.record(request.key, event));
+        take(&mut self.unanswered).into_iter().for_each(|(parcel, events)| self.record(&parcel, events));
     }
 
     pub async fn repeat(mut self, tokens: Vec<Token>) -> anyhow::Result<()> {
@@ -78,6 +82,8 @@ impl Session {
         let mut client = self.suite.connect(self.cell).await?;
         if self.habits.is_strict {
             client.run("MESH READS STRICT").await?;
+        } else if self.habits.is_local {
+            client.run("MESH READS LOCAL").await?;
         }
         Ok(client.split())
     }
@@ -91,34 +97,27 @@ impl Session {
         let mut refusal_count = 0;
         while self.suite.is_loading.load(Relaxed) && refusal_count < REFUSALS_MAX && self.unanswered.is_empty() {
             let turn = self.workload.next_turn(&self.suite);
-            let mut commands = turn.commands();
+            let mut commands = turn.iter().flat_map(Parcel::commands).collect_vec();
             commands.extend(waits_for_copies.then(|| command!["WAIT", 1, 500]));
             let sent = self.suite.now();
-            let mut replies = self.exchange(&mut connection, &commands).await;
+            let mut replies = self.exchange(&mut connection, &commands).await.map(Vec::into_iter);
             let answered = self.suite.now();
-            let confirmation = replies.as_mut().ok().and_then(|replies| replies.pop_if(|_| waits_for_copies));
+            let confirmation = replies.as_mut().ok().filter(|_| waits_for_copies).and_then(|all| all.next_back());
             let is_copied = confirmation.as_ref().and_then(Reply::as_integer) >= Some(1);
-            let replies = replies.map(|replies| turn.unpack(replies));
-            let is_reading_transaction = turn.is_reading_transaction();
-            for (index, request @ Request { key, action, may_repeat }) in turn.requests.into_iter().enumerate() {
-                let outcome =
-                    replies.as_ref().map_or_else(Clone::clone, |all| outcome(key, action, &all[index], is_copied));
-                refusal_count += usize::from(matches!(outcome, Outcome::Refused(_)));
-                self.workload.remember(request, &outcome);
-                let has_read = action == Action::Read || is_reading_transaction;
-                let event = Event { source, action, has_read, sent, answered, outcome };
-                let first_reply = replies.as_ref().ok().filter(|_| event.is_saved()).map(|all| all[index].clone());
-                if may_repeat && (event.is_saved() || event.outcome == Outcome::Uncertain) {
-                    self.suite.tokens.lock().entry(self.cell).or_default().push((request, first_reply.clone()));
+            for parcel in turn {
+                let own = replies.as_mut().map(|all| parcel.unpack(all));
+                let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
+                let mut events = Vec::new();
+                for (index, request @ Request { key, action }) in parcel.requests.iter().copied().enumerate() {
+                    let outcome = match &own {
+                        Ok(own) => outcome(key, action, &own[index], is_copied),
+                        Err(outcome) => (*outcome).clone(),
+                    };
+                    refusal_count += usize::from(matches!(outcome, Outcome::Refused(_)));
+                    self.workload.remember(request, &outcome);
+                    events.push(Event { source, action, has_read, spans_tags, sent, answered, outcome });
                 }
-                if may_repeat && event.is_saved() {
-                    self.saved.push((request, first_reply));
-                }
-                if may_repeat && event.outcome == Outcome::Uncertain {
-                    self.unanswered.push((request, event));
-                } else {
-                    self.suite.record(key, event);
-                }
+                self.keep(parcel, events, own.ok());
             }
             if replies.is_err() || (self.saved.len() >= SAVED_KEPT && self.repeat_saved(&mut connection).await.is_err())
             {
@@ -128,41 +127,66 @@ impl Session {
         }
     }
 
+    /// Records a parcel's first try, unless a second is to tell its outcome, and keeps its token.
+    fn keep(&mut self, parcel: Parcel, events: Vec<Event>, replies: Option<Vec<Reply>>) {
+        let (is_saved, is_uncertain) = (events[0].is_saved(), events[0].outcome == Outcome::Uncertain);
+        if !parcel.may_repeat() || !(is_saved || is_uncertain) {
+            return self.record(&parcel, events);
+        }
+        let token = (parcel.clone(), replies.filter(|_| is_saved));
+        self.suite.tokens.lock().entry(self.cell).or_default().push(token.clone());
+        if is_saved {
+            self.record(&parcel, events);
+            self.saved.push(token);
+        } else {
+            self.unanswered.push((parcel, events));
+        }
+    }
+
+    fn record(&self, parcel: &Parcel, events: Vec<Event>) {
+        parcel.requests.iter().zip(events).for_each(|(request, event)| self.suite.record(request.key, event));
+    }
+
     /// A refusal of the second try says nothing about the first, so only success changes the outcome.
     async fn send_again(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
-        let commands: Vec<_> = self.unanswered.iter().map(|(request, _)| request.command()).collect();
-        let replies = self.exchange(connection, &commands).await;
-        for (index, (request, mut event)) in take(&mut self.unanswered).into_iter().enumerate() {
-            if replies.as_ref().is_ok_and(|all| !all[index].is_error()) {
-                (event.outcome, event.answered) = (Outcome::Saved { is_copied: false }, self.suite.now());
-                // The first session was told `UNCERTAIN`, so it is owed nothing. This is a session of one request.
-                event.source = self.source(event.sent);
-                self.suite.repeats_answered.fetch_add(1, Relaxed);
-            } else if replies == Err(Outcome::Silence) {
-                event.outcome = Outcome::Silence;
+        let commands = self.unanswered.iter().flat_map(|(parcel, _)| parcel.commands()).collect_vec();
+        let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
+        for (parcel, mut events) in take(&mut self.unanswered) {
+            let own = replies.as_mut().map(|all| parcel.unpack(all));
+            let is_saved = own.as_ref().is_ok_and(|own| !own.iter().any(Reply::is_error));
+            self.suite.repeats_answered.fetch_add(is_saved.into(), Relaxed);
+            for event in &mut events {
+                if is_saved {
+                    (event.outcome, event.answered) = (Outcome::Saved { is_copied: false }, self.suite.now());
+                    // The first session was told `UNCERTAIN`, so it is owed nothing. This is a session of one request.
+                    event.source = self.source(event.sent);
+                } else if matches!(own, Err(Outcome::Silence)) {
+                    event.outcome = Outcome::Silence;
+                }
             }
-            self.suite.record(request.key, event);
+            self.record(&parcel, events);
         }
         replies.map(drop)
     }
 
     /// Each repeat must change nothing and get the first reply, or else be refused.
     async fn repeat_saved(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
-        let commands: Vec<_> = self.saved.iter().map(|(request, _)| request.command()).collect();
+        let commands = self.saved.iter().flat_map(|(parcel, _)| parcel.commands()).collect_vec();
         let sent = self.suite.now();
-        let replies = self.exchange(connection, &commands).await;
-        for (index, (Request { key, action, .. }, first)) in take(&mut self.saved).into_iter().enumerate() {
-            let outcome = match replies.as_ref().map(|all| (&all[index], outcome(key, action, &all[index], false))) {
-                Ok((reply, Outcome::Saved { .. } | Outcome::NoDocument)) => {
-                    Outcome::Repeated { is_same: first.is_none_or(|first| first == *reply) }
-                }
-                Ok((_, Outcome::Refused(_))) => continue,
-                Ok((_, outcome)) => outcome,
-                Err(outcome) => outcome.clone(),
-            };
-            let event =
-                Event { source: self.source(sent), action, has_read: false, sent, answered: self.suite.now(), outcome };
-            self.suite.record(key, event);
+        let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
+        for (parcel, first) in take(&mut self.saved) {
+            let own = replies.as_mut().map(|all| parcel.unpack(all));
+            for (index, Request { key, action }) in parcel.requests.into_iter().enumerate() {
+                let outcome = match own.as_ref().map(|own| (own, outcome(key, action, &own[index], false))) {
+                    Ok((own, Outcome::Saved { .. } | Outcome::NoDocument)) => {
+                        Outcome::Repeated { is_same: first.as_ref().is_none_or(|first| first == own) }
+                    }
+                    Ok((_, Outcome::Refused(_))) => continue,
+                    Ok((_, outcome)) => outcome,
+                    Err(outcome) => (*outcome).clone(),
+                };
+                self.suite.record(key, Event::new(self.source(sent), action, sent..self.suite.now(), outcome));
+            }
         }
         replies.map(drop)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Client, ReplyExt, Status, render};
+use cellmesh_harness::{Client, Command, Reply, ReplyExt, Status, render};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tokio::time::sleep;
@@ -62,11 +62,16 @@ impl Suite {
         keys.iter().filter(|key| key.model == Model::Debit).filter_map(check).collect()
     }
 
-    /// Waits until `deadline` for all replicas of each key to show one legal value, and records that value.
+    /// Waits until `deadline` for all replicas of each key to show one legal value, with one deadline and one list of
+    /// conflicts, and records that value.
     pub async fn settle(&self, keys: Vec<Key>, deadline: Time) -> Vec<Breach> {
         let mut unsettled = keys.clone();
         let breaches = self.insist(deadline, async || self.try_settling(&mut unsettled).await).await;
-        if breaches.is_empty() { self.check_pairs(&keys) } else { breaches }
+        if !breaches.is_empty() {
+            return breaches;
+        }
+        let unheard = self.insist(deadline, async || Ok(self.check_subscribers(&keys))).await;
+        [self.check_pairs(&keys), unheard].concat()
     }
 
     /// Repeats a check of the replicas until it finds nothing, or `deadline` has passed.
@@ -93,22 +98,32 @@ impl Suite {
             let reads = clients.iter_mut().zip(&self.cells).map(async |(client, cell)| {
                 let kept = batch.iter().zip(&locations).filter(|(_, location)| location.replicas.contains(&cell.name));
                 let kept = kept.map(|(key, _)| *key).collect_vec();
-                let replies = client.pipeline(&kept.iter().map(|key| key.command(Action::Read)).collect_vec()).await?;
-                let shown = |(key, reply)| (key, (&cell.name, outcome(key, Action::Read, &reply, false)));
-                anyhow::Ok(kept.into_iter().zip(replies).map(shown).collect_vec())
+                let commands = kept.iter().flat_map(|key| {
+                    let [deadline, conflicts] = ["PEXPIRETIME", "MESH CONFLICTS"].map(Command::from);
+                    // Listing a large collection's conflicts for each of its many keys would take too long.
+                    let conflicts = if matches!(key.model, Model::Within(_)) { "TYPE".into() } else { conflicts };
+                    [key.command(Action::Read), deadline.with(key.name()), conflicts.with(key.name())]
+                });
+                let replies = client.pipeline(&commands.collect_vec()).await?;
+                let view = |(key, own): (Key, &[Reply])| {
+                    let rest = own[1..].iter().map(render).join(" ");
+                    (key, (&cell.name, (outcome(key, Action::Read, &own[0], false), rest)))
+                };
+                anyhow::Ok(kept.into_iter().zip(replies.chunks(3)).map(view).collect_vec())
             });
             let mut by_key = try_join_all(reads).await?.into_iter().flatten().into_group_map();
             for key in batch {
                 let replicas: BTreeMap<_, _> =
                     by_key.remove(key).context("a key has no replica")?.into_iter().collect();
                 let verdict = match replicas.values().all_equal_value() {
-                    Ok(outcome @ Outcome::Read(_)) => {
-                        let (source, action, outcome) = (Source::AllReplicas, Action::Read, outcome.clone());
-                        let event = Event { source, action, has_read: true, sent, answered: self.now(), outcome };
+                    Ok((outcome @ Outcome::Read(_), _)) => {
+                        let event = Event::new(Source::AllReplicas, Action::Read, sent..self.now(), outcome.clone());
                         self.record_if_legal(*key, event)
                     }
                     _ => {
-                        let views = replicas.iter().map(|(cell, outcome)| format!("{cell} {outcome}")).join(", ");
+                        let views =
+                            replicas.iter().map(|(cell, (outcome, rest))| format!("{cell} {outcome} {rest:.300}"));
+                        let views = views.format(", ");
                         Err((Promise::ReplicasAgree, format!("{key}: {views}")))
                     }
                 };

@@ -1,9 +1,8 @@
-//! What one session sends: random requests, a few at a time, as a pipeline, a transaction or one command.
+//! What one session sends: random requests, a few at a time, as a pipeline of commands and transactions.
 
 use std::collections::VecDeque;
 use std::iter;
 
-use cellmesh_harness::{Command, Reply, ReplyExt, command};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -12,6 +11,7 @@ use rand_distr::Zipf;
 
 use crate::history::Outcome;
 use crate::keys::{Action, Element, Elements, Family, Fate, Key, Model, Tag, each};
+use crate::parcel::{Packing, Parcel, Request};
 use crate::rounds::Suite;
 
 pub const TURN_REQUESTS_MAX: usize = 8;
@@ -22,74 +22,6 @@ const LANES: f64 = 512.0;
 pub const PAIR_LANE: usize = 0;
 /// A key that is to expire gets its expiry in place of this element.
 const EXPIRY_TURN: Element = 6;
-
-#[derive(Clone, Copy)]
-pub struct Request {
-    pub key: Key,
-    pub action: Action,
-    /// It has a token, so it may be sent twice.
-    pub may_repeat: bool,
-}
-
-impl Request {
-    fn plain(key: Key, action: Action) -> Self {
-        Self { key, action, may_repeat: false }
-    }
-
-    pub fn command(&self) -> Command {
-        let Self { key, action, .. } = *self;
-        let once = || command!["MESH", "ONCE", format!("{key}:{action:?}")];
-        self.may_repeat.then(once).unwrap_or_default().followed_by(&key.command(action))
-    }
-}
-
-#[derive(Clone, Copy)]
-enum Packing {
-    Pipeline,
-    Transaction,
-    Mget,
-    Mset,
-}
-
-/// Requests that are sent together.
-pub struct Turn {
-    pub requests: Vec<Request>,
-    packing: Packing,
-}
-
-impl Turn {
-    pub fn commands(&self) -> Vec<Command> {
-        let singly = self.requests.iter().map(Request::command);
-        let with_key = |all: Command, request: &Request| match request.action {
-            Action::Add(element) => all.with(request.key.to_string()).with(element.to_string()),
-            _ => all.with(request.key.to_string()),
-        };
-        match self.packing {
-            Packing::Pipeline => singly.collect(),
-            Packing::Transaction => iter::once("MULTI".into()).chain(singly).chain(["EXEC".into()]).collect(),
-            Packing::Mget => vec![self.requests.iter().fold("MGET".into(), with_key)],
-            Packing::Mset => vec![self.requests.iter().fold("MSET".into(), with_key)],
-        }
-    }
-
-    pub fn is_reading_transaction(&self) -> bool {
-        matches!(self.packing, Packing::Transaction)
-            && self.requests.iter().any(|request| request.action == Action::Read)
-    }
-
-    /// One reply for each request, from the replies to [`Turn::commands`].
-    pub fn unpack(&self, mut replies: Vec<Reply>) -> Vec<Reply> {
-        if matches!(self.packing, Packing::Pipeline) {
-            return replies;
-        }
-        let last = replies.pop().unwrap_or(Reply::Null);
-        let cause = replies.into_iter().find(Reply::is_error).filter(|_| last.error_code() == Some("EXECABORT"));
-        match cause.unwrap_or(last) {
-            Reply::Array(each_own) if each_own.len() == self.requests.len() => each_own,
-            shared => vec![shared; self.requests.len()],
-        }
-    }
-}
 
 pub struct Workload {
     random: SmallRng,
@@ -108,30 +40,58 @@ impl Workload {
         Self { random, tags, recent: VecDeque::new() }
     }
 
-    pub fn next_turn(&mut self, suite: &Suite) -> Turn {
+    /// One pipeline. Single commands may follow whatever it begins with.
+    pub fn next_turn(&mut self, suite: &Suite) -> Vec<Parcel> {
         let count = self.random.random_range(1..=TURN_REQUESTS_MAX);
-        // One refusal covers a whole transaction or command, so they keep to one tag, which a cell holds or does not.
-        // Splits spread even one tag over several homes.
+        let first = self.several(suite, count);
+        let single_count = if first.is_some() { self.random.random_range(0..=2) } else { count };
+        first.into_iter().chain((0..single_count).map(|_| self.single(suite))).collect()
+    }
+
+    /// Now and then, a transaction or a command with several keys.
+    fn several(&mut self, suite: &Suite, count: usize) -> Option<Parcel> {
+        // A transaction keeps to one tag, which a cell holds or does not. Splits spread even one tag over several homes.
         let tag = self.tag();
-        let (packing, requests) = match self.random.random_range(0..20) {
-            0..2 => (Packing::Transaction, (0..count).map(|_| self.request(suite, tag)).collect()),
-            4 | 5 => (Packing::Transaction, self.around_a_pair(suite, tag, count / 2)),
+        let tags = [tag, self.tag()].into_iter().unique().collect_vec();
+        let lanes = |own: &mut Self| {
+            let of_tag = |tag: &Tag| own.text_lanes(suite, *tag).into_iter().map(|lane| (*tag, lane)).collect_vec();
+            tags.iter().flat_map(of_tag).collect_vec()
+        };
+        let parcel = match self.random.random_range(0..20) {
+            0..2 => Parcel::new(Packing::Transaction, (0..count).map(|_| self.request(suite, tag))),
+            4 | 5 => Parcel::new(Packing::Transaction, self.around_a_pair(suite, tag, count / 2)),
+            6 => Parcel::new(Packing::Transaction, self.around_a_pair(suite, tag, 0)).with_token(true),
+            7 => {
+                let reads = self.recent_reads(&[tag], |_| true).take(count).collect_vec();
+                reads.first()?;
+                Parcel::new(Packing::Transaction, reads).with_token(self.random.random())
+            }
+            8 => {
+                let reads = self.recent_reads(&tags, |model| matches!(model, Model::Set | Model::Ranking));
+                let read = reads.take(1).collect_vec();
+                Parcel::new(Packing::Union(*Tag::COMMON.choose(&mut self.random)?), read)
+            }
             2 => {
-                let mut keys =
-                    self.text_lanes(suite, tag).into_iter().map(|lane| suite.key_in(tag, lane)).collect_vec();
-                keys.extend(self.recent.iter().map(|(key, _)| *key).filter(|key| key.tag == tag));
-                keys.retain(|key| matches!(key.model, Model::Text | Model::Counter));
-                (Packing::Mget, keys.into_iter().map(|key| Request::plain(key, Action::Read)).collect())
+                let keys = lanes(self).into_iter().map(|(tag, lane)| suite.key_in(tag, lane));
+                let is_string = |model| matches!(model, Model::Text | Model::Counter);
+                let reads = keys.filter(|key| is_string(key.model)).map(|key| Request { key, action: Action::Read });
+                Parcel::new(Packing::Mget, reads.chain(self.recent_reads(&tags, is_string)))
             }
             3 => {
-                let writes = self.text_lanes(suite, tag).into_iter().map(|lane| suite.next_element(tag, lane));
+                let writes = lanes(self).into_iter().map(|(tag, lane)| suite.next_element(tag, lane));
                 // Another session may have moved a lane on to a key of another model meanwhile.
                 let writes = writes.filter(|(key, _)| key.model == Model::Text);
-                (Packing::Mset, writes.map(|(key, element)| Request::plain(key, Action::Add(element))).collect())
+                Parcel::new(Packing::Mset, writes.map(|(key, element)| Request { key, action: Action::Add(element) }))
             }
-            _ => (Packing::Pipeline, (0..count).map(|_| self.repeatable_request(suite)).collect_vec()),
+            _ => return None,
         };
-        if requests.is_empty() { self.next_turn(suite) } else { Turn { requests, packing } }
+        Some(parcel).filter(|parcel| !parcel.requests.is_empty())
+    }
+
+    fn recent_reads(&self, tags: &[Tag], suits: impl Fn(Model) -> bool) -> impl Iterator<Item = Request> {
+        let keys =
+            self.recent.iter().map(|(key, _)| *key).filter(move |key| tags.contains(&key.tag) && suits(key.model));
+        keys.map(|key| Request { key, action: Action::Read })
     }
 
     /// Writes or reads both keys of a pair, with `count` other requests between them.
@@ -143,17 +103,15 @@ impl Workload {
             (debit, Action::Add(element))
         };
         let between = (0..count).map(|_| self.request(suite, tag));
-        iter::once(Request::plain(debit, action))
-            .chain(between)
-            .chain([Request::plain(debit.receipt(), action)])
-            .collect()
+        let [first, last] = [debit, debit.receipt()].map(|key| Request { key, action });
+        iter::once(first).chain(between).chain([last]).collect()
     }
 
-    fn repeatable_request(&mut self, suite: &Suite) -> Request {
+    fn single(&mut self, suite: &Suite) -> Parcel {
         let tag = self.tag();
         let request = self.request(suite, tag);
         let is_increment = matches!(request.action, Action::Add(_)) && request.key.model.family() == Family::Increments;
-        Request { may_repeat: is_increment && self.random.random_bool(0.5), ..request }
+        Parcel::new(Packing::Single, [request]).with_token(is_increment && self.random.random_bool(0.5))
     }
 
     fn request(&mut self, suite: &Suite, tag: Tag) -> Request {
@@ -174,7 +132,7 @@ impl Workload {
                 (key, element) => (key, Action::Add(element)),
             },
         };
-        Request::plain(key, action)
+        Request { key, action }
     }
 
     /// A few lanes that are filling strings, as a rule.

@@ -9,11 +9,16 @@ mod backlog;
 mod tests;
 mod transactions;
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use serde::Serialize;
 
 use crate::history::{Cell, Conditions, Event, Outcome, Source, Time};
 use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Shown, each};
+
+/// A link that comes back is in use within this time.
+const RELINK_TIME: Duration = Duration::from_secs(5);
 
 /// The promises, as `docs/guarantees.md` words them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -33,6 +38,9 @@ pub enum Promise {
     TransactionsAreWhole,
     ReadsAreRightOrCounted,
     ListingsAreComplete,
+    PipelinesRunInOrder,
+    ErrorsAreTruthful,
+    SubscribersHearOfChanges,
 }
 
 pub struct Violation {
@@ -84,6 +92,7 @@ impl Checker<'_> {
             let known = duties.settled.join(duties.session).join(duties.pool).added;
             let verdict = match &event.outcome {
                 Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking).and_then(|()| {
+                    self.check_order(index, *shown, duties.session)?;
                     let verdict = self.check_behind_backlog(event, *shown, &effects, &ranking);
                     if verdict.is_err() && !event.is_strict() {
                         stale_reads.push(index);
@@ -95,6 +104,12 @@ impl Checker<'_> {
                 Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),
                 Outcome::Refused(_) | Outcome::Silence if self.must_be_served(event) => {
                     Err((Promise::HeldKeysAreServed, "the cell holds this key", 0))
+                }
+                Outcome::Refused(text) if text.starts_with("NOREPLICA") && self.reaches_all(event) => {
+                    Err((Promise::ErrorsAreTruthful, "every cell was in reach", 0))
+                }
+                Outcome::Uncertain if self.reaches_all(event) => {
+                    Err((Promise::ErrorsAreTruthful, "no link or cell was lost", 0))
                 }
                 Outcome::Silence if !self.conditions.are_unknown => {
                     Err((Promise::RequestsAreAnswered, "no fault lasts that long", 0))
@@ -160,10 +175,9 @@ impl Checker<'_> {
         for (action, period) in possible() {
             sent |= action.adds();
             let Action::Add(element) = action else { continue };
-            let removes = |action| {
-                matches!(action, Action::Clear | Action::Expire | Action::Reset) || action == Action::Remove(element)
-            };
-            if possible().any(|(action, removal)| removes(action) && period.start <= removal.end) {
+            if possible()
+                .any(|(action, removal)| action.may_remove() >> element & 1 == 1 && period.start <= removal.end)
+            {
                 removable |= 1 << element;
             }
         }
@@ -181,6 +195,24 @@ impl Checker<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A read shows nothing of what its own session wrote after it, also in the same pipeline.
+    fn check_order(&self, index: usize, shown: Shown, session: Past) -> Verdict {
+        let read = &self.events[index];
+        let is_later =
+            |(place, write): &(usize, &Event)| *place > index && write.source == read.source && write.is_saved();
+        let possible = self.events.iter().enumerate().filter(|(_, write)| write.possible_period().is_some());
+        let others = possible.filter(|write| !is_later(write)).map(|(_, write)| write.action).collect_vec();
+        let added = others.iter().fold(0, |all, action| all | action.adds());
+        require_none(shown.elements & !added, Promise::PipelinesRunInOrder, "its session wrote these after it:")?;
+        let removable = others.iter().fold(0, |all, action| all | action.may_remove());
+        let lacking = if self.key.model.family() == Family::Assignments { 0 } else { session.added & !shown.elements };
+        require_none(lacking & !removable, Promise::PipelinesRunInOrder, "its session removed these after it:")
+    }
+
+    fn reaches_all(&self, event: &Event) -> bool {
+        self.conditions.calm.iter().any(|calm| calm.start + RELINK_TIME <= event.sent && event.answered < calm.end)
     }
 
     fn holds_key(&self, cell: usize) -> bool {
@@ -210,7 +242,7 @@ impl Checker<'_> {
 
     fn must_be_served(&self, event: &Event) -> bool {
         // A strict read may be refused, and takes its transaction with it.
-        self.ran_at_its_cell(event) && !(event.is_strict() && event.has_read)
+        self.ran_at_its_cell(event) && !event.spans_tags && !(event.is_strict() && event.has_read)
     }
 
     fn ran_at_its_cell(&self, event: &Event) -> bool {

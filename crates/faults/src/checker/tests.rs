@@ -29,7 +29,7 @@ type Step = (Source, Action, Outcome);
 fn events(steps: &[Step]) -> Vec<Event> {
     let event = |(second, (source, action, outcome))| {
         let sent = Duration::from_secs(second);
-        Event { source, action, has_read: action == Read, sent, answered: sent + Duration::from_millis(1), outcome }
+        Event::new(source, action, sent..sent + Duration::from_millis(1), outcome)
     };
     (1..).zip(steps.iter().cloned()).map(event).collect()
 }
@@ -167,4 +167,29 @@ fn a_transaction_is_whole_where_it_ran_and_in_the_end() {
     let plain = Conditions::default();
     assert!(is_torn(&plain, FIELD, FIELD_AGAIN) && is_torn(&plain, CORE, ALL));
     assert!(!is_torn(&plain, CORE, FIELD) && !is_torn(&lost_core_disk(), CORE, ALL));
+}
+
+#[test]
+fn a_read_shows_no_later_write_of_its_pipeline() {
+    let broken = |steps: &[Step]| {
+        let at_once = |event| Event { sent: Duration::ZERO, answered: Duration::ZERO, ..event };
+        let events = events(steps).into_iter().map(at_once).collect_vec();
+        let check = |checker: Checker<'_>| Checker { events: &events, ..checker }.check().err();
+        with_checker(&Conditions::default(), Model::Set, steps, check).map(|violation| violation.promise)
+    };
+    assert_eq!(broken(&[(CORE, Read, shows(1)), (CORE, Add(0), SAVED)]), Some(PipelinesRunInOrder));
+    assert_eq!(broken(&[(CORE, Read, shows(1)), (CORE_AGAIN, Add(0), SAVED)]), None);
+    let removed_by = |source| broken(&[(CORE, Add(0), SAVED), (CORE, Read, shows(0)), (source, Remove(0), SAVED)]);
+    assert_eq!((removed_by(CORE), removed_by(CORE_AGAIN)), (Some(PipelinesRunInOrder), None));
+}
+
+#[test]
+fn a_cell_that_reaches_all_others_does_not_blame_a_link() {
+    let calm = Conditions { calm: vec![Duration::ZERO..Duration::MAX; 1], ..Conditions::default() };
+    for outcome in [Outcome::Uncertain, Outcome::Refused("NOREPLICA".into())] {
+        let steps = vec![(CORE, Add(0), outcome); 5];
+        assert_eq!(broken_under(&calm, Model::Set, &steps[..4]), None);
+        assert_eq!(broken_under(&calm, Model::Set, &steps), Some(ErrorsAreTruthful));
+        assert_eq!(broken(&steps), None);
+    }
 }

@@ -29,8 +29,9 @@ impl Checker<'_> {
     fn must_be_whole(&self, read: &Event) -> Elements {
         let ran_with =
             |write: &Event| write.cell() == read.cell() && self.ran_at_its_cell(write) && self.ran_at_its_cell(read);
-        let is_owed =
-            |write: &&Event| !self.may_be_lost(write) && (read.source == Source::AllReplicas || ran_with(write));
-        self.events.iter().filter(is_owed).fold(0, |all, write| all | write.action.adds())
+        let added = |is_meant: &dyn Fn(&Event) -> bool| {
+            self.events.iter().filter(|write| is_meant(write)).fold(0, |all, write| all | write.action.adds())
+        };
+        added(&|write| read.source == Source::AllReplicas || ran_with(write)) & !added(&|write| self.may_be_lost(write))
     }
 }

@@ -191,6 +191,15 @@ impl Action {
             _ => 0,
         }
     }
+
+    /// The elements that it takes, if its cell has seen them.
+    pub fn may_remove(self) -> Elements {
+        match self {
+            Self::Remove(element) => 1 << element,
+            Self::Clear | Self::Expire | Self::Reset => Elements::MAX,
+            _ => 0,
+        }
+    }
 }
 
 /// What a read showed.

@@ -4,7 +4,7 @@ mod backlog;
 mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -84,6 +84,8 @@ struct Backup {
     cell: usize,
     folder: PathBuf,
     made: Time,
+    /// `cellmesh backup` made it while the cell ran.
+    is_live: bool,
 }
 
 pub struct Nemesis<'a> {
@@ -110,6 +112,11 @@ pub enum Weather {
     Backlog,
 }
 
+const WEATHERS: [Weather; 6] = {
+    use Weather::{Backlog, Calm, DiskLoss, Stormy};
+    [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Backlog]
+};
+
 impl<'a> Nemesis<'a> {
     pub fn new(suite: &'a Suite, cluster: &'a Cluster) -> Self {
         let random = Mutex::new(SmallRng::seed_from_u64(suite.options.seed));
@@ -125,10 +132,10 @@ impl<'a> Nemesis<'a> {
     }
 
     pub fn forecast(&self, round: usize) -> Weather {
-        use Weather::{Backlog, Calm, DiskLoss, Stormy};
+        use Weather::{Backlog, DiskLoss, Stormy};
         let has_storms =
             self.suite.options.only.iter().any(|fault| *fault != Fault::Backlog && !MAP_FAULTS.contains(fault));
-        match [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Backlog][round % 6] {
+        match WEATHERS[round % WEATHERS.len()] {
             _ if !has_storms && self.suite.options.only.contains(&Fault::Backlog) => Backlog,
             Backlog if !self.is_enabled(Fault::Backlog) => Stormy,
             DiskLoss(fault) if !self.is_enabled(fault) => Stormy,
@@ -157,7 +164,7 @@ impl<'a> Nemesis<'a> {
             let processes = async {
                 self.repeat(&PROCESS_FAULTS, end).await?;
                 if self.forecast(round + 1) == Weather::DiskLoss(Fault::OldDisk) {
-                    self.back_up().await?;
+                    self.back_up((round / WEATHERS.len()) % 2 == 1).await?;
                 }
                 Ok(())
             };
@@ -265,14 +272,29 @@ impl<'a> Nemesis<'a> {
         self.suite.log(format_args!("end of {fault:?} {}", one_side.join(" ")));
     }
 
-    /// Copies a disk while its cell is down, and lets the cell write on, so that the copy is out of date.
-    async fn back_up(&self) -> Result<()> {
+    /// Copies a disk, while its cell runs or is down, and lets the cell write on, so that the copy is out of date.
+    async fn back_up(&self, is_live: bool) -> Result<()> {
         let (cell, made) = (self.any_cell(), self.suite.now());
-        self.suite.log(format_args!("copying the disk of {}", self.name(cell)));
-        let folder = self.cluster.back_up(self.name(cell)).await?;
-        *self.backup.lock() = Some(Backup { cell, folder, made });
-        self.note_outage(cell, made);
+        self.suite.log(format_args!("copying the disk of {} (live: {is_live})", self.name(cell)));
+        let folder = if is_live {
+            let folder = self.cluster.file_path().with_file_name(format!("backup-{}", made.as_millis()));
+            self.run_on(cell, "backup", "--to", &folder).await?;
+            folder
+        } else {
+            let folder = self.cluster.back_up(self.name(cell)).await?;
+            self.note_outage(cell, made);
+            folder
+        };
+        *self.backup.lock() = Some(Backup { cell, folder, made, is_live });
         sleep(Duration::from_secs(2)).await;
+        Ok(())
+    }
+
+    async fn run_on(&self, cell: usize, verb: &str, option: &str, backup: &Path) -> Result<()> {
+        let mut command = self.cluster.program();
+        command.args([verb, "--dir"]).arg(self.cluster.folder(self.name(cell))).arg(option).arg(backup);
+        let output = command.output().await?;
+        ensure!(output.status.success(), "{verb} failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 
@@ -285,10 +307,13 @@ impl<'a> Nemesis<'a> {
         let name = self.name(cell);
         self.announce(if usable.is_some() { fault } else { Fault::Wipe }, name);
         match usable {
-            Some(backup) => self.cluster.restore(name, &backup.folder).await?,
-            None => {
+            Some(backup) if !backup.is_live => self.cluster.restore(name, &backup.folder).await?,
+            _ => {
                 self.cluster.kill(name).await?;
                 self.cluster.wipe(name)?;
+                if let Some(backup) = usable {
+                    self.run_on(cell, "restore", "--from", &backup.folder).await?;
+                }
                 self.cluster.serve(name).await?;
             }
         }
