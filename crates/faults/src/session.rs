@@ -4,6 +4,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+use std::vec::IntoIter;
 
 use cellmesh_harness::{Command, PATIENCE, Replies, Reply, ReplyExt, Requests, command, render};
 use itertools::Itertools;
@@ -93,17 +94,13 @@ impl Session {
     }
 
     async fn converse(&mut self, mut connection: Connection, pause: Duration) {
-        let (source, waits_for_copies) = (self.source(self.suite.now()), self.habits.waits_for_copies);
+        let source = self.source(self.suite.now());
         let mut refusal_count = 0;
         while self.suite.is_loading.load(Relaxed) && refusal_count < REFUSALS_MAX && self.unanswered.is_empty() {
             let turn = self.workload.next_turn(&self.suite);
-            let mut commands = turn.iter().flat_map(Parcel::commands).collect_vec();
-            commands.extend(waits_for_copies.then(|| command!["WAIT", 1, 500]));
             let sent = self.suite.now();
-            let mut replies = self.exchange(&mut connection, &commands).await.map(Vec::into_iter);
+            let (mut replies, is_copied) = self.send(&mut connection, turn.iter()).await;
             let answered = self.suite.now();
-            let confirmation = replies.as_mut().ok().filter(|_| waits_for_copies).and_then(|all| all.next_back());
-            let is_copied = confirmation.as_ref().and_then(Reply::as_integer) >= Some(1);
             for parcel in turn {
                 let own = replies.as_mut().map(|all| parcel.unpack(all));
                 let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
@@ -149,15 +146,14 @@ impl Session {
 
     /// A refusal of the second try says nothing about the first, so only success changes the outcome.
     async fn send_again(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
-        let commands = self.unanswered.iter().flat_map(|(parcel, _)| parcel.commands()).collect_vec();
-        let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
+        let (mut replies, is_copied) = self.send(connection, self.unanswered.iter().map(|(parcel, _)| parcel)).await;
         for (parcel, mut events) in take(&mut self.unanswered) {
             let own = replies.as_mut().map(|all| parcel.unpack(all));
             let is_saved = own.as_ref().is_ok_and(|own| !own.iter().any(Reply::is_error));
             self.suite.repeats_answered.fetch_add(is_saved.into(), Relaxed);
             for event in &mut events {
                 if is_saved {
-                    (event.outcome, event.answered) = (Outcome::Saved { is_copied: false }, self.suite.now());
+                    (event.outcome, event.answered) = (Outcome::Saved { is_copied }, self.suite.now());
                     // The first session was told `UNCERTAIN`, so it is owed nothing. This is a session of one request.
                     event.source = self.source(event.sent);
                 } else if matches!(own, Err(Outcome::Silence)) {
@@ -189,6 +185,19 @@ impl Session {
             }
         }
         replies.map(drop)
+    }
+
+    /// Also says whether `WAIT`, if it is this session's habit, found a second copy.
+    async fn send(
+        &self,
+        connection: &mut Connection,
+        parcels: impl Iterator<Item = &Parcel>,
+    ) -> (Result<IntoIter<Reply>, Outcome>, bool) {
+        let waits = self.habits.waits_for_copies;
+        let commands = parcels.flat_map(Parcel::commands).chain(waits.then(|| command!["WAIT", 1, 500])).collect_vec();
+        let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
+        let confirmation = replies.as_mut().ok().filter(|_| waits).and_then(IntoIter::next_back);
+        (replies, confirmation.as_ref().and_then(Reply::as_integer) >= Some(1))
     }
 
     /// The replies, or else the outcome of every one of the commands.
