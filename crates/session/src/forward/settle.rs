@@ -286,9 +286,9 @@ impl Router {
     /// Dispatches the parked requests that can go, and fails those that have waited long enough.
     fn release(&mut self, index: usize, now: Now) {
         let mut held_sessions = BTreeSet::new();
-        let mut waiting = std::mem::take(&mut self.routes[index].parked).into_values();
+        let waiting = std::mem::take(&mut self.routes[index].parked).into_values();
         let (wait, failure) = self.patience(index, now);
-        while let Some(request) = waiting.next() {
+        for request in waiting {
             let server = self.routes[index].server();
             let has_waited = now.uptime >= request.clocks.for_server + wait;
             if held_sessions.contains(&request.session) || self.follows_spanning(&request) {
@@ -300,10 +300,9 @@ impl Router {
                     false => self.poll_fetch(&request, server, now),
                 }
             {
-                if !self.dispatch(request, server, freshness, now) {
-                    waiting.by_ref().for_each(|request| self.park(request));
-                    self.expire_refused(index, now);
-                }
+                // Like a write that its connection runs, one that finds the disk behind waits without limit.
+                let session = request.session;
+                held_sessions.extend((!self.dispatch(request, server, freshness, now)).then_some(session));
             } else if has_waited {
                 self.time_out(&request, failure.clone(), now);
             } else {
@@ -311,15 +310,6 @@ impl Router {
                 self.park(request);
             }
         }
-    }
-
-    /// Gives up on requests that this cell's own replica keeps refusing, because it is overloaded or has stopped serving.
-    fn expire_refused(&mut self, index: usize, now: Now) {
-        let wait = self.config.route_wait;
-        let parked = &mut self.routes[index].parked;
-        let expired: Vec<_> =
-            parked.extract_if(.., |_, request| now.uptime >= request.clocks.for_server + wait).collect();
-        expired.iter().for_each(|(_, request)| self.time_out(request, Failure::Loading, now));
     }
 
     /// How long a request may wait on this route, and what it is told then.

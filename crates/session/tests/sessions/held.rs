@@ -97,3 +97,18 @@ fn a_held_range_stays_open_when_the_map_forgets_a_border() {
     assert_eq!(run_at_once(&mut world, client, "INCR {new}j"), "1");
     assert_eq!(world.run_at(home, "GET {new}j"), "nil");
 }
+
+#[test]
+fn a_write_with_a_token_outwaits_a_disk_that_is_behind() {
+    let mut world = World::new();
+    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
+    let request = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
+    let (filler, writer) = (world.connect(FIELD), world.connect(FIELD));
+    while world.cells[FIELD].replica.check_writable().is_ok() {
+        world.send_bytes(filler, request.as_bytes());
+    }
+    world.send(writer, "MESH ONCE t INCR {own}k; MULTI; INCR {own}k; EXEC");
+    world.pass(world.config.route_wait * 3);
+    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
+    assert_eq!(world.receive(writer, 4), "1; OK; QUEUED; [2]");
+}

@@ -122,3 +122,16 @@ fn a_client_that_never_reads_gets_few_large_values_fetched_for_it() {
     }
     assert_eq!(connection.output().len(), 4 * "$10000\r\n\r\n".len() + 4 * 10_000);
 }
+
+#[test]
+fn a_client_that_closes_during_an_endless_wait_is_let_go() {
+    let mut world = World::new();
+    let mut connection = world.connection(FIELD);
+    connection.poll(b"SET {own}k 1\nWAIT 9 0\n", Waker::noop(), world.now);
+    connection.handle_end(world.now);
+    for (time, is_finished) in [(world.config.linger / 2, false), (world.config.linger / 2, true)] {
+        world.pass(time);
+        connection.poll(&[], Waker::noop(), world.now);
+        assert_eq!(connection.is_finished(), is_finished);
+    }
+}
