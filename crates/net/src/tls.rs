@@ -66,8 +66,9 @@ impl Tls {
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, whose shares would add 2 KB to each dial")]
 pub fn crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // The default puts P-384 first, which is slow enough to stall a home in a reconnect storm.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // A server that has P-384 asks for it wherever it stands in the list. That costs a round trip, and the curve is slow
+    // enough to stall a home in a reconnect storm.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     Arc::new(rustls::crypto::CryptoProvider { kx_groups, ..default_provider() })
 }
 

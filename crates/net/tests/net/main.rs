@@ -146,3 +146,16 @@ fn a_certificate_is_accepted_whatever_the_clock_says() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_tls_handshake_takes_one_round_trip() {
+    let cluster = Cluster::new();
+    let (a, mut roots) = (cluster.start("a").await, rustls::RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_slice(cluster.credentials("ship").authority_pem.as_bytes()).unwrap()).unwrap();
+    let config = rustls::ClientConfig::builder_with_provider(cellmesh_net::crypto_provider());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(config.with_no_client_auth()));
+    let socket = tokio::net::TcpStream::connect(a.address).await.unwrap();
+    let stream = connector.connect(cellmesh_settings::SERVER_NAME.try_into().unwrap(), socket).await.unwrap();
+    assert_eq!(stream.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
+}
