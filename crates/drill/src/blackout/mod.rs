@@ -94,12 +94,14 @@ impl Drill {
         let before = self.dark_statuses().await?;
         let merge = self.merge(dark_ns).await?;
 
-        self.announce("Checking every key at every replica");
+        let outcome = merge.seconds.map_or("never ended".into(), |(ended, _)| format!("took {ended:.1} s"));
+        self.announce(&format!("The merge {outcome}. Checking every key at every replica"));
         let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
         let checked = self.check_everything(patience).await?;
-        let links = self.links(&merge).await?;
-
         let reading_ahead = self.reading_ahead(&merge, &before).await?;
+
+        self.announce("Working out the floor, which needs no cell");
+        let links = self.links(&merge).await?;
 
         let both_ways = |traffic: Traffic| traffic.sent_bytes + traffic.received_bytes;
         let floor_bytes: u64 = links.iter().map(|link| both_ways(link.floor)).sum();
