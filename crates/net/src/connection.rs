@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use crate::beat::{Beat, Rhythm};
 use crate::flow::{Due, Flow};
+use crate::handshake::Answer;
 use crate::network::Handlers;
 use crate::tls::Stream;
 use crate::wire::{self, Decoder, Piece};
@@ -24,8 +25,18 @@ const READ_BYTES_PER_TURN: usize = 256 * 1024;
 /// A timer that fires this late shows that the process itself was not running.
 const OWN_PAUSE_MIN: Duration = Duration::from_millis(250);
 
+/// This end's part in the handshake.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    Acceptor,
+    Dialer,
+    /// The [`Answer`] is the first thing that it will read.
+    UnansweredDialer,
+}
+
 pub(crate) struct Connection {
     stream: Stream,
+    role: Role,
     link: Link,
     handlers: Arc<Handlers>,
     flow: Flow,
@@ -40,11 +51,12 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, dialed: bool, beat: Arc<Beat>) -> Self {
-        let flow = Flow::new(Instant::now(), dialed, link.round_trip());
+    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, role: Role, beat: Arc<Beat>) -> Self {
+        let flow = Flow::new(Instant::now(), role != Role::Acceptor, link.round_trip());
         let (decoder, input, output) = Default::default();
         Self {
             stream,
+            role,
             link,
             handlers,
             flow,
@@ -149,6 +161,11 @@ impl Connection {
 
     /// Returns whether the input held a whole piece.
     fn handle_pieces(&mut self) -> Result<bool, NetError> {
+        if self.role == Role::UnansweredDialer {
+            let Some(answer) = Answer::take(&mut self.input, self.link.peer())? else { return Ok(false) };
+            answer.welcome()?;
+            self.role = Role::Dialer;
+        }
         let now = Instant::now();
         let mut any_piece = false;
         while let Some(piece) = self.decoder.next(&mut self.input)? {

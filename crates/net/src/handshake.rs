@@ -1,10 +1,12 @@
 //! The two messages that turn a TLS connection into the link between two cells.
 //!
 //! The dialer may have several connections under way, and sends its [`Hello`] on one. The acceptor's [`Answer`] settles
-//! whether that one becomes the link.
+//! whether that one becomes the link. A field cell that expects a welcome from a core cell does not wait for it.
 
 use std::time::Duration;
 
+use bytes::BytesMut;
+use cellmesh_crdt::CellId;
 use cellmesh_settings::Identity;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,10 @@ use crate::tls::Stream;
 
 /// The version of the handshake and of `wire`. It leads each handshake message, so any release can read it.
 const VERSION: u8 = 2;
+/// The version, and the length of the rest.
+const HEADER_BYTES: usize = 3;
+/// More than a dialer sends in the round trip before the answer.
+const EARLY_BYTES_MAX: u64 = 64 << 10;
 
 /// Orders the handshake messages of one process, which travel on different connections and may overtake each other.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -59,13 +65,45 @@ impl Secured {
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&mut self) -> Result<T, NetError> {
-        let version = self.stream.read_u8().await?;
-        if version != VERSION {
-            let name = &self.peer.name;
-            return Err(NetError::Refused(format!("{name} speaks link protocol {version}, and this cell {VERSION}")));
-        }
-        let mut body = vec![0; self.stream.read_u16().await?.into()];
+        let mut header = [0; HEADER_BYTES];
+        self.stream.read_exact(&mut header).await?;
+        let mut body = vec![0; body_bytes(header, &self.peer.name)?];
         self.stream.read_exact(&mut body).await?;
-        postcard::from_bytes(&body).map_err(|_| NetError::Protocol("a malformed handshake"))
+        decode(&body)
     }
+
+    /// Says why there will be no link. Closing on what the dialer has sent since its hello could destroy the answer.
+    pub(crate) async fn refuse(mut self, reason: String) -> Result<(), NetError> {
+        self.write(&Answer::Refused(reason)).await?;
+        _ = tokio::io::copy(&mut self.stream.take(EARLY_BYTES_MAX), &mut tokio::io::sink()).await;
+        Ok(())
+    }
+}
+
+impl Answer {
+    /// Takes it from the front of a link's input, once it is whole.
+    pub(crate) fn take(input: &mut BytesMut, peer: &CellId) -> Result<Option<Self>, NetError> {
+        let Some(header) = input.first_chunk() else { return Ok(None) };
+        let bytes = HEADER_BYTES + body_bytes(*header, peer)?;
+        (input.len() >= bytes).then(|| decode(&input.split_to(bytes)[HEADER_BYTES..])).transpose()
+    }
+
+    pub(crate) fn welcome(self) -> Result<Stamp, NetError> {
+        match self {
+            Self::Welcome(stamp) => Ok(stamp),
+            Self::Crossed => Err(NetError::Crossed),
+            Self::Refused(reason) => Err(NetError::Refused(reason)),
+        }
+    }
+}
+
+fn body_bytes([version, length @ ..]: [u8; HEADER_BYTES], peer: &CellId) -> Result<usize, NetError> {
+    if version != VERSION {
+        return Err(NetError::Refused(format!("{peer} speaks link protocol {version}, and this cell {VERSION}")));
+    }
+    Ok(u16::from_be_bytes(length).into())
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, NetError> {
+    postcard::from_bytes(body).map_err(|_| NetError::Protocol("a malformed handshake"))
 }

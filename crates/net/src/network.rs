@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_settings::{Address, Credentials, Identity};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::beat::Beat;
 use crate::dial::HANDSHAKE_TIME_MAX;
-use crate::handshake::{Answer, Secured, Stamp};
+use crate::handshake::{Secured, Stamp};
 use crate::peer::{Incoming, Peer};
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
@@ -86,6 +86,7 @@ impl Handlers {
 
 pub(crate) struct Shared {
     pub(crate) name: CellId,
+    pub(crate) tier: Tier,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) beat: Arc<Beat>,
     runtime: Handle,
@@ -110,6 +111,7 @@ impl Network {
         let tls = Tls::new(credentials)?;
         Ok(Self(Arc::new(Shared {
             name: tls.identity.name.clone(),
+            tier: tls.identity.tier,
             traffic: Arc::default(),
             beat: Beat::new(Instant::now()),
             runtime: Handle::current(),
@@ -356,7 +358,7 @@ impl Shared {
             }
             Err(NetError::Refused(reason)) => {
                 tracing::warn!(peer = %secured.peer.name, reason, "refused a link");
-                secured.write(&Answer::Refused(reason)).await
+                secured.refuse(reason).await
             }
             Err(error) => Err(error),
         }

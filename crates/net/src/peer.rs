@@ -4,11 +4,11 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Role};
 use crate::dial::{Attempts, Backoff, PAUSE_AFTER_REFUSAL, dial};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
 use crate::network::Shared;
@@ -26,10 +26,10 @@ pub(crate) struct Incoming {
     pub(crate) hello: Hello,
 }
 
-/// A connection that both sides agreed on.
+/// A connection that both sides agreed on, or are expected to.
 struct Agreed {
     secured: Secured,
-    dialed: bool,
+    role: Role,
 }
 
 /// A connection that ends the present link, because the side that dialed it has given that one up.
@@ -46,6 +46,8 @@ pub(crate) struct Peer {
     backoff: Backoff,
     /// The dials for a spare that were under way when the last link ended. They are ahead of any new one.
     spare_attempts: Attempts,
+    /// False from a link that was refused or broke at once, until one lasts.
+    expects_welcome: bool,
 }
 
 /// The peer's connections to this cell, less those that it has given up since.
@@ -80,6 +82,7 @@ impl Peer {
             inbox: Inbox { incoming, latest: None },
             backoff: Backoff::new(),
             spare_attempts: Attempts::new(),
+            expects_welcome: true,
         }
     }
 
@@ -132,13 +135,17 @@ impl Peer {
 
     async fn welcome(&self, mut secured: Secured) -> Result<Agreed, NetError> {
         secured.write(&Answer::Welcome(self.network.next_stamp())).await?;
-        Ok(Agreed { secured, dialed: false })
+        Ok(Agreed { secured, role: Role::Acceptor })
     }
 
     /// Offers a dialed connection. If the peer offers one at the same time, that of the lesser name wins on both sides.
     async fn greet(&mut self, mut secured: Secured) -> Result<Agreed, NetError> {
         secured.write(&Hello { stamp: self.network.next_stamp() }).await?;
-        let answer = {
+        if self.expects_welcome && (self.network.tier, secured.peer.tier) == (Tier::Field, Tier::Core) {
+            // A core cell seldom dials a field cell, and on a ship's link the wait would cost over half a second.
+            return Ok(Agreed { secured, role: Role::UnansweredDialer });
+        }
+        let answer: Answer = {
             let time_max = ANSWER_TIME_MAX + secured.round_trip * ANSWER_ROUND_TRIPS;
             let mut answer = std::pin::pin!(timeout(time_max, secured.read()));
             loop {
@@ -154,23 +161,17 @@ impl Peer {
                 }
             }
         };
-        match answer {
-            Answer::Welcome(stamp) => {
-                self.inbox.latest = Some(stamp);
-                Ok(Agreed { secured, dialed: true })
-            }
-            Answer::Crossed => Err(NetError::Crossed),
-            Answer::Refused(reason) => Err(NetError::Refused(reason)),
-        }
+        self.inbox.latest = Some(answer.welcome()?);
+        Ok(Agreed { secured, role: Role::Dialer })
     }
 
     /// Runs the link to its end. Returns the new connection, if that is what ended it.
-    async fn serve(&mut self, Agreed { secured, dialed }: Agreed) -> Option<Replacement> {
+    async fn serve(&mut self, Agreed { secured, role }: Agreed) -> Option<Replacement> {
         let started = Instant::now();
         let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip);
         let handlers = self.network.link_up(&link);
         let connection =
-            Connection::new(secured.stream, link.clone(), handlers.clone(), dialed, self.network.beat.clone());
+            Connection::new(secured.stream, link.clone(), handlers.clone(), role, self.network.beat.clone());
         let (needs_spare, spare_needed) = watch::channel(false);
         let mut attempts = Attempts::new();
         let (cause, replacement) = tokio::select! {
@@ -181,7 +182,8 @@ impl Peer {
             secured = dial_spare(&self.network, &self.name, spare_needed, &mut attempts) => (NetError::Silent, Some(Replacement::Ours(secured))),
         };
         self.network.link_down(&link, &handlers, &cause);
-        if started.elapsed() >= HEALTHY_AFTER {
+        self.expects_welcome = started.elapsed() >= HEALTHY_AFTER && !matches!(cause, NetError::Refused(_));
+        if self.expects_welcome {
             self.backoff = Backoff::new();
         }
         self.backoff.failed();

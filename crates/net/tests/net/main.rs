@@ -50,6 +50,27 @@ async fn cells_that_dial_each_other_at_once_agree_on_one_link() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_field_cell_and_a_core_cell_that_dial_each_other_at_once_end_with_one_link() {
+    let cluster = Cluster::new();
+    for _ in 0..20 {
+        let (ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+        ship.network.set_address(&a.name, a.address);
+        a.network.set_address(&ship.name, ship.address);
+        let _wants = (ship.network.want(&a.name), a.network.want(&ship.name));
+        let repeat = async {
+            loop {
+                ship.network.connect(&"a".into()).await.send(Lane::Control, "from ship");
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            () = repeat => {}
+            message = a.next_message() => assert_eq!(message.1, "from ship"),
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_restarted_cell_replaces_its_old_link() {
     let cluster = Cluster::new();
@@ -57,10 +78,10 @@ async fn a_restarted_cell_replaces_its_old_link() {
     let old_link = old.connect(&a).await;
     let Event::Up(first) = a.next().await else { panic!("no link") };
     let new_link = new.connect(&a).await;
-    old_link.send(Lane::Control, "from the old process");
-    new_link.send(Lane::Control, "from the new one");
     assert_eq!(a.next().await, Event::Down(first));
     assert!(matches!(a.next().await, Event::Up(second) if second > first));
+    old_link.send(Lane::Control, "from the old process");
+    new_link.send(Lane::Control, "from the new one");
     assert_eq!(a.next().await, Event::Message(Lane::Control, "from the new one".into()));
 }
 
@@ -87,12 +108,34 @@ async fn a_silent_link_stalls_then_ends_and_is_dialed_again() {
 #[tokio::test]
 async fn a_cell_that_is_shut_out_loses_its_link_and_is_told_why() {
     let cluster = Cluster::new();
-    let (ship, a) = (cluster.start("ship").await, cluster.start("a").await);
+    let (ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
     let _want = ship.network.want(&a.name);
     ship.connect(&a).await;
+    assert!(matches!(a.next().await, Event::Up(_)));
     a.network.set_admission(|peer| Err(format!("{} is retired", peer.name)));
     ship.fails_with("refused: ship is retired").await;
     assert!(a.network.links().is_empty());
+}
+
+#[tokio::test]
+async fn a_field_cell_speaks_before_its_welcome_but_not_again_after_a_refusal() {
+    let cluster = Cluster::new();
+    let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+    a.network.set_admission(|_| Err("not yet".into()));
+    let _want = ship.network.want(&a.name);
+    ship.network.set_address(&a.name, a.address);
+    let Event::Up(hasty) = ship.next().await else { panic!("no link") };
+    ship.network.link(&a.name).inspect(|link| _ = link.send(Lane::Control, "unheard"));
+    assert_eq!(ship.next().await, Event::Down(hasty));
+    ship.fails_with("refused: not yet").await;
+    a.network.set_admission(|_| Err("still not".into()));
+    ship.fails_with("refused: still not").await;
+
+    a.network.set_admission(|_| Ok(()));
+    let link = ship.connect(&a).await;
+    link.send(Lane::Control, "heard");
+    assert_eq!(ship.next().await, Event::Up(link.id()));
+    assert_eq!(a.next_message().await.1, "heard");
 }
 
 #[tokio::test]
