@@ -29,8 +29,10 @@ struct Shared {
     budget: Arc<Budget>,
     background: Arc<NiceThreads>,
     /// Halves with a backlog queue for these in turn, so that a storm leaves cores for clients and for calm links.
-    /// Sending and receiving have their own, since a receiver often holds its turn while it waits for the disk.
-    backlog_turns: [Semaphore; 2],
+    /// Receiving has its own, since a receiver often holds its turn while it waits for the disk.
+    receiving_turns: Semaphore,
+    /// By the peer's tier. A link to another home carries what many field cells bring, and others wait for it there.
+    sending_turns: [Semaphore; 2],
     state: RwLock<State>,
     changed: watch::Sender<()>,
     /// Tells reading ahead that what is pending has changed.
@@ -73,7 +75,8 @@ impl Syncer {
             tier,
             budget: Budget::with_background(link_bytes(options.memory_bytes as usize), background.clone()),
             background,
-            backlog_turns: [(); 2].map(|()| Semaphore::new(turns)),
+            receiving_turns: Semaphore::new(turns),
+            sending_turns: [(); 2].map(|()| Semaphore::new(turns)),
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
@@ -271,10 +274,11 @@ impl Shared {
     }
 
     async fn wait_for_turn(&self, connection: &Arc<Connection>, half: Half) -> Option<SemaphorePermit<'_>> {
-        let (asked_at, mut turn) = (Instant::now(), pin!(self.backlog_turns[half as usize].acquire()));
         if half == Half::Receive {
-            return turn.await.ok();
+            return self.receiving_turns.acquire().await.ok();
         }
+        let turns = &self.sending_turns[connection.socket.peer_tier() as usize];
+        let (asked_at, mut turn) = (Instant::now(), pin!(turns.acquire()));
         loop {
             if let Ok(turn) = tokio::time::timeout(MIND_EVERY, &mut turn).await {
                 self.background.note_waiting(asked_at.elapsed());
