@@ -11,7 +11,7 @@ use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
 use crate::Mesh;
-use crate::message::{Message, Question};
+use crate::message::{Bundle, Message, Question};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -278,9 +278,9 @@ impl Mesh {
             .extend(questions.into_iter().map(|question| (question.claim.stretch.start, question)));
     }
 
-    pub(crate) fn on_tell(&mut self, from: &CellId, questions: Vec<Question>, goal: &Knowledge, confirmed: &Knowledge) {
-        for question in questions {
-            let goal = goal.within(&question.claim.stretch.span());
+    pub(crate) fn on_tell(&mut self, from: &CellId, goals: Bundle<Question>, confirmed: &Knowledge) {
+        for question in goals.items {
+            let goal = goals.known.within(&question.claim.stretch.span());
             if !question.needs_vouch {
                 self.check_own_dots(&goal);
                 self.check_confirmed(&confirmed.within(&question.claim.stretch.span()));
@@ -317,12 +317,13 @@ impl Mesh {
                 ready.map(|(start, question)| (*start, *question)).unzip();
             if !questions.is_empty() {
                 self.peer_mut(&cell).questions.retain(|start, _| starts.binary_search(start).is_err());
-                let (mut goal, mut confirmed) = (Knowledge::default(), Knowledge::default());
-                for span in questions.iter().map(|question| question.claim.stretch.span()) {
-                    goal.join(&known.within(&span));
+                let (mut goals, mut confirmed) = (Bundle::default(), Knowledge::default());
+                for question in questions {
+                    let span = question.claim.stretch.span();
+                    goals.add(question, &known.within(&span));
                     confirmed.join(&self.confirmed_by(&cell, &span));
                 }
-                self.send(&cell, &Message::Tell(questions, goal, confirmed));
+                self.send(&cell, &Message::Tell(goals, confirmed));
             }
         }
     }

@@ -11,7 +11,7 @@ use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
 use crate::Mesh;
-use crate::message::Message;
+use crate::message::{Bundle, Message};
 
 #[derive(Default)]
 pub(crate) struct Handovers {
@@ -19,6 +19,8 @@ pub(crate) struct Handovers {
     open: BTreeMap<Position, Handover>,
     /// What was dropped under the present actor.
     pub dropped: Spans,
+    /// What each home is to be asked in this poll.
+    unsent: BTreeMap<CellId, Bundle<Claim>>,
 }
 
 /// The handover of one range under one replica list.
@@ -29,6 +31,10 @@ struct Handover {
 }
 
 impl Handovers {
+    pub fn ask_to_cover(&mut self, home: &CellId, claim: Claim, goal: &Knowledge) {
+        self.unsent.entry(home.clone()).or_default().add(claim, goal);
+    }
+
     /// A home that comes back may have another disk, so it is asked again.
     pub fn forget(&mut self, cell: &CellId) {
         for handover in self.open.values_mut() {
@@ -71,7 +77,6 @@ impl Mesh {
     pub(crate) fn ask_for_confirmations(&mut self) {
         let mut earlier = std::mem::take(&mut self.handovers.open);
         let Some(map) = self.own_map() else { return };
-        let mut requests: BTreeMap<CellId, Vec<(Claim, Knowledge)>> = BTreeMap::new();
         for range in self.leaving(&map) {
             if self.is_handed(range) {
                 continue;
@@ -82,13 +87,12 @@ impl Mesh {
                 handover.unwrap_or(Handover { claim, asked: BTreeSet::new(), confirmed: BTreeSet::new() });
             for home in staying_homes(range) {
                 if self.is_trusted(&map, home) && handover.asked.insert(home.clone()) {
-                    let (goal, _) = self.replica.latest(&range.span());
-                    requests.entry(home.clone()).or_default().push((claim, goal.within(&range.span())));
+                    self.handovers.ask_to_cover(home, claim, &self.replica.latest(&range.span()).0);
                 }
             }
             self.handovers.open.insert(range.stretch.start, handover);
         }
-        for (home, goals) in requests {
+        for (home, goals) in std::mem::take(&mut self.handovers.unsent) {
             self.send_after_map(&home, &Message::Cover(goals));
         }
     }
@@ -131,8 +135,9 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn on_cover(&mut self, from: &CellId, goals: Vec<(Claim, Knowledge)>) {
-        self.peer_mut(from).covers.extend(goals.into_iter().map(|(claim, goal)| (claim.stretch.start, (claim, goal))));
+    pub(crate) fn on_cover(&mut self, from: &CellId, Bundle { items, known }: Bundle<Claim>) {
+        let with_goal = |claim: Claim| (claim.stretch.start, (claim, known.within(&claim.stretch.span())));
+        self.peer_mut(from).covers.extend(items.into_iter().map(with_goal));
     }
 
     pub(crate) fn on_covered(&mut self, from: &CellId, claims: &[Claim]) {

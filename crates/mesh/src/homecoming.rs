@@ -11,7 +11,6 @@ use cellmesh_map::{Claim, Range};
 
 use crate::Mesh;
 use crate::handover::claim_on;
-use crate::message::Message;
 
 /// What one home was asked to cover, by the first position of each range.
 #[derive(Default)]
@@ -47,7 +46,7 @@ impl Mesh {
             _ => {
                 trials.insert(range.stretch.start, Trial { claim, asked_at: now, is_covered: false });
                 let goal = self.replica.published().knowledge.within(&range.span());
-                self.send_after_map(home, &Message::Cover(vec![(claim, goal)]));
+                self.handovers.ask_to_cover(home, claim, &goal);
                 false
             }
         }

@@ -60,9 +60,9 @@ pub(crate) enum Message {
     /// What do you know of these ranges?
     Ask(Vec<Question>),
     /// What the sender knew when it could first answer these questions, and what the asker had confirmed to it there.
-    Tell(Vec<Question>, #[serde(with = "Packed")] Knowledge, #[serde(with = "Packed")] Knowledge),
+    Tell(Bundle<Question>, #[serde(with = "Packed")] Knowledge),
     /// Say when your disk covers what I know under these replica lists. I am leaving them, or would attach to you.
-    Cover(Vec<(Claim, Knowledge)>),
+    Cover(Bundle<Claim>),
     /// The sender's disk covers that.
     Covered(Vec<Claim>),
     /// The sender's load, for the balancer, or none once it reports to another voter.
@@ -71,12 +71,34 @@ pub(crate) enum Message {
     Propose(u64, Petition),
     /// What became of that proposal.
     Outcome(u64, Result<Version, ProposalError>),
-    /// Answers to roll calls, on their way to the keepers.
-    Reports(Vec<rounds::Report>),
+    /// Answers to roll calls, on their way to the keepers. Each bundle is of one replica.
+    Reports(Vec<Bundle<rounds::Report>>),
     /// Send me the receipts of my own clients' writes, from this place on.
     Recall(ReceiptCursor),
     /// Some of those, and where to go on if there may be more.
     Receipts(Vec<Receipt>, Option<ReceiptCursor>),
+}
+
+/// Something about each of several ranges, with knowledge of them all, so that each actor is named once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bundle<T> {
+    pub items: Vec<T>,
+    #[serde(with = "Packed")]
+    pub known: Knowledge,
+}
+
+impl<T> Default for Bundle<T> {
+    fn default() -> Self {
+        Self { items: Vec::new(), known: Knowledge::default() }
+    }
+}
+
+impl<T> Bundle<T> {
+    /// Where ranges overlap, their knowledge must be the same.
+    pub fn add(&mut self, item: T, known: &Knowledge) {
+        self.items.push(item);
+        self.known.join(known);
+    }
 }
 
 /// A request for a replica's knowledge of one map range.
@@ -119,5 +141,29 @@ impl Message {
             }
             _ => Err(MessageError::UnknownFormat),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::{Actor, Dot, Position, Vector};
+    use cellmesh_map::Stretch;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    #[test]
+    fn a_message_about_many_ranges_names_each_actor_once() {
+        let random = |number: u64| xxh3_64(&number.to_le_bytes());
+        let mut goals = Bundle::default();
+        for range in 0..200 {
+            let stretch = Stretch { start: Position(range << 32), end: Position((range << 32) + 9) };
+            let dots = (0..1000).map(|run| Dot { actor: Actor(random(run)), sequence: 200 });
+            let known = Vector::from_iter(dots.filter(|dot| dot.actor.0 % 200 != range));
+            goals.add(Claim { stretch, version: 1 }, &vec![(stretch.span(), known)].into());
+        }
+        let message = Message::Cover(goals);
+        assert!(message.encode().len() < 16 * 1000, "{} bytes", message.encode().len());
+        assert_eq!(Message::decode(&message.encode()).unwrap(), message);
     }
 }

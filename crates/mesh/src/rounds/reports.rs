@@ -8,7 +8,7 @@ use cellmesh_replica::Lsn;
 use serde::{Deserialize, Serialize};
 
 use crate::Mesh;
-use crate::message::Message;
+use crate::message::{Bundle, Message};
 
 /// What one replica knew of one range at some time after it had the roll call's dot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(crate) struct Report {
     pub map_version: Version,
     /// Every write that the replica made before its clock showed this is in `known`.
     pub clock_ms: u64,
+    /// It travels in its [`Bundle`].
+    #[serde(skip)]
     pub known: Knowledge,
 }
 
@@ -92,7 +94,7 @@ impl Mesh {
 
     pub(super) fn pass_reports_on(&mut self, map: &Map) {
         let mut held = std::mem::take(&mut self.collection.reports.held);
-        let mut batches: BTreeMap<CellId, Vec<Report>> = BTreeMap::new();
+        let mut batches: BTreeMap<CellId, BTreeMap<CellId, Bundle<Report>>> = BTreeMap::new();
         let mut ways = BTreeMap::new();
         // A cell that forgot the map under which it reported could serve a range that it has left.
         let is_map_saved = self.notebook.is_saved(&self.replica);
@@ -104,13 +106,14 @@ impl Mesh {
             for cell in ways.entry(*start).or_insert_with(|| self.ways_to_keeper(map, map.range_at(*start))).iter() {
                 // A cell whose map is older would not count it.
                 if self.peers[cell].version() >= report.map_version && told.insert(cell.clone()) {
-                    batches.entry(cell.clone()).or_default().push(report.clone());
+                    let bundle = batches.entry(cell.clone()).or_default().entry(report.cell.clone()).or_default();
+                    bundle.add(report.clone(), &report.known);
                 }
             }
         }
         self.collection.reports.held = held;
-        for (cell, reports) in batches {
-            self.send(&cell, &Message::Reports(reports));
+        for (cell, bundles) in batches {
+            self.send(&cell, &Message::Reports(bundles.into_values().collect()));
         }
     }
 
@@ -126,10 +129,10 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn on_reports(&mut self, from: &CellId, reports: Vec<Report>) {
+    pub(crate) fn on_reports(&mut self, from: &CellId, Bundle { items, known }: Bundle<Report>) {
         let Some(map) = self.own_map() else { return };
         self.collection.reports.review(&map);
-        for mut report in reports {
+        for mut report in items {
             let range = map.range_at(report.stretch.start);
             // Keeping only later ones ends any cycle of neighbours.
             let age = |report: &Report| (report.map_version, report.clock_ms);
@@ -140,7 +143,7 @@ impl Mesh {
                 if report.cell != *from {
                     probe!("rounds: a report came by way of another cell");
                 }
-                report.known = report.known.within(&range.span());
+                report.known = known.within(&range.span());
                 let (key, told) = ((range.stretch.start, report.cell.clone()), BTreeSet::from([from.clone()]));
                 self.collection.reports.held.insert(key, Held { report, lsn: Lsn::default(), told });
             }

@@ -72,7 +72,11 @@ impl FrameCodec {
             let first_here = if first_here.is_empty() { &last_here } else { &first_here };
             put_vector(&frame.base, &[&last_here, &self.base, first_here], &mut self.actors, &mut headers);
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
-            headers.put(&(frame.swept, summary, closings));
+            headers.put(&(frame.swept, summary, closings.len()));
+            for (span, Closing { round, dot, known }) in closings {
+                headers.put(&(span, round, dot));
+                put_vector(known, &[&frame.upto], &mut self.actors, &mut headers);
+            }
             self.remember(frame);
         }
         let keys = Vec::from_iter(parcels.iter().map(|parcel| &parcel.frame.keys[..]));
@@ -93,7 +97,12 @@ impl FrameCodec {
             let (last_here, first_here) = (self.uptos.at(&span.start), self.first_known.0.at(&span.start));
             let base = get_vector(&[&last_here, &self.base, &first_here], &mut self.actors, &mut input)?;
             let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input)?;
-            let (swept, summary, closings) = input.get()?;
+            let ((swept, summary), mut closings) = (input.get()?, Vec::new());
+            for _ in 0..input.count()? {
+                let (span, round, dot) = input.get()?;
+                let known = get_vector(&[&upto], &mut self.actors, &mut input)?;
+                closings.push((span, Closing { round, dot, known }));
+            }
             let frame = Frame { span, base, upto, swept, keys: Vec::new() };
             self.remember(&frame);
             parcels.push(Parcel { frame, summary, closings });

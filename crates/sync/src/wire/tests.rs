@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Actor, Border, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Unit, Vector, Version};
+use cellmesh_crdt::{
+    Actor, Border, Closing, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Unit, Vector, Version,
+};
 use itertools::Itertools;
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
@@ -122,6 +124,22 @@ fn a_header_does_not_grow_with_the_actors() {
         flat(codec.encode(&[Frame { base, upto, ..frame }.into()])).len()
     };
     assert_eq!(header_bytes(1000), header_bytes(1));
+}
+
+#[test]
+fn a_closing_does_not_grow_with_the_actors() {
+    let closing_bytes = |actors: u64| {
+        let known: Vector = (1..=actors).map(|actor| Dot { actor: Actor(actor), sequence: 7 }).collect();
+        let dot = Dot { actor: Actor(1), sequence: 8 };
+        let frame =
+            Frame { span: RING.clone(), base: known.clone(), upto: known.with(dot), swept: false, keys: vec![] };
+        let plain = [Parcel::from(frame)];
+        let closed = [Parcel { closings: vec![(RING.clone(), Closing { round: 3, dot, known })], ..plain[0].clone() }];
+        let bytes = flat(FrameCodec::default().encode(&closed));
+        assert_eq!(FrameCodec::default().decode(&bytes).unwrap(), closed);
+        bytes.len() - flat(FrameCodec::default().encode(&plain)).len()
+    };
+    assert_eq!(closing_bytes(1000), closing_bytes(1));
 }
 
 #[test]
