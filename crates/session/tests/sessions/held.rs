@@ -99,7 +99,7 @@ fn a_held_range_stays_open_when_the_map_forgets_a_border() {
 }
 
 #[test]
-fn a_write_with_a_token_outwaits_a_disk_that_is_behind() {
+fn a_transaction_outwaits_a_disk_that_is_behind() {
     let mut world = World::new();
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
     let request = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
@@ -107,8 +107,8 @@ fn a_write_with_a_token_outwaits_a_disk_that_is_behind() {
     while world.cells[FIELD].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
-    world.send(writer, "MESH ONCE t INCR {own}k; MULTI; INCR {own}k; EXEC");
+    world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
     world.pass(world.config.route_wait * 3);
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
-    assert_eq!(world.receive(writer, 4), "1; OK; QUEUED; [2]");
+    assert_eq!(world.receive(writer, 4), "OK; QUEUED; [1]; 2");
 }
