@@ -17,6 +17,8 @@ pub struct Config {
     pub is_to_holder: bool,
     /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
     pub receipts_at_once: usize,
+    /// Whether this link joins two core cells.
+    pub is_in_core: bool,
     /// How many receipts are read at a time, which is also the most in a message.
     pub receipts_per_read: usize,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
@@ -59,6 +61,7 @@ impl Default for Config {
             pace: Pace::CORE,
             shares_line: false,
             is_to_holder: false,
+            is_in_core: false,
             receipts_at_once: 4096,
             receipts_per_read: 4096,
             batch_time: Duration::from_millis(200),
@@ -87,7 +90,7 @@ impl Config {
         match (own, peer) {
             (Tier::Core, Tier::Core) => {
                 // Homes pass on all that field cells bring, so their shares stay larger.
-                Self { pace: core_pace, share_bytes_min: 2 << 20, ..Self::default() }
+                Self { pace: core_pace, is_in_core: true, share_bytes_min: 2 << 20, ..Self::default() }
             }
             _ => Self {
                 pace: Pace::FIELD,

@@ -345,6 +345,16 @@ impl Link {
         self.config.is_to_holder
     }
 
+    /// Whether it joins two core cells, so that a backlog on it is mostly gone in a moment.
+    pub(crate) fn is_in_core(&self) -> bool {
+        self.config.is_in_core
+    }
+
+    /// Whether the peer has confirmed all this.
+    pub(crate) fn confirms_all(&self, knowledge: &Knowledge) -> bool {
+        self.peer.lock().confirmed.covers_all(knowledge)
+    }
+
     /// The spans that both ends want.
     pub(crate) fn shared(&self) -> Spans {
         &self.spans() & &self.peer.lock().wanted

@@ -71,6 +71,8 @@ pub(super) struct Heard<'a> {
 pub(super) struct Herald {
     announced: Pending,
     shared: Spans,
+    /// The spans that it has begun to share since, and for which the peer owes already.
+    noted: Spans,
     passed_on: Spans,
     reached: Pending,
     waits: Vec<Wait>,
@@ -99,6 +101,21 @@ impl Herald {
         link.shared() != self.shared
     }
 
+    /// Has the peer owe what this cell knows of the spans that they have begun to share, since nothing says how old the
+    /// writes are that it lacks there.
+    pub fn note_new_spans(&mut self, shared: &Spans, replica: &Replica) {
+        for span in without(&without(shared, &self.shared), &self.noted) {
+            self.owed.join(&replica.published().knowledge.within(&span));
+            self.noted.insert(span);
+        }
+    }
+
+    /// Whether the peer has confirmed all that keeps some span pending.
+    pub fn is_paid(&self, link: &Link) -> bool {
+        let mut own = self.announced.iter().filter(|(span, _)| !self.passed_on.overlaps(span));
+        own.any(|(span, _)| link.confirms_all(&self.owed.within(span)))
+    }
+
     /// The next announcement, if there is news.
     pub fn update(&mut self, link: &Link, heard: Heard, replica: &Replica, now: Duration) -> Option<Announcement> {
         let outlook = &link.outlook();
@@ -125,14 +142,13 @@ impl Herald {
         for span in without(&self.passed_on, &passed_spans) {
             self.owed.join(&replica.latest(&span).0);
         }
-        // Nothing says how old the writes are that a new peer lacks.
-        let known = replica.published().knowledge;
+        self.note_new_spans(&outlook.shared, replica);
+        self.noted.clear();
         for span in without(&outlook.shared, &self.shared) {
-            self.owed.join(&known.within(&span));
             add(&mut renewed, span, Origin::default());
         }
         (self.passed_on, self.shared) = (passed_spans, outlook.shared.clone());
-        self.owe_overdue(outlook, known, now);
+        self.owe_overdue(outlook, replica.published().knowledge, now);
 
         let lacked: Spans = outlook.confirmed.lacks(&self.owed).intersection(&self.shared).collect();
         self.owed = Vec::from_iter(lacked.iter().flat_map(|span| self.owed.pieces(span))).into();

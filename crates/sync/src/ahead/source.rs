@@ -20,6 +20,10 @@ const MISSES_MAX: usize = 64;
 /// No survey starts for this long after the peer wrote too much to mark, since its filter would not last.
 const UNMARKED_PAUSE: Duration = Duration::from_secs(10);
 
+/// Between core cells, no survey starts until reads have missed a filter for this long with no such pause. A slot that
+/// moves is pending for less, and fetches would wait behind its survey.
+const MISSING_IN_CORE: Duration = Duration::from_millis(500);
+
 /// A peer's last announcement.
 #[derive(Default)]
 pub(super) struct Said {
@@ -35,12 +39,15 @@ pub(super) struct Said {
 pub(super) struct Source {
     pub said: Said,
     pub is_uplink: bool,
+    pub is_in_core: bool,
     /// What it has said is pending, and whom it reaches, in the spans that the link syncs.
     pub pending: Pending,
     pub reached: Pending,
     pub filter: Filter,
     /// Where reads lately found no filter, and when.
     pub misses: BTreeMap<Position, Duration>,
+    /// The first and the last of the latest run of misses.
+    missing: Option<(Duration, Duration)>,
     /// When the fetches were asked that no later one has overtaken. Only their wait says how full the link is.
     pub asked_at: VecDeque<Duration>,
     pub fetches_under_way: usize,
@@ -158,7 +165,17 @@ impl Source {
     pub fn note_miss(&mut self, position: Position, now: Duration) -> bool {
         let is_missing = !self.filter.opened().contains(&Border::before(position));
         let would_last = self.unmarked.is_none_or(|(_, at)| now >= at + UNMARKED_PAUSE);
-        is_missing && would_last && self.misses.len() < MISSES_MAX && self.misses.insert(position, now).is_none()
+        is_missing
+            && would_last
+            && self.keeps_missing(now)
+            && self.misses.len() < MISSES_MAX
+            && self.misses.insert(position, now).is_none()
+    }
+
+    fn keeps_missing(&mut self, now: Duration) -> bool {
+        let first = self.missing.filter(|(_, last)| now < *last + MISSING_IN_CORE).map_or(now, |(first, _)| first);
+        self.missing = Some((first, now));
+        !self.is_in_core || now >= first + MISSING_IN_CORE
     }
 
     /// The pending parts of the span that have no complete filter.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_replica::{Lsn, Refusal};
+use itertools::Itertools;
 
 use super::announce::{Heard, Pending, add};
 use super::channel::{Channel, Touch};
@@ -38,6 +39,8 @@ pub(super) struct Worker {
     unsynced: VecDeque<(Lsn, u64, Bytes)>,
     ticked_at: Duration,
     tick_at: Duration,
+    /// Whether the next tick was put off, which happens to it only once.
+    is_pausing: bool,
     /// For each link that has made an announcement since then, the spans that it renewed.
     renewed: BTreeMap<u64, Pending>,
     /// For each link, the field cells that it reached at the last tick.
@@ -62,6 +65,7 @@ impl Worker {
             ahead.watch(Spans::from_iter([RING.clone()]));
             ahead.table.lock().handovers.expect_homes(now.uptime);
         }
+        let asking = Vec::from_iter(messages.iter().map(|(id, _)| *id).unique());
         for (id, bytes) in messages {
             if let Some(channel) = self.channels.get_mut(&id) {
                 step.failures.extend(channel.receive(links[&id], &bytes, &mut turn).err().map(|error| (id, error)));
@@ -72,13 +76,10 @@ impl Worker {
             let renewed = self.renewed.entry(id).or_default();
             spans.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
-        let is_outdated = |(id, channel): (&u64, &Channel)| channel.herald.is_outdated(links[id].link);
-        if has_lost_link || !self.renewed.is_empty() || self.channels.iter().any(is_outdated) {
-            self.tick_at = self.tick_at.min(self.ticked_at + URGENT_EVERY);
-        }
+        self.plan_tick(&links, &asking, has_lost_link, ahead, now.uptime);
         let ticks = now.uptime >= self.tick_at;
         if ticks {
-            (self.ticked_at, self.tick_at) = (now.uptime, now.uptime + ahead.config.tick);
+            (self.ticked_at, self.tick_at, self.is_pausing) = (now.uptime, now.uptime + ahead.config.tick, false);
             self.announce(&links, ahead, now);
         }
         let sources = links.iter().map(|(id, neighbor)| (neighbor.link.source, *id)).collect();
@@ -112,6 +113,28 @@ impl Worker {
             false => Some(self.tick_at),
         };
         step
+    }
+
+    /// Brings the next tick forward if there is news. `asking` are the links that have just sent something.
+    fn plan_tick(&mut self, links: &Links, asking: &[u64], has_lost_link: bool, ahead: &ReadAhead, now: Duration) {
+        let (mut is_urgent, mut is_paired_anew) = (has_lost_link || !self.renewed.is_empty(), false);
+        for (id, Channel { herald, .. }) in &mut self.channels {
+            let link = links[id].link;
+            if !link.is_in_core() {
+                is_urgent |= herald.is_outdated(link);
+            } else if herald.is_outdated(link) {
+                herald.note_new_spans(&link.shared(), &ahead.replica);
+                is_paired_anew = true;
+            } else {
+                is_urgent |= asking.contains(id) && herald.is_paid(link);
+            }
+        }
+        // When a slot moves, its homes pair anew. After this pause they have mostly confirmed, and no read fetches.
+        if is_paired_anew && !self.is_pausing {
+            (self.tick_at, self.is_pausing) = (now + URGENT_EVERY, true);
+        } else if is_urgent && !self.is_pausing {
+            self.tick_at = self.tick_at.min(self.ticked_at + URGENT_EVERY);
+        }
     }
 
     /// Answers what can be answered, and asks what is needed for the rest. Returns whether a survey was answered.

@@ -47,10 +47,10 @@ fn all_known(net: &Net) -> Knowledge {
 }
 
 /// Returns how many reads were made, and how many of them were checked while a backlog was pending.
-fn run(seed: u64) -> (usize, usize) {
+fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = Net::new(0, *[1, 20_000, 1 << 20].choose(random).expect("there are three"));
-    net.config.long_backlog = LAG;
+    (net.config.long_backlog, net.config.is_in_core) = (LAG, is_in_core);
     let overlay_bytes_max = *[100_000, 1 << 20].choose(random).expect("there are two");
     let (recheck_after, relayed_for) = (LAG / 2, LAG / 2);
     net.ahead_config =
@@ -101,9 +101,18 @@ fn run(seed: u64) -> (usize, usize) {
 
 #[test]
 fn a_current_read_shows_all_that_is_overdue() {
+    check_seeds(false);
+}
+
+#[test]
+fn so_it_does_between_core_cells() {
+    check_seeds(true);
+}
+
+fn check_seeds(is_in_core: bool) {
     let totals = Mutex::new((0, 0));
     run_seeds(20, |seed| {
-        let (reads, checked) = run(seed);
+        let (reads, checked) = run(seed, is_in_core);
         let mut totals = totals.lock().expect("nothing panics under it");
         *totals = (totals.0 + reads, totals.1 + checked);
     });

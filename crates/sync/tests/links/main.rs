@@ -5,6 +5,7 @@ mod costs;
 mod faults;
 mod freshness;
 mod keeping_up;
+mod moves;
 mod net;
 mod oracle;
 mod receipts;

@@ -20,7 +20,7 @@ impl Table {
     pub fn announce(&mut self, neighbor: &Neighbor, announcement: Announcement, now: Duration) -> Option<Pending> {
         let Announcement { shared, pending, renewed, reached, waits } = announcement;
         let source = self.sources.entry(neighbor.id).or_default();
-        source.is_uplink = neighbor.link.is_uplink();
+        (source.is_uplink, source.is_in_core) = (neighbor.link.is_uplink(), neighbor.link.is_in_core());
         let (owner, said) = (Owner::behind(neighbor.link), &mut source.said);
         let unpack = |spans: Vec<(Span, Origin)>| -> Pending {
             let own = |origin: Origin| Origin { owners: owner.map_or(origin.owners, |it| [it].into()), ..origin };

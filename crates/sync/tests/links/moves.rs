@@ -1,0 +1,82 @@
+//! What reads at core cells notice of reading ahead while a slot moves.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::Spans;
+
+use crate::costs::fill;
+use crate::net::{Net, TICK, everything};
+
+const HISTORY_BYTES: usize = 16 << 20;
+
+fn core(cells: usize) -> Net {
+    let mut net = Net::new(cells, HISTORY_BYTES);
+    (net.config.is_in_core, net.delay) = (true, Duration::ZERO);
+    net
+}
+
+fn set_spans(net: &mut Net, left: usize, right: usize, spans: &Spans) {
+    net.link(left, right).set_spans(spans.clone());
+    net.link(right, left).set_spans(spans.clone());
+}
+
+fn read(net: &Net, cell: usize, key: &str) {
+    let _ = net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+}
+
+#[test]
+fn no_read_fetches_when_busy_homes_pair_anew() {
+    let mut net = core(3);
+    [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(left, right)| net.connect(left, right));
+    set_spans(&mut net, 1, 2, &Spans::new());
+    for turn in 0..400 {
+        if turn == 210 {
+            [1, 2].into_iter().for_each(|home| set_spans(&mut net, 0, home, &Spans::new()));
+            set_spans(&mut net, 1, 2, &everything());
+        }
+        net.set(1, &format!("key:{turn}"), b"value");
+        net.tick();
+        (turn > 200).then(|| read(&net, 2, &format!("key:{turn}")));
+    }
+    assert_eq!(net.cells[2].ahead.totals().fetches, 0);
+}
+
+/// A new home that is being filled, for about a second a megabyte.
+fn joining(keys: usize) -> Net {
+    let mut net = core(2);
+    fill(&mut net, 0, "bulk", keys, 1000);
+    net.connect(0, 1);
+    net
+}
+
+#[test]
+fn a_new_home_stops_fetching_as_soon_as_it_is_filled() {
+    for keys in [400, 500, 600] {
+        let mut net = joining(keys);
+        net.catch_up();
+        let mut fetches = |prefix: &str| {
+            (0..50).for_each(|number| read(&net, 1, &format!("{prefix}:{number}")));
+            net.run(TICK * 8);
+            net.cells[1].ahead.totals().fetches
+        };
+        assert_eq!(fetches("first"), fetches("later"), "after {keys} keys");
+    }
+}
+
+#[test]
+fn a_survey_starts_only_once_reads_have_kept_fetching() {
+    let mut net = joining(5000);
+    net.run(Duration::from_secs(1));
+    let mut fetches_in = |turns: std::ops::Range<usize>| {
+        let before = net.cells[1].ahead.totals().fetches;
+        for turn in turns {
+            read(&net, 1, &format!("{{tag}}{turn}"));
+            net.tick();
+        }
+        net.cells[1].ahead.totals().fetches - before
+    };
+    assert_eq!(fetches_in(0..80), 80);
+    fetches_in(80..200);
+    assert_eq!(fetches_in(200..280), 0);
+}
