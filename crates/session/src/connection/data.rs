@@ -80,19 +80,24 @@ impl Session {
 
     /// Whether a job on these positions may be started now.
     pub fn can_start(&self, positions: &[Position]) -> bool {
-        self.is_settled() || self.is_one_range(positions) || self.is_local(positions)
+        self.is_settled() || self.keeps_its_place(positions) || self.is_local(positions)
+    }
+
+    /// Whether all commands on these keys go the same way as a job on them. The router keeps those in order.
+    fn keeps_its_place(&self, positions: &[Position]) -> bool {
+        self.is_one_range(positions) || !positions.iter().any(|position| self.table.is_local(*position))
     }
 
     pub fn is_one_range(&self, positions: &[Position]) -> bool {
         positions.iter().map(|position| self.table.index_of(*position)).all_equal()
     }
 
-    /// Starts a job whose reply is the command's. One over several ranges keeps its place by running alone.
+    /// Starts a job whose reply is the command's. One with keys here and elsewhere keeps its place by running alone.
     pub fn run_job(&mut self, job: Job, now: Now) -> Next {
         if !self.can_start(&job.positions) {
             return Next::Later;
         }
-        if self.is_one_range(&job.positions) {
+        if self.keeps_its_place(&job.positions) {
             self.queue([job], Join::Single, now);
             return Next::Queued;
         }

@@ -201,10 +201,10 @@ impl Home {
                 batch.lsn = batch.lsn.max(lsn);
                 (number, Some(Answer::Probed(Sight { serves: view.served.gaps(&span).next().is_none(), known })))
             }
-            Ask::Run { number, epoch: Some(epoch), .. } if self.refused_epochs.contains(epoch) => {
-                (number, Some(Answer::NotServed))
+            Ask::Run { number, epochs, .. } if epochs.iter().any(|epoch| self.refused_epochs.contains(epoch)) => {
+                (number, Some(self.refuse(epochs)))
             }
-            Ask::Run { number, epoch, login, resp3, work, .. } => {
+            Ask::Run { number, epochs, login, resp3, work, .. } => {
                 let protocol = if *resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
                 let answer = match self.run_work((*number, work, lookahead), *login, protocol, batch, now) {
                     Ok(answer) => answer,
@@ -217,19 +217,21 @@ impl Home {
                         ))
                     }
                     Err(Stop::Failed(reason)) => Some(Answer::Failed(reason)),
-                    Err(Stop::NotServed) => {
-                        self.refused_epochs.extend(epoch);
-                        if self.refused_epochs.len() > REFUSED_EPOCHS_MAX {
-                            self.refused_epochs.pop_first();
-                        }
-                        Some(Answer::NotServed)
-                    }
+                    Err(Stop::NotServed) => Some(self.refuse(epochs)),
                 };
                 (number, answer)
             }
         };
         batch.answers.extend(answer.map(|answer| (*number, answer)));
         true
+    }
+
+    fn refuse(&mut self, epochs: &[u64]) -> Answer {
+        self.refused_epochs.extend(epochs);
+        while self.refused_epochs.len() > REFUSED_EPOCHS_MAX {
+            self.refused_epochs.pop_first();
+        }
+        Answer::NotServed
     }
 
     /// The answer, unless it comes later.

@@ -254,7 +254,7 @@ impl Router {
             let peer = self.peer_index(cell);
             self.want(peer, now);
             if self.peers[peer].link.is_some() {
-                self.send(request, peer, None, now);
+                self.send(request, peer, now);
             } else if self.peers[peer].is_dialing(now.uptime) {
                 self.direct.push(request);
             } else {

@@ -47,14 +47,15 @@ impl VainWaits {
         self.clone()
     }
 
+    pub fn is_alike(&self, ranges: &Ranges) -> bool {
+        self.ranges.contains(ranges) || ranges.iter().any(|start| self.ranges.contains(&[*start][..]))
+    }
+
     /// A job's waits count from its arrival only after a like wait has run out. One that is merely late in a long
     /// pipeline keeps them whole.
     #[inline]
     pub fn start_clocks(&self, arrival: Arrival, ranges: impl FnOnce() -> Ranges, now: Duration) -> Clocks {
-        let is_alike = |ranges: Ranges| {
-            self.ranges.contains(&ranges) || ranges.iter().any(|start| self.ranges.contains(&[*start][..]))
-        };
-        let for_server = if !self.ranges.is_empty() && is_alike(ranges()) { arrival.received_at } else { now };
+        let for_server = if !self.ranges.is_empty() && self.is_alike(&ranges()) { arrival.received_at } else { now };
         Clocks { for_server, for_fetch: arrival.held_since.unwrap_or(now).min(for_server) }
     }
 }

@@ -14,7 +14,7 @@ use slab::Slab;
 
 use super::ledger::Ledgers;
 use super::router::{Request, SessionId};
-use super::wire::{self, Ask, STREAMS};
+use super::wire::{self, Ask, Epochs, STREAMS};
 use crate::access::User;
 
 /// A link with nothing outstanding keeps room for this many asks.
@@ -116,7 +116,7 @@ impl Link {
     }
 
     /// Queues a request, on behalf of `user` if the peer has to check that for itself.
-    pub fn send(&mut self, request: Request, stream: usize, epoch: Option<u64>, user: Option<&User>, now: Duration) {
+    pub fn send(&mut self, request: Request, stream: usize, epochs: Epochs, user: Option<&User>, now: Duration) {
         // Field cells get stolen, so passwords go to the core alone.
         let user = user.filter(|_| self.facts.tier == Tier::Core);
         if let Some(user) = user
@@ -127,7 +127,10 @@ impl Link {
         let (number, login, resp3) =
             (self.next_number(), user.map(|user| user.index), request.protocol == Protocol::Resp3);
         let waited_ms = u16::try_from(now.saturating_sub(request.clocks.for_fetch).as_millis()).unwrap_or(u16::MAX);
-        self.push(stream, &Ask::Run { number, waited_ms, epoch, login, resp3, work: Cow::Borrowed(&request.job.work) });
+        self.push(
+            stream,
+            &Ask::Run { number, waited_ms, epochs, login, resp3, work: Cow::Borrowed(&request.job.work) },
+        );
         self.sent.insert(Sent::Request(request));
     }
 

@@ -16,6 +16,7 @@ use super::ledger::{Generation, Trail};
 use super::patience::{Clocks, Ranges, VainWaits};
 use super::peer::{Peer, PeerIndex};
 use super::route::{Holder, Own, Phase, Route, Server};
+use super::wire::Epochs;
 use super::{Failure, Goal, Job, Letter, Mailbox, Outcome, STREAMS, Submission, Table, Ticket};
 use crate::Config;
 use crate::access::User;
@@ -39,6 +40,8 @@ pub(super) struct Request {
     /// Its place among all requests, which it keeps if it must be sent again.
     pub order: u64,
     pub clocks: Clocks,
+    /// Whether it has been parked behind a request of its session over several ranges, and has yet to have its turn.
+    pub is_queued: bool,
     /// How often it was sent and got no answer.
     pub loss_count: u8,
 }
@@ -52,7 +55,7 @@ pub(super) struct Session {
     unfinished_count: usize,
     /// Whether one of those was turned back for being bound to another cell. The later ones must not run before it.
     is_turned_back: bool,
-    /// The order of those that have keys in several ranges. A split can make one so, with later ones close behind it.
+    /// The order of those that have keys in several ranges, and are parked. The later ones wait behind them.
     pub spanning: BTreeSet<u64>,
     vain_waits: VainWaits,
     /// Outcomes that go to the mailbox when the router is unlocked.
@@ -143,13 +146,19 @@ impl Router {
         }
         session.unfinished_count += jobs.len();
         session.user = user;
+        let spanning_count = self.spanning.len();
         let vain_waits = session.vain_waits.as_of(now.uptime);
         for (ticket, job) in jobs {
             let (order, clocks) =
                 (self.next_number(), vain_waits.start_clocks(arrival, || self.ranges_of(&job), now.uptime));
-            self.place(Request { job, session: id, ticket, protocol, order, clocks, loss_count: 0 }, now);
+            self.place(
+                Request { job, session: id, ticket, protocol, order, clocks, is_queued: false, loss_count: 0 },
+                now,
+            );
         }
-        self.advance_spanning(now);
+        if self.spanning.len() > spanning_count {
+            self.advance_spanning(now);
+        }
     }
 
     fn ranges_of(&self, job: &Job) -> Ranges {
@@ -256,16 +265,19 @@ impl Router {
         indexes
     }
 
-    fn place(&mut self, request: Request, now: Now) {
+    fn place(&mut self, mut request: Request, now: Now) {
         if matches!(request.job.goal, Goal::Ask(_)) {
             self.direct.push(request);
             return self.advance_direct(now);
         }
-        let [index] = self.routes_of(&request.job)[..] else { return self.park(request) };
+        if self.awaits_turn(&mut request, now) {
+            return self.park(request);
+        }
+        let indexes = self.routes_of(&request.job);
+        let [index] = indexes[..] else { return self.place_spanning(request, &indexes, now) };
         match &self.routes[index] {
             Route { phase: Phase::Open { server, gap: None }, parked, .. }
                 if parked.is_empty()
-                    && !self.follows_spanning(&request)
                     && let Poll::Ready(freshness) = self.poll_fetch(&request, *server, now) =>
             {
                 self.dispatch(request, *server, freshness, now);
@@ -278,6 +290,17 @@ impl Router {
                 }
             }
         }
+    }
+
+    /// Whether an earlier request of its session over several ranges is parked. Its own wait starts after that one's.
+    pub(super) fn awaits_turn(&self, request: &mut Request, now: Now) -> bool {
+        let Some(session) = self.sessions.get(&request.session) else { return false };
+        let is_queued = session.spanning.first().is_some_and(|first| *first < request.order);
+        let has_turn = std::mem::replace(&mut request.is_queued, is_queued) && !is_queued;
+        if has_turn && !session.vain_waits.is_alike(&self.ranges_of(&request.job)) {
+            request.clocks.for_server = now.uptime;
+        }
+        is_queued
     }
 
     /// Makes a request wait in its place, for the timer or the next event on its route.
@@ -301,8 +324,7 @@ impl Router {
             scan.stretch = self.table.clip(scan.stretch);
         }
         let Server::Peer(peer) = server else { return self.run_here(request, freshness, now) };
-        let epoch = self.routes[self.table.index_of(request.job.positions[0])].epoch;
-        self.send(request, peer, Some(epoch), now);
+        self.send(request, peer, now);
         true
     }
 
@@ -316,17 +338,20 @@ impl Router {
         })
     }
 
-    pub(super) fn send(&mut self, request: Request, peer: PeerIndex, epoch: Option<u64>, now: Now) {
+    pub(super) fn send(&mut self, request: Request, peer: PeerIndex, now: Now) {
         self.want(peer, now);
         let Some(session) = self.sessions.get(&request.session) else { return };
+        let mut epochs = Epochs::new();
         for index in self.routes_of(&request.job) {
-            self.routes[index].in_flight += 1;
+            let route = &mut self.routes[index];
+            route.in_flight += 1;
+            epochs.extend((!matches!(request.job.goal, Goal::Ask(_))).then_some(route.epoch));
         }
         // A question about a token must not overtake that token's write, whichever sessions sent them.
         let stream = if request.job.work.has_token() { 0 } else { session.stream };
         let user = self.executor.is_field().then_some(&*session.user);
         let link = self.peers[peer].link.as_mut().expect("a route is open only while its link is up");
-        link.send(request, stream, epoch, user, now.uptime);
+        link.send(request, stream, epochs, user, now.uptime);
     }
 
     /// Fetches for a read that is to run here. Its connection has only fetched the keys that were local.
@@ -368,7 +393,6 @@ impl Router {
                 self.answered_sessions.push(request.session);
             }
             session.unfinished_count -= 1;
-            session.spanning.remove(&request.order);
             session.outcomes.push((request.ticket, outcome));
         }
     }

@@ -288,10 +288,10 @@ impl Router {
         let mut held_sessions = BTreeSet::new();
         let waiting = std::mem::take(&mut self.routes[index].parked).into_values();
         let (wait, failure) = self.patience(index, now);
-        for request in waiting {
-            let server = self.routes[index].server();
+        for mut request in waiting {
+            let (server, is_queued) = (self.routes[index].server(), self.awaits_turn(&mut request, now));
             let has_waited = now.uptime >= request.clocks.for_server + wait;
-            if held_sessions.contains(&request.session) || self.follows_spanning(&request) {
+            if held_sessions.contains(&request.session) || is_queued {
                 self.park(request);
             } else if let Some(server) = server
                 && self.is_current_for(&request, index)

@@ -10,25 +10,40 @@ use super::route::{Own, Server, Wish};
 use super::router::{Request, Router};
 
 impl Router {
+    pub(super) fn place_spanning(&mut self, request: Request, indexes: &[usize], now: Now) {
+        match self.shared_server(&request, indexes) {
+            Some(server) => self.dispatch_spanning(request, server, now),
+            None => self.park(request),
+        }
+    }
+
+    fn dispatch_spanning(&mut self, request: Request, server: Server, now: Now) {
+        let freshness = self.freshness(&request, server, now);
+        self.dispatch(request, server, freshness, now);
+    }
+
     pub(super) fn advance_spanning(&mut self, now: Now) {
         let mut is_oldest = true;
-        for request in std::mem::take(&mut self.spanning).into_values() {
+        for mut request in std::mem::take(&mut self.spanning).into_values() {
             let (indexes, order) = (self.routes_of(&request.job), request.order);
-            let verdict = match self.shared_server(&request, &indexes) {
-                _ if self.follows_spanning(&request) || self.follows_parked(&request, &indexes) => Ok(None),
-                None if is_oldest => self.gather_routes(&request, &indexes, now),
-                shared => Ok(shared),
+            let verdict = if self.awaits_turn(&mut request, now) {
+                Ok(None)
+            } else {
+                match self.shared_server(&request, &indexes) {
+                    None if is_oldest && !self.follows_parked(&request, &indexes) => {
+                        self.gather_routes(&request, &indexes, now)
+                    }
+                    shared => Ok(shared),
+                }
             };
+            let Some(verdict) = verdict.transpose() else {
+                is_oldest = false;
+                self.spanning.insert(order, request);
+                continue;
+            };
+            self.sessions.entry(request.session).and_modify(|session| _ = session.spanning.remove(&order));
             match verdict {
-                Ok(None) => {
-                    is_oldest = false;
-                    self.park(request);
-                    continue;
-                }
-                Ok(Some(server)) => {
-                    let freshness = self.freshness(&request, server, now);
-                    self.dispatch(request, server, freshness, now);
-                }
+                Ok(server) => self.dispatch_spanning(request, server, now),
                 Err(Failure::Behind) => self.time_out(&request, Failure::Behind, now),
                 Err(failure) => self.fail(&request, failure),
             }
@@ -37,16 +52,10 @@ impl Router {
                 let was_wished = route.wish.take_if(|wish| wish.order == order).is_some();
                 if was_wished && route.own == Own::Serves && route.server() != Some(Server::Here) {
                     self.leave(index);
-                    self.unsettled.insert(index);
                 }
+                self.advance(index, now);
             }
         }
-    }
-
-    /// Whether an earlier request of its session has keys in several ranges, and has not ended.
-    pub(super) fn follows_spanning(&self, request: &Request) -> bool {
-        let first = self.sessions.get(&request.session).and_then(|session| session.spanning.first());
-        first.is_some_and(|first| *first < request.order)
     }
 
     /// Whether an earlier request of its session waits on one of these routes.
@@ -55,11 +64,11 @@ impl Router {
         earlier.any(|(_, other)| other.session == request.session)
     }
 
-    /// The server that all these routes are open on, if it is current for the request.
+    /// The server that all these routes are open on, if the request may go there now.
     fn shared_server(&self, request: &Request, indexes: &[usize]) -> Option<Server> {
         let server = self.routes[indexes[0]].server();
         let is_ready = |index: &usize| self.routes[*index].server() == server && self.is_current_for(request, *index);
-        server.filter(|_| indexes.iter().all(is_ready))
+        server.filter(|_| indexes.iter().all(is_ready) && !self.follows_parked(request, indexes))
     }
 
     /// Moves the routes to one server, and returns it once they are all open on it.

@@ -12,6 +12,7 @@ use cellmesh_crdt::{Blob, Dot, Knowledge};
 use cellmesh_map::Stretch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::access::Credentials;
 use crate::work::Work;
@@ -22,6 +23,8 @@ const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 
 /// How many threads of a home one link can keep busy.
 pub const STREAMS: usize = 4;
+
+pub(super) type Epochs = SmallVec<[u64; 2]>;
 
 /// Which half of the receiving cell a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +73,13 @@ pub(super) enum Ask<'a> {
         login: u16,
         credentials: Credentials,
     },
-    /// Once a home has refused one request of an epoch it refuses the rest, so none overtakes an earlier one.
+    /// It has an epoch for each of its ranges. Once a home has refused one request of an epoch it refuses the rest, so
+    /// none overtakes an earlier one.
     Run {
         number: u64,
         /// How long it has waited already, at its own cell and at other homes. A wait for a fetch is that much shorter.
         waited_ms: u16,
-        epoch: Option<u64>,
+        epochs: Epochs,
         login: Option<u16>,
         resp3: bool,
         work: Cow<'a, Work>,

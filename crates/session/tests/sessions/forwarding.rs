@@ -369,6 +369,42 @@ fn a_transaction_moves_its_ranges_to_the_one_cell_that_holds_both() {
     assert!(world.run(client, &format!("MULTI; INCR k; INCR {other}; INCR {apart}; EXEC")).ends_with("-CROSSSLOT"));
 }
 
+/// Two keys of different slots that the field cell sends to the same home.
+fn keys_apart_at_one_home(world: &World) -> [String; 2] {
+    let is_apart = |key: &str| world.slot_of(key) != world.slot_of("k") && world.homes(key) == world.homes("k");
+    ["k".into(), world.key_where(is_apart)]
+}
+
+#[test]
+fn pipelined_writes_over_several_ranges_share_a_round_trip() {
+    let mut world = World::new();
+    let ([from, to], client) = (keys_apart_at_one_home(&world), world.connect(FIELD));
+    assert_eq!(world.run(client, &format!("SET {from} 0; SET {to} 0")), "OK; OK");
+    let before = world.message_count;
+    let replies = world.run(client, &vec![format!("RENAME {from} {to}; INCR {to}; RENAME {to} {from}"); 3].join(";"));
+    assert_eq!(replies, "OK; 1; OK; OK; 2; OK; OK; 3; OK");
+    assert_eq!(world.message_count - before, 2);
+}
+
+#[test]
+fn nothing_overtakes_a_write_over_several_ranges_that_its_home_refuses() {
+    for moved in 0..2 {
+        let mut world = World::new();
+        let (keys, client) = (keys_apart_at_one_home(&world), world.connect(FIELD));
+        let ([from, to], [first, second]) = (&keys, world.homes("k"));
+        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        assert_eq!(world.run(client, &format!("SET {from} 5; SET {to} 0")), "OK; OK");
+        world.replicate(first, second);
+        let slot = world.slot_of(&keys[moved]);
+        world.map.apply(&Change::Move { slot, from: first.into(), to: third.into() }).unwrap();
+        world.activate_all();
+        world.tell_map(first);
+        let replies =
+            world.run(client, &format!("RENAME {from} {to}; INCR {to}; INCR {from}; RENAME {to} {from}; GET {from}"));
+        assert_eq!(replies, "OK; 6; 1; OK; 6");
+    }
+}
+
 #[test]
 fn wait_counts_the_disks_besides_the_one_that_saved() {
     let mut world = World::new();
