@@ -17,6 +17,8 @@ const BATCHES_MIN: u32 = 6;
 const PERIOD_MAX: Duration = Duration::from_secs(2);
 /// How much a rate may still grow after the first period of a backlog.
 const FIRST_GROWTH: f64 = 4.0;
+/// About what a new connection carries in a round trip while its first period lasts.
+const FIRST_BYTES_PER_ROUND_TRIP: f64 = 128e3;
 /// An effort is kept until the rate passes its limit by this factor.
 const HYSTERESIS: f64 = 1.5;
 /// How long the effort does not rise after the link was found with room. It doubles each time.
@@ -45,6 +47,7 @@ pub(super) struct Level {
     /// Whether the link may be billed, unless it proves fast.
     bytes_are_dear: bool,
     effort: Effort,
+    round_trip: Duration,
     period: Option<Period>,
     /// The last batch's bytes, until the network's queue has been looked at since.
     unseen_bytes: Option<usize>,
@@ -72,11 +75,26 @@ pub(super) struct Means {
     pub bytes: usize,
 }
 
+impl Means {
+    fn affordable(self) -> Effort {
+        if self.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest }
+    }
+}
+
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
         let effort = if bytes_are_dear { Effort::Usual } else { Effort::Light };
-        let (hold, held_until) = (HOLD_MIN, Duration::ZERO);
-        Self { bytes_are_dear, effort, period: None, unseen_bytes: None, last_period: None, hold, held_until }
+        let (round_trip, hold, held_until) = (Duration::ZERO, HOLD_MIN, Duration::ZERO);
+        Self {
+            bytes_are_dear,
+            effort,
+            round_trip,
+            period: None,
+            unseen_bytes: None,
+            last_period: None,
+            hold,
+            held_until,
+        }
     }
 
     pub fn get(&self) -> Effort {
@@ -84,7 +102,8 @@ impl Level {
     }
 
     /// Notes what waits in the network. Right after a batch, only what is older shows that the link was still busy.
-    pub fn note_queue(&mut self, queued_bytes: usize) {
+    pub fn note_path(&mut self, queued_bytes: usize, round_trip: Duration) {
+        self.round_trip = round_trip;
         if let Some((bytes, period)) = self.unseen_bytes.take().zip(self.period.as_mut()) {
             period.timely_bytes += if queued_bytes > bytes { bytes } else { 0 };
         }
@@ -94,10 +113,13 @@ impl Level {
     pub fn note_batch(&mut self, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
         let Some((period, means)) = self.period.as_mut().zip(backlog) else {
             if self.last_period.is_some_and(|(ended, _)| now >= ended + CALM_AFTER) {
-                *self = Self::new(self.bytes_are_dear);
+                *self = Self { round_trip: self.round_trip, ..Self::new(self.bytes_are_dear) };
             }
             self.period = backlog.map(|_| Period { started: now, ..Period::default() });
-            self.effort = if backlog.is_some() { self.effort } else { self.effort.max(Effort::Light) };
+            self.effort = match backlog {
+                Some(means) => self.for_new_backlog(means),
+                None => self.effort.max(Effort::Light),
+            };
             return;
         };
         if means.slowdown >= SLOWDOWN_STARVED {
@@ -121,13 +143,19 @@ impl Level {
         self.period = Some(Period { started: now, ..Period::default() });
     }
 
+    /// A long link is slow at first whatever its rate. One that drops often would never get past those first periods.
+    fn for_new_backlog(&self, means: Means) -> Effort {
+        let may_rise = self.bytes_are_dear && self.last_period.is_none() && means.slowdown <= SLOWDOWN_SPARE;
+        let first = strongest_for(FIRST_BYTES_PER_ROUND_TRIP / self.round_trip.as_secs_f64()).min(means.affordable());
+        if may_rise { first.max(self.effort) } else { self.effort }
+    }
+
     fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
         let may_rise = means.slowdown <= SLOWDOWN_SPARE && now >= self.held_until;
         let rising = if may_rise { strongest_for(rate * growth) } else { self.effort.max(Effort::Light) };
-        let affordable = if means.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
-        rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(affordable)
+        rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(means.affordable())
     }
 
     fn for_link_with_room(&mut self, rate: f64, now: Duration) -> Effort {
@@ -162,7 +190,7 @@ mod tests {
                 now += STEP;
                 let bytes = bytes_per_second / 100;
                 level.note_batch(bytes, Some(means), now);
-                level.note_queue(if is_full { 2 * bytes } else { bytes });
+                level.note_path(if is_full { 2 * bytes } else { bytes }, Duration::ZERO);
             }
             level.get()
         })
@@ -174,6 +202,18 @@ mod tests {
         let expected = [Effort::Light, Effort::Firm, Effort::Strong, Effort::Strongest, Effort::Strong];
         assert_eq!(efforts(AMPLE, phases), expected);
         assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, true)]), [Effort::Strong]);
+    }
+
+    #[test]
+    fn a_long_link_starts_hard() {
+        let first = |round_trip_ms, means| {
+            let mut level = Level::new(true);
+            level.note_path(0, Duration::from_millis(round_trip_ms));
+            level.note_batch(8000, Some(means), STEP);
+            level.get()
+        };
+        assert_eq!([0, 70, 600].map(|ms| first(ms, AMPLE)), [Effort::Usual, Effort::Strong, Effort::Strongest]);
+        assert_eq!(first(600, Means { slowdown: 2.0, ..AMPLE }), Effort::Usual);
     }
 
     #[test]

@@ -142,7 +142,8 @@ impl Outlet {
 
     /// Takes note of the network's queue at the start of a poll. Under a rate limit the link counts as full.
     pub fn note_path(&mut self, path: Path) {
-        self.level.note_queue(if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes });
+        let queued_bytes = if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes };
+        self.level.note_path(queued_bytes, path.round_trip);
     }
 
     pub fn effort(&self) -> Effort {
