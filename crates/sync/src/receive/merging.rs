@@ -1,33 +1,45 @@
 //! Merges held frames into the replica, once their removals are found.
 
-use cellmesh_crdt::{Frame, Now, Span, probe};
+use cellmesh_crdt::{Frame, Now, Span, Spans, probe};
 use cellmesh_replica::{Refusal, Replica, Snapshot, Verdict};
 
 use super::removals::{self, Search};
 use super::{Attempt, Held, Receiver};
 use crate::wire::{Message, ToSender};
-use crate::{Config, Error, Lane, Step};
+use crate::{Error, Lane, Step};
 
 impl Receiver {
-    /// Merges held frames to the end of the first batch, or until one has to wait.
+    /// Merges what it can of one batch: the first with a frame that waits neither for evidence nor for an earlier frame.
     pub(super) fn merge_batch(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
-        let batch = self.held.front().map(|held| held.id.batch);
-        while let Some(mut held) = self.held.pop_front_if(|held| Some(held.id.batch) == batch) {
-            match self.attempt(&mut held, replica, now, step) {
-                Ok(Attempt::Merged) => (),
-                Ok(Attempt::Rejected) | Err(Refusal::NotAccepted) => self.answer(ToSender::Reject(held.id)),
-                Ok(unfinished) => {
-                    self.held.push_front(held);
-                    return Ok(unfinished);
+        let (mut waiting, mut blocked, mut batch) = (Vec::new(), Spans::new(), None);
+        let mut outcome = Ok(Attempt::Waiting);
+        while let Some(mut held) = self.held.pop_front_if(|held| batch.is_none_or(|batch| batch == held.id.batch)) {
+            if !held.search.is_waiting() && !blocked.overlaps(&held.frame.span) {
+                if !waiting.is_empty() {
+                    probe!("sync: a frame went ahead of one that waits");
                 }
-                Err(Refusal::Busy | Refusal::DiskFull) => {
-                    self.held.push_front(held);
-                    return Ok(Attempt::Later);
+                (batch, outcome) = (Some(held.id.batch), Ok(Attempt::Continued));
+                let stop = match self.attempt(&mut held, replica, now, step) {
+                    Ok(Attempt::Merged) => continue,
+                    Ok(Attempt::Rejected) | Err(Refusal::NotAccepted) => {
+                        self.answer(ToSender::Reject(held.id));
+                        continue;
+                    }
+                    Ok(Attempt::Waiting) => None,
+                    Err(Refusal::Busy | Refusal::DiskFull) => Some(Ok(Attempt::Later)),
+                    unfinished => Some(unfinished),
+                };
+                if let Some(stop) = stop {
+                    waiting.push(held);
+                    outcome = stop;
+                    break;
                 }
-                Err(refusal) => return Err(refusal.into()),
             }
+            blocked.insert(held.frame.span.clone());
+            waiting.push(held);
         }
-        Ok(Attempt::Merged)
+        waiting.into_iter().rev().for_each(|held| self.held.push_front(held));
+        Ok(outcome?)
     }
 
     fn attempt(&mut self, held: &mut Held, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Refusal> {
@@ -41,7 +53,7 @@ impl Receiver {
             replica.add_closings(&held.closings)?;
             held.closings.clear();
         }
-        if held.search.can_compare() || matches!(held.search, Search::Listed(_)) {
+        if !matches!(held.search, Search::Done) {
             let (known, _) = replica.latest(&held.frame.span);
             if !known.covers(&held.frame.span, &held.frame.base) {
                 return Ok(Attempt::Rejected);
@@ -62,7 +74,9 @@ impl Receiver {
                         (attempt, _) => attempt,
                     });
                 }
-                compare(held, &snapshot, &self.config, step)?;
+                if let Some(need) = held.search.compare(&mut held.frame, &snapshot, self.config.compared_items_max)? {
+                    step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
+                }
             }
         }
         if matches!(held.search, Search::Done) { self.accept(&held.frame, replica, now) } else { Ok(Attempt::Waiting) }
@@ -81,19 +95,6 @@ impl Receiver {
             Verdict::Rejected { .. } => Attempt::Rejected,
         })
     }
-
-    /// Compares one chunk that is not yet first. Returns whether there was one.
-    pub(super) fn compare_ahead(&mut self, replica: &Replica, step: &mut Step) -> Result<bool, Refusal> {
-        let Some(held) = self.held.iter_mut().find(|held| held.search.can_compare() && !held.early) else {
-            return Ok(false);
-        };
-        probe!("sync: a chunk was compared ahead of its turn");
-        match snapshot_for(&held.frame, replica)? {
-            Some(snapshot) => compare(held, &snapshot, &self.config, step)?,
-            None => held.early = true,
-        }
-        Ok(true)
-    }
 }
 
 /// A snapshot with all that both this cell and the frame's sender have seen. The store's last one costs nothing.
@@ -102,11 +103,4 @@ fn snapshot_for(frame: &Frame, replica: &Replica) -> Result<Option<Snapshot>, Re
     let will_do = |snapshot: &Snapshot| snapshot.knowledge().covers(&frame.span, &both);
     let stored = replica.stored_snapshot(&frame.span)?;
     Ok(Some(if will_do(&stored) { stored } else { replica.snapshot(&frame.span)? }).filter(will_do))
-}
-
-fn compare(held: &mut Held, snapshot: &Snapshot, config: &Config, step: &mut Step) -> Result<(), Refusal> {
-    if let Some(need) = held.search.compare(&mut held.frame, snapshot, config.compared_items_max)? {
-        step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
-    }
-    Ok(())
 }

@@ -1,7 +1,7 @@
 //! The receiving half of a link.
 //!
-//! Frames are merged strictly in order. While the first waits for evidence of its removals, later batches are
-//! unpacked and compared, so that many chunks share the round trips.
+//! Frames over any one place are merged in order. While a chunk waits for evidence of its removals, those elsewhere go
+//! ahead, so that many chunks share the round trips and a cut loses only those that wait.
 
 mod credit;
 mod merging;
@@ -46,11 +46,9 @@ struct Held {
     closings: Vec<(Span, Closing)>,
     search: Search,
     weight: usize,
-    /// Whether its `base` was not yet covered, so that it must wait for the frames before it.
-    early: bool,
 }
 
-/// What came of trying the first held frame.
+/// What came of trying to merge.
 enum Attempt {
     Merged,
     Rejected,
@@ -138,8 +136,8 @@ impl Receiver {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
-                let worked = self.compare_ahead(replica, &mut step)? || (self.has_room() && self.unpack(now.uptime)?);
-                worked.then(|| step.again_at(now.uptime));
+                let has_unpacked = self.has_room() && self.unpack(now.uptime)?;
+                has_unpacked.then(|| step.again_at(now.uptime));
             }
             _ if !self.held.is_empty() || !self.packed.is_empty() => step.again_at(now.uptime),
             _ => (),
@@ -289,7 +287,8 @@ impl Receiver {
             .beside(|| unpacker.unpack(&batch, &first_known), || self.merge_batch(replica, now, step));
         self.unpacker = unpacker;
         self.hold(parcels?, &batch, now.uptime - came_at);
-        attempt
+        // The new frames need not wait.
+        attempt.map(|attempt| if matches!(attempt, Attempt::Waiting) { Attempt::Continued } else { attempt })
     }
 
     fn hold(&mut self, parcels: Vec<Parcel>, packed: &Batch, waited: Duration) {
@@ -300,7 +299,7 @@ impl Receiver {
             peer.hear(batch, &parcel.frame);
             let (search, weight) = (Search::new(parcel.summary), weight::of_frame(&parcel.frame));
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
-            self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight, early: false });
+            self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight });
         }
         let weight = self.held.range(held_before..).map(|held| held.weight).sum();
         self.credit.note_batch(credit_for(packed.bytes.len(), weight), waited);

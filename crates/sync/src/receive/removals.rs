@@ -38,9 +38,9 @@ impl Search {
         Self::Listed(list.into_iter().map(u64::from_le_bytes).sorted_unstable().collect())
     }
 
-    /// Whether [`Self::compare`] has something to do.
-    pub fn can_compare(&self) -> bool {
-        matches!(self, Self::Unscanned { .. } | Self::Comparing { asked: false, .. })
+    /// Whether nothing can be done until evidence comes.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self, Self::Comparing { asked: true, .. })
     }
 
     pub fn handle_evidence(&mut self, evidence: Evidence) {

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Actor, Position, Spans};
 use cellmesh_replica::memory::Fault;
 
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
-use crate::net::{Net, everything};
+use crate::net::{Net, everything, tag};
 use crate::oracle::Change;
 
 #[test]
@@ -28,6 +28,28 @@ fn a_catch_up_that_is_cut_again_and_again_never_starts_over() {
     }
     net.catch_up();
     assert!(net.take_bytes() < floor_bytes * 105 / 100);
+}
+
+#[test]
+fn chunks_do_not_wait_behind_one_whose_removals_are_still_sought() {
+    let mut net = Net::new(2, NO_HISTORY);
+    fill(&mut net, 0, "{east}", 500, 10);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    (0..20).for_each(|index| net.write(0, &format!("{{east}}:{index}"), Change::Clear));
+    let floor_bytes = fill(&mut net, 0, "{west}", 100, 4000);
+    net.delay = Duration::from_secs(1);
+    net.take_bytes();
+    net.connect(0, 1);
+    net.link(0, 1).set_priorities(&[(tag("east"), 1)]);
+    // The chunks have arrived, and the evidence for the first is a round trip away.
+    net.run(Duration::from_secs(3));
+    net.cut(0, 1);
+    assert!(net.take_bytes() > floor_bytes);
+    net.connect(0, 1);
+    net.catch_up();
+    assert!(net.take_bytes() < floor_bytes / 2);
 }
 
 #[test]
