@@ -74,7 +74,7 @@ These bugs were planted for these runs only, and are not in the code.
 | A wiped field cell refilled from the home that lacked its last writes, and repeats doubled them. | The check was first narrowed to repeats after agreement, since the docs named this limit. That was the wrong way round: the cell now refuses tokens until it has every home's receipts, and the check is whole again. |
 | Strict reads lacked a ship's dark writes while its slot moved. Once in 35 backlogs at the usual rate, and in most runs at twice that rate on 4 cores. | Announcements now name the ships that a new home waits for. Too little CPU is the best way to find such races. |
 | Strict reads lacked another core cell's write of 11 to 18 s before, mostly with too little CPU and after a drain. | The docs allowed 30 s there, and the check kept demanding 10. Links now announce after 4 s, and a read that the router runs at its own cell fetches too. No failure in the 43 backlogs since, which is too few to call it gone. |
-| A restored cell serves, but does not say `caught_up` in 60 s of load. Five times, always with 5 s rounds; seed 2934 does it at round 20 in three runs of three. | Open. The backlog was 0.6 to 170 kB, and once the cell was not attached. Likely: any announced byte, or any reading ahead, restarts the test of a link that keeps up, and all seven links must pass it at once. Not traced. |
+| A restored cell serves, but does not say `caught_up` in 60 s of load. Five times, always with 5 s rounds; seed 2934 does it at round 20 in three runs of three. | A sweep that [kept itself going](sweeps-that-never-end.md). |
 | In a calm round, a field cell refused 9 reads and writes of held keys after 3.4 s. Once in 113 runs. | Open. A trace shows a way in: a home's answer to a `MESH ONCE` repeat makes the cell leave its own range until it has what that home knew. It was not shown to be the cause. |
 | A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: in a trial on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
 | A pipeline got no reply for 28 s, once in about 60 runs. The same had been seen once before 0.2.0, with nothing logged. | Its session's write had gone with a wiped disk, so it was owed `TRYAGAIN` after four round trips. One link had been opened across the end of a cut, and sessions kept the 3.5 s of that handshake as its round trip. The first guess, that each command waits 3 s in turn, did not survive a trial. |

@@ -37,8 +37,15 @@ or three bytes, and a column that mixes lengths with counts blurs both.
 ## Why 1.2 is out of reach
 
 The floor is 3.1 bytes an item here, and a dot among 550,000 has 2.4 bytes of entropy. A perfect coder would end at 1.8.
-Only fewer distinct dots would help: writes that no other cell has yet heard of could share one. But a dot also names a run,
-an array element and a stored payload, and is what a session waits for, so that is a new design and not an encoding.
+Only fewer distinct dots would help, and each way to get them breaks the merge rule. None was built.
+
+| design | what goes wrong |
+| --- | --- |
+| The receiver gives a frame's items one dot, its `upto` | The copies of a version then differ by route. A cell that got the true dot, by courier or from a neighbour, removes it with knowledge that does not cover the coarse one, and the item comes back. Sketches differ too. |
+| Before it sends, the writer renumbers what nobody has seen, in key order | It cannot know that. A copy of its folder has the old dots. Once that copy is restored, its removals miss the new ones. It also rewrites the whole backlog on disk. |
+| A dark cell keeps one dot open for all its writes | A copy made meanwhile covers that dot with only some of its items, so the later ones count as removed. |
+
+A dot also names a run, an array element and a stored payload, and is what a session waits for.
 
 Finding removals adds 11% to this upload. A fifth of the 25,000 old items had been removed, at 12 bytes a symbol, where the
 floor has a name that compresses to about one.

@@ -1,0 +1,38 @@
+# A link reads history even while it waits for a processor
+
+## Problem
+
+On a machine short of CPU, a cell that was restored or restarted under load sometimes did not say `caught_up` for 60 s.
+
+The first guesses were a move that never ended, hop counts that grew with moves, and the 16 kB that a calm link may report. A log of
+every `MESH STATUS` in a failing run ruled them out. The last move had ended after 23 s, and hops stayed at 0 or 1. But one
+peer announced overdue writes for the whole minute, and reported a backlog of about 100 bytes that never ended: a sweep with
+nearly nothing to send. `caught_up` was right to stay false.
+
+A log of the senders showed how that comes about. In two runs, history ran out under a tail 2,655 times.
+
+| during backlogs, with `--memory 64MiB` on 4 shared cores | median of each half minute |
+| --- | --- |
+| time that history reaches back | 0.3 to 3.8 s |
+| time that a scan takes at nice 4, over its CPU time | 9 to 39 |
+
+A sender read history only between its polls. A poll waits for one of two turns, then for a scan, then for packing. Once that took
+longer than history lasted, the link lost every span that it followed and swept them all again, which kept the turns taken and
+the processors busy. The senders of a failing run itself were not logged, since only one run in five failed.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Call a small backlog caught up | Wrong: that peer's writes were more than 4 s late. |
+| Pin history for slow links | Records carry whole vectors and repeat hot keys, so they need far more memory than the window that they coalesce into. |
+| Scan at full priority after a loss | Storms lose history all the time, and clients would wait behind them. |
+| Read history every 25 ms during each wait (chosen) | It is work that the link would do anyway, within its share of memory. |
+
+The chunk that is being scanned is not yet followed, so it can still be lost. That costs one chunk, not the link.
+
+## The judge was wrong too
+
+`caught_up` under steady writes compared both ends with what they knew at the first look of a run, for as long as the run lasted.
+So it stayed true on a link that had stalled, ignored a span that joined between two looks, and stayed false for ever if one had
+left. The goal now moves with time and with the spans.
