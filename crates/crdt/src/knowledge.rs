@@ -98,6 +98,12 @@ impl Knowledge {
         self.pieces(span).into()
     }
 
+    /// The part that lies in any of the spans.
+    #[must_use]
+    pub fn over<'a>(&self, spans: impl IntoIterator<Item = &'a Span>) -> Self {
+        Vec::from_iter(spans.into_iter().flat_map(|span| self.pieces(span))).into()
+    }
+
     /// Joins the vector into what is known over the span.
     pub fn raise(&mut self, span: &Span, vector: &Vector) {
         for (piece, known) in self.pieces(span) {

@@ -318,8 +318,8 @@ impl Replica {
     }
 
     /// The writes whose receipts do not depend on this disk alone. It starts empty in each run.
-    pub fn copied(&self, span: &Span) -> Knowledge {
-        self.receipts.read().copied.within(span)
+    pub fn copied<'a>(&self, spans: impl IntoIterator<Item = &'a Span>) -> Knowledge {
+        self.receipts.read().copied.over(spans)
     }
 
     /// Says how long the cell has run over all its starts, which new receipts are marked with.

@@ -74,6 +74,14 @@ impl Peer {
         self.batches_confirmed + self.flights.len() as u64
     }
 
+    /// The unconfirmed frames of the batches from this number on.
+    pub fn frames_from(&self, batch: u64) -> impl Iterator<Item = &SentFrame> {
+        self.flights
+            .iter()
+            .skip(batch.saturating_sub(self.batches_confirmed) as usize)
+            .flat_map(|flight| &flight.frames)
+    }
+
     pub fn credit_used_bytes(&self) -> usize {
         self.credit_used_bytes
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Border, CellId, Frame, Knowledge, RING, Spans, probe};
+use cellmesh_crdt::{Border, CellId, Frame, Knowledge, Span, Spans, probe};
 use cellmesh_replica::{Receipt, Refusal, Replica, Taker, UnreadReceipts};
 use parking_lot::Mutex;
 
@@ -43,6 +43,8 @@ pub(crate) struct Escort {
     /// What that will be true of once the held batches leave.
     goal: Knowledge,
     plan: Plan,
+    /// How many batches the goals so far have taken in.
+    batches_seen: u64,
     /// The last goal that no second home confirmed in time. Until one has, batches do not wait.
     overdue: Knowledge,
     unread: Vec<UnreadReceipts>,
@@ -70,6 +72,7 @@ impl Escort {
             told,
             goal,
             plan: Plan::All,
+            batches_seen: 0,
             overdue,
             unread,
             held,
@@ -96,8 +99,14 @@ impl Escort {
         }
         // The batches were made from no more than is published now.
         let (known, peer) = (replica.published().knowledge, peer.lock());
-        self.goal = Vec::from_iter(peer.wanted.iter().flat_map(|span| known.pieces(span))).into();
-        self.told.join(&peer.confirmed);
+        let first_batch = std::mem::replace(&mut self.batches_seen, peer.batches_sent());
+        // A backlog's receipts are read once for all its spans. A window pays only for those that it has.
+        let spans = match step.backlog {
+            true => peer.wanted.clone(),
+            false => peer.frames_from(first_batch).map(|frame| from_whole_position(&frame.span)).collect(),
+        };
+        self.goal = known.over(spans.iter());
+        self.told.join(&peer.confirmed.over(spans.iter()));
         drop(peer);
         let (left, since) = self.allowance;
         let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES as f64;
@@ -153,9 +162,13 @@ impl Escort {
 
     /// Returns false if it is better to wait for a second home.
     fn plan_to_spare(&mut self, replica: &Replica, is_late: bool) -> bool {
-        let mut spared = replica.copied(&RING);
-        let is_home_behind = !replica.receipt_stretches(&spared, &self.overdue, None).is_empty();
-        spared.join(&self.told);
+        let is_home_behind =
+            !replica.receipt_stretches(&replica.copied(spans_of(&self.overdue)), &self.overdue, None).is_empty();
+        if !is_home_behind {
+            self.overdue = Knowledge::default();
+        }
+        let mut spared = replica.copied(spans_of(&self.goal));
+        spared.join(&self.told.over(spans_of(&self.goal)));
         self.unread = replica.receipt_stretches(&spared, &self.goal, None);
         if self.unread.is_empty() {
             probe!("sync: a holder is spared receipts");
@@ -181,6 +194,15 @@ impl Escort {
     }
 }
 
+fn spans_of(knowledge: &Knowledge) -> impl Iterator<Item = &Span> {
+    knowledge.iter().map(|(span, _)| span)
+}
+
+/// A receipt counts as lying at the start of its position.
+fn from_whole_position(span: &Span) -> Span {
+    span.start.position().map_or(Border::End, Border::before)..span.end.clone()
+}
+
 /// The receipts that must go with a fetched key, since the peer may merge it. None if they cannot be read or do not fit.
 ///
 /// As with batches, a holder is spared those of a hot key that a second home has.
@@ -198,7 +220,7 @@ pub(crate) fn of_fetch(
     if !replica.has_receipts() {
         Some(Vec::new())
     } else if is_to_holder {
-        let spared = frame.base.join(&replica.copied(&frame.span).least(&frame.span));
+        let spared = frame.base.join(&replica.copied([&frame.span]).least(&frame.span));
         read(&frame.base, FETCHED_BY_HOLDER_MAX).or_else(|| read(&spared, count_max))
     } else {
         read(&frame.base, count_max)

@@ -77,7 +77,7 @@ impl Control {
         let kept = errand.map.held_by(&errand.me);
         errand.left_out = spans.iter().flat_map(|span| kept.gaps(span)).collect();
         let mut writer = Writer::new(file, &errand.courier_key, &errand.label)?;
-        let known = Vec::from_iter(spans.iter().flat_map(|span| errand.snapshot.knowledge().pieces(span))).into();
+        let known = errand.snapshot.knowledge().over(spans.iter());
         for receipts in self.storage.replica().receipts_in(&known) {
             writer.write_receipts(receipts?)?;
         }
