@@ -111,6 +111,8 @@ impl Tokens {
         view: &View,
     ) -> Result<Executed<Recalled>, Refusal> {
         let Executed { value, lsn, .. } = self.replica.execute(&[], Access::Read, Now::default(), |_, notes| {
+            // A receipt is no answer here, since another cell may have the reply.
+            notes.get(&reply_name(origin, token))?;
             Self::saved_reply(notes, origin, token, positions, protocol)
         })?;
         // A cell serves only once the map names the disk that it runs on.

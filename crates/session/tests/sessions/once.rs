@@ -80,6 +80,17 @@ fn wait_after_a_repeat_follows_a_write_whose_range_has_left() {
 }
 
 #[test]
+fn a_cell_that_has_the_receipt_by_now_still_asks_for_the_first_reply() {
+    let mut world = World::new();
+    let [home, _] = world.homes("k");
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");
+    let receipts = world.cells[home].replica.receipts_from(Default::default(), 2).unwrap();
+    assert_eq!(receipts.len(), 1);
+    world.cells[FIELD].replica.add_receipts(&receipts).unwrap();
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");
+}
+
+#[test]
 fn a_repeat_speaks_its_own_connections_protocol() {
     let mut world = World::new();
     assert_eq!(world.run_at(FIELD, "MESH ONCE t ZINCRBY k 2 m"), "2");
