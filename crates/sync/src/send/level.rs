@@ -2,7 +2,7 @@
 //!
 //! While the link is full, each byte saved shortens the merge, so the effort rises as far as half a core can keep up
 //! with, if the cell has time to spare. Once the link has room, a processor at one of its ends is behind, and it falls.
-//! So it does when the cell is starved of processor time.
+//! So it does when the cell is starved of processor time, though less on a thin link, where a strong effort costs little.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
@@ -29,6 +29,8 @@ const CALM_AFTER: Duration = Duration::from_secs(10);
 /// Up to this slowdown the cell has time to spare. From the second on, even a full link's effort starves other links.
 const SLOWDOWN_SPARE: f32 = 1.5;
 const SLOWDOWN_STARVED: f32 = 3.0;
+/// Up to this many bytes a second on the wire, a strong effort takes a twentieth of a core and saves an eighth of them.
+const THIN_BYTES_PER_SECOND: f64 = 350e3;
 /// The strongest effort takes this much more memory than the others.
 const STRONGEST_BYTES: usize = 4 << 20;
 
@@ -55,6 +57,8 @@ pub(super) struct Level {
     last_period: Option<(Duration, f64)>,
     hold: Duration,
     held_until: Duration,
+    /// Until when the cell counts as having no time to spare, after it was starved.
+    frugal_until: Duration,
 }
 
 #[derive(Default)]
@@ -84,17 +88,9 @@ impl Means {
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
         let effort = if bytes_are_dear { Effort::Usual } else { Effort::Light };
-        let (round_trip, hold, held_until) = (Duration::ZERO, HOLD_MIN, Duration::ZERO);
-        Self {
-            bytes_are_dear,
-            effort,
-            round_trip,
-            period: None,
-            unseen_bytes: None,
-            last_period: None,
-            hold,
-            held_until,
-        }
+        let (round_trip, period, unseen_bytes, last_period, held_until, frugal_until) = Default::default();
+        let hold = HOLD_MIN;
+        Self { bytes_are_dear, effort, round_trip, period, unseen_bytes, last_period, hold, held_until, frugal_until }
     }
 
     pub fn get(&self) -> Effort {
@@ -123,8 +119,8 @@ impl Level {
             return;
         };
         if means.slowdown >= SLOWDOWN_STARVED {
-            self.effort = self.effort.min(Effort::Light);
-            self.held_until = self.held_until.max(now + self.hold);
+            self.effort = self.effort.min(frugal_for(self.last_period.map_or(f64::INFINITY, |(_, rate)| rate)));
+            self.frugal_until = now + self.hold;
         }
         period.bytes += wire_bytes;
         period.batches += 1;
@@ -153,8 +149,13 @@ impl Level {
     fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
-        let may_rise = means.slowdown <= SLOWDOWN_SPARE && now >= self.held_until;
-        let rising = if may_rise { strongest_for(rate * growth) } else { self.effort.max(Effort::Light) };
+        let rising = if now < self.held_until {
+            Effort::Light
+        } else if means.slowdown <= SLOWDOWN_SPARE && now >= self.frugal_until {
+            strongest_for(rate * growth)
+        } else {
+            frugal_for(rate * growth)
+        };
         rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(means.affordable())
     }
 
@@ -173,6 +174,10 @@ impl Level {
 
 fn strongest_for(bytes_per_second: f64) -> Effort {
     LADDER.iter().rfind(|(_, limit)| bytes_per_second <= *limit).map_or(Effort::Lightest, |(effort, _)| *effort)
+}
+
+fn frugal_for(bytes_per_second: f64) -> Effort {
+    if bytes_per_second <= THIN_BYTES_PER_SECOND { Effort::Strong } else { Effort::Light }
 }
 
 #[cfg(test)]
@@ -221,7 +226,13 @@ mod tests {
         let phases = [(1, 250_000, true), (2, 100_000, false), (1, 250_000, true), (9, 250_000, true)];
         assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
         assert_eq!(efforts(AMPLE, [(1, 40_000_000, false)]), [Effort::Lightest]);
-        assert_eq!(efforts(Means { slowdown: 2.0, ..AMPLE }, [(1, 250_000, true)]), [Effort::Usual]);
-        assert_eq!(efforts(Means { slowdown: 9.0, ..AMPLE }, [(1, 250_000, true)]), [Effort::Light]);
+    }
+
+    #[test]
+    fn a_busy_cell_compresses_hard_only_for_thin_links_that_are_full() {
+        let [busy, starved] = [2.0, 9.0].map(|slowdown| Means { slowdown, ..AMPLE });
+        assert_eq!(efforts(busy, [(1, 1_750_000, true), (1, 250_000, true)]), [Effort::Usual, Effort::Strong]);
+        let phases = [(1, 1_750_000, true), (1, 250_000, true), (1, 250_000, false)];
+        assert_eq!(efforts(starved, phases), [Effort::Light, Effort::Strong, Effort::Light]);
     }
 }
