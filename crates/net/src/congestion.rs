@@ -25,8 +25,9 @@ const PERIOD_SLACK: Duration = Duration::from_millis(100);
 const REST_PERIODS: u32 = 3;
 /// The cap, over the best rate.
 const CAP_GAIN: f64 = 1.12;
-/// A rate that passes the best by this much is still growing.
-const GROWTH_MIN: f64 = 1.08;
+/// A rate that passes the best by this much is still growing. Headers and losses take half of what the cap leaves, so a
+/// capped link that has the line to itself shows only 5%.
+const GROWTH_MIN: f64 = 1.03;
 
 mod option {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -133,6 +134,12 @@ mod tests {
             [free, free, capped(112), capped(112), restarted, free, capped(224), restarted]
         );
         assert_eq!(orders(1, &moments), []);
+    }
+
+    #[test]
+    fn a_link_that_reaches_its_cap_is_set_free() {
+        // Headers and losses count against the cap of 112.
+        assert_eq!(orders(600, &[(1, 100), (2, 100), (3, 105)])[1..], [(Some(112), false), (None, true)]);
     }
 
     #[test]
