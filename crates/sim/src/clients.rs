@@ -110,6 +110,7 @@ impl Clients {
     fn check_part(&mut self, cell: usize, seen: &mut Increments, request: Request, reply: &Reply) {
         let (counter, text) = (&mut self.counters[request.counter], show(reply));
         if reply.is_error() {
+            assert!(self.had_disk_loss || !text.contains("lost with a disk"), "{request:?} got {text}, but none was");
             if !is_unknown(request, reply) {
                 assert_eq!(counter.shown & request.increment, 0, "{request:?} was applied, and refused with {text}");
                 counter.possible &= !request.increment;
