@@ -42,6 +42,16 @@ impl Head {
         put(body, self);
         keys.into_iter().for_each(|delta| put(body, delta));
     }
+
+    /// Reads the head of a write to one key with no notes. Nearly all are such, and serde takes several times as long.
+    fn of_plain_write(body: &[u8]) -> Option<(Self, &[u8])> {
+        let word = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes);
+        let (actor, rest) = body.strip_prefix(&[0])?.split_first_chunk()?;
+        let (first, rest) = rest.strip_prefix(&[1])?.split_first_chunk()?;
+        let (last, rest) = rest.split_first_chunk()?;
+        let ranges = SmallVec::from_buf([WrittenRange { first: word(first), last: word(last) }]);
+        Some((Self::Write { actor: Actor(word(actor)), ranges, notes: Vec::new() }, rest.strip_prefix(&[0])?))
+    }
 }
 
 /// The size of what precedes each body in a block: a write's sequence number, and the body's length.
@@ -56,6 +66,14 @@ pub(crate) fn frame(sequence: u64, body: &[u8], block: &mut Vec<u8>) {
     block.extend_from_slice(body);
 }
 
+fn unframe<'a>(content: &mut &'a [u8]) -> Option<(u64, &'a [u8])> {
+    let (sequence, rest) = content.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let body;
+    (body, *content) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    Some((u64::from_le_bytes(*sequence), body))
+}
+
 /// One entry, with its keys not yet decoded.
 pub(crate) struct Entry<'a> {
     pub head: Head,
@@ -65,11 +83,13 @@ pub(crate) struct Entry<'a> {
 
 impl<'a> Entry<'a> {
     /// Reads one entry off the front of a block's content.
+    #[inline]
     pub fn take(content: &mut &'a [u8]) -> Result<Self, StorageError> {
-        let (sequence, length): ([u8; 8], [u8; 4]) = take(content)?;
-        let body = content.split_off(..u32::from_le_bytes(length) as usize);
-        let mut keys = body.ok_or_else(|| crate::store::damaged("a log entry is cut short"))?;
-        Ok(Self { head: take(&mut keys)?, sequence: u64::from_le_bytes(sequence), keys })
+        let (sequence, mut body) = unframe(content).ok_or_else(|| crate::store::damaged("a log entry is cut short"))?;
+        match Head::of_plain_write(body) {
+            Some((head, keys)) => Ok(Self { head, sequence, keys }),
+            None => Ok(Self { head: take(&mut body)?, sequence, keys: body }),
+        }
     }
 
     /// The touched keys, with a write's pending dots numbered.
@@ -88,5 +108,26 @@ impl<'a> Entry<'a> {
             Some(Ok(delta))
         };
         std::iter::from_fn(next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_plain_writes_are_read_without_serde() {
+        let (range, note) = (WrittenRange { first: 1 << 40, last: u64::MAX }, Note { name: "a".into(), value: None });
+        for (range_count, note_count) in [(1, 0), (0, 0), (2, 0), (1, 1)] {
+            let ranges = SmallVec::from_elem(range, range_count);
+            let (head, mut body) =
+                (Head::Write { actor: Actor(7), ranges, notes: vec![note.clone(); note_count] }, Vec::new());
+            head.encode([], &mut body);
+            body.extend([0; 20]);
+            assert_eq!(
+                Head::of_plain_write(&body),
+                ((range_count, note_count) == (1, 0)).then_some((head, &[0; 20][..]))
+            );
+        }
     }
 }
