@@ -3,6 +3,7 @@
 mod bell;
 mod chore;
 mod memory;
+mod pace;
 mod steps;
 
 use std::path::Path;
@@ -19,6 +20,7 @@ use tokio::sync::watch;
 
 use self::chore::Chore;
 pub(crate) use self::memory::link_bytes;
+use self::pace::Pace;
 use self::steps::{Bells, Rare};
 
 type SyncListener = Box<dyn Fn() + Send + Sync>;
@@ -28,6 +30,7 @@ struct Shared {
     disk: Disk,
     memory_bytes: usize,
     bells: Bells,
+    pace: Pace,
     chores: [Chore; Rare::ALL.len()],
     synced: watch::Sender<Lsn>,
     published: watch::Sender<()>,
@@ -68,6 +71,7 @@ impl Storage {
             disk,
             memory_bytes,
             bells: Bells::default(),
+            pace: Pace::new(threads),
             chores: Default::default(),
             published: watch::Sender::default(),
             writable: watch::Sender::default(),
@@ -128,6 +132,11 @@ impl Storage {
     /// The next commit waits for it, so it must only wake others.
     pub fn listen(&self, listener: impl Fn() + Send + Sync + 'static) {
         self.0.sync_listeners.write().push(Box::new(listener));
+    }
+
+    /// Is told when a thread for commands has work, and when it has run out of it.
+    pub(crate) fn pace(&self) -> &Pace {
+        &self.0.pace
     }
 
     /// Writes a data folder with all that was saved before the call, while the cell goes on. It blocks.

@@ -14,6 +14,8 @@ use super::bell::Bell;
 use super::memory::Governor;
 use crate::scheduling::Work;
 
+/// The least time from the start of one commit to the next, while every thread for commands is busy.
+const BUSY_COMMIT_GAP: Duration = Duration::from_millis(1);
 /// The time between two publications, within which writes share their records. It grows with what a publication
 /// costs, which is mostly a record for each stretch of knowledge that a write has raised.
 const PUBLISH_GAP_MIN: Duration = Duration::from_millis(2);
@@ -113,7 +115,9 @@ impl Shared {
         Work::Urgent.take_up();
         let mut noted = self.replica.synced();
         loop {
+            let began = Instant::now();
             let is_full = self.replica.write_log() == Err(Refusal::DiskFull);
+            self.pace.wait(began + BUSY_COMMIT_GAP);
             let synced = self.replica.synced();
             let timeout = is_full.then_some(FULL_DISK_RETRY).or((synced > noted).then_some(PROGRESS_SYNC_DELAY));
             if !self.bells.log.wait(timeout)? && synced > noted {

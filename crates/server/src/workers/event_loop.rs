@@ -57,8 +57,9 @@ impl Worker {
             }
         });
         let (slots, due, unsynced, timers) = Default::default();
-        let replica = storage.replica().clone();
-        let event_loop = EventLoop { worker: worker.clone(), poll, replica, clock, slots, due, unsynced, timers };
+        let (replica, storage) = (storage.replica().clone(), storage.clone());
+        let event_loop =
+            EventLoop { worker: worker.clone(), poll, storage, replica, clock, slots, due, unsynced, timers };
         std::thread::Builder::new().name("commands".into()).spawn(|| {
             Work::Urgent.take_up();
             event_loop.run()
@@ -119,6 +120,7 @@ struct Slot {
 struct EventLoop {
     worker: Arc<Worker>,
     poll: Poll,
+    storage: Storage,
     replica: Arc<Replica>,
     clock: Clock,
     slots: Slab<Slot>,
@@ -132,6 +134,7 @@ struct EventLoop {
 impl EventLoop {
     fn run(mut self) {
         let (mut events, mut buffer, mut round) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES], Vec::new());
+        self.storage.pace().note_busy();
         loop {
             self.wait(&mut events);
             self.gather(&events);
@@ -163,8 +166,19 @@ impl EventLoop {
             true => Some(Duration::ZERO),
             false => self.timers.first().map(|(at, _)| at.saturating_sub(self.clock.now().uptime)),
         };
-        if let Err(error) = self.poll.poll(events, timeout) {
-            assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
+        let mut poll = |timeout| {
+            if let Err(error) = self.poll.poll(events, timeout) {
+                assert_eq!(error.kind(), ErrorKind::Interrupted, "waiting for clients failed: {error}");
+            }
+            !events.is_empty()
+        };
+        // A sleep ends the pause between commits, so it is noted only if a look has found nothing.
+        if timeout == Some(Duration::ZERO) {
+            poll(timeout);
+        } else if awaited == NO_LSN || !poll(Some(Duration::ZERO)) {
+            self.storage.pace().note_idle();
+            poll(timeout);
+            self.storage.pace().note_busy();
         }
         worker.is_asleep.store(false, SeqCst);
     }
