@@ -39,6 +39,28 @@ in flight they would wait for one and a quarter. But two writers of 8 KiB took 2
 to 183, so the wait would be no shorter. Recovery also tells damage from a torn end by knowing that every earlier block was
 synced.
 
+## When a commit starts
+
+The log's thread took a fifth to a quarter of a saturated cell's processor time, for about 3,000 commits a second. The guess
+was that fewer, larger commits would most help clients that do not pipeline, whose ratio to Valkey was the lowest.
+
+One process [switched between these rules](alternatives/commit-gaps.patch) at random every 24 ms, and counted the requests of
+each. A figure is the rate over that of committing at once: the least and the most of three runs of 6 s, on a quiet 32-core AMD
+EPYC virtual machine, with no link-time optimisation.
+
+| least gap between commits | `INCR`, 4 cores | 16 deep | `SADD`, 50 clients | `INCR`, 16 cores | 16 deep |
+| --- | --- | --- | --- | --- | --- |
+| **1 ms while every thread is busy** | 1.00 to 1.03 | 1.02 to 1.14 | 0.96 to 0.99 | 0.95 to 1.09 | 0.98 to 1.02 |
+| 2 ms while every thread is busy | 0.96 to 1.05 | 1.01 to 1.16 | 0.96 to 1.00 | 0.97 to 1.05 | 0.98 to 1.07 |
+| 0.5 ms while every thread is busy | 0.97 to 1.05 | 0.96 to 1.07 | 0.94 to 0.97 | 0.98 to 1.07 | 0.98 to 1.00 |
+| 1 ms while more than half are | 0.99 to 1.02 | 0.99 to 1.14 | 0.96 to 0.99 | 0.90 to 0.96 | 1.02 to 1.05 |
+| 0.7 ms while any is | 0.95 to 0.98 | 0.97 to 1.08 | 0.81 to 0.84 | 0.94 to 1.02 | 0.98 to 1.05 |
+
+The guess was wrong. Halving the commits gave unpipelined writes nothing: their clients wait longer, and the threads sleep
+meanwhile. The largest single cost in their profile is waking the client for each reply. Pipelined writes do keep every
+thread busy, and gain up to a seventh. The rule that was kept never holds a commit back while a thread is idle, so a lightly
+loaded cell answers as soon as before.
+
 ## Huge pages
 
 The profile of a merge is mostly cache misses. With transparent huge pages the engine merged 518,000 small items a second

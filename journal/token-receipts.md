@@ -83,6 +83,22 @@ counts as stale. Beyond 256, a holder is spared by the rule above.
 Two failing seeds were shrunk and run with 100 timings each: 24 and 87 doubled before, and none after. A seed that passes
 after a change shows little by itself, since any change shifts its timing.
 
+## What a batch pays
+
+Each batch first compared all the link's knowledge with what the peer had been told. With 384 slots, three core cells and a
+field cell, a write with a token cost the cluster 0.9 ms of processor time, and one without 0.4 ms. A window now looks only at
+its own spans, which gave 0.66 ms. Those are single runs of 8 clients on a busy machine, with no link-time optimisation.
+
+A window still reads all of an actor's receipts since that span's last write, and keeps its own. A queue of new receipts in
+memory would avoid that, but needs a second path for those that arrive long before their writes. It was not built.
+
+## `WAIT` after a repeat
+
+A repeat writes nothing, so `WAIT` took every linked cell for a copy. The row that finds a receipt by its token now holds the
+dot, also at the cell that ran the write, and a repeat counts as that write. The first version let that row answer before the
+home with the reply was asked, so a cell that had become a replica said `UNCERTAIN` for good. The fault suite caught it. The
+simulator had taken any `UNCERTAIN`, and now rejects that one unless a disk was lost.
+
 ## A write with several keys
 
 It had one receipt, at the first key that it changed. But its keys travel apart: a holder may hold only the second. Once the
