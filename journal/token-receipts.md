@@ -43,7 +43,9 @@ refills lost homes, and the home that gets a write that way is never sent its re
 The three in the middle were judged on paper. Under steady load the newest receipts are always unconfirmed, so a batch waits
 for the second home, which takes one round trip in the core. After one wait of a second it stops waiting until that home
 has caught up, or a home that is cut off would send one batch a second. The simulator's case for this doubles a retry when
-the wait and the extra receipts are taken out.
+the wait and the extra receipts are taken out. With real processes, two homes and a holder took 60,000 increments with tokens,
+half of them while the second home was down. The first home was then emptied, and every token sent again. 3,195 counted twice
+before this rule, and none after (one run each).
 
 A receipt has no reply, so the retry gets `UNCERTAIN` and not the first answer. Replies can be megabytes.
 
