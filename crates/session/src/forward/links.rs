@@ -104,7 +104,7 @@ impl Router {
             let route = &mut self.routes[index];
             route.survey.sights.remove(&peer);
             route.survey.asked.remove(&peer);
-            if route.server() == Some(Server::Peer(peer)) {
+            if route.last_server() == Some(Server::Peer(peer)) {
                 self.leave(index);
             }
         }
@@ -190,7 +190,7 @@ impl Router {
             let is_refusal = matches!(answer, Answer::NotServed);
             route.was_refused |= is_refusal;
             // The answer of a cell that is not the server may be news to the server.
-            if route.server().is_some_and(|server| is_refusal || server != Server::Peer(peer)) {
+            if route.last_server().is_some_and(|server| is_refusal || server != Server::Peer(peer)) {
                 self.leave(index);
             }
             let route = &self.routes[index];

@@ -10,6 +10,10 @@ use super::peer::PeerIndex;
 use super::router::Request;
 use super::wire::Sight;
 
+/// The first and the longest time before a route tries to go back to its best home.
+pub(super) const DETOUR_MIN: Duration = Duration::from_secs(2);
+const DETOUR_MAX: Duration = Duration::from_secs(300);
+
 /// The replica that runs a range's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Server {
@@ -73,6 +77,14 @@ pub(super) struct Detour {
     pub length: Duration,
 }
 
+impl Detour {
+    /// The one that begins now, perhaps after another.
+    pub fn after(last: Option<Self>, now: Duration) -> Self {
+        let length = last.map_or(DETOUR_MIN, |last| (last.length * 2).min(DETOUR_MAX));
+        Self { review_at: now + length, length }
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Phase {
     /// It has no server, and looks for one when a request comes.
@@ -84,6 +96,11 @@ pub(super) enum Phase {
     Open {
         server: Server,
         gap: Option<Gap>,
+    },
+    /// It sends no more to a server that still serves, so as to go to a better one. If the answers are slow it stays.
+    Draining {
+        server: Server,
+        until: Duration,
     },
 }
 
@@ -129,23 +146,25 @@ impl Route {
     /// Stays on the server of the route that this one was, or was a part of, if that server still serves it. A move
     /// changes a replica list four times, and all of a cell's pipelines wait while one route looks for a server.
     pub fn inherit(&mut self, old: &Self, is_field: bool) {
-        let Phase::Open { server, gap } = &old.phase else { return };
-        if gap.is_some() && !(is_field && *server == Server::Here) {
+        let (Some(server), gap) = (old.last_server(), old.gap()) else { return };
+        if gap.is_some() && !(is_field && server == Server::Here) {
             return;
         }
+        let may_forward = self.own == Own::Nothing || (self.own == Own::Serves && !is_field);
         let is_active_home = |peer| self.holders.contains(&Holder { peer, is_home: true, is_active: true });
-        match *server {
+        match server {
             Server::Here if self.own == Own::Serves => {}
-            Server::Peer(peer) if self.own == Own::Nothing && is_active_home(peer) => {
+            Server::Peer(peer) if may_forward && is_active_home(peer) => {
                 // If the server refuses a request that is under way, it must refuse the later ones too.
                 self.epoch = old.epoch;
-                let detour = old.detour.unwrap_or(Detour { review_at: Duration::ZERO, length: Duration::from_secs(1) });
-                self.detour = (!is_field && self.holders[0].peer != peer).then_some(detour);
+                let first = Detour { review_at: Duration::ZERO, length: Duration::from_secs(1) };
+                let detour = old.detour.filter(|_| old.own == self.own).unwrap_or(first);
+                self.detour = (!is_field && self.is_second_best(server)).then_some(detour);
             }
             _ => return,
         }
-        let (span, server) = (self.stretch.span(), *server);
-        let gap = gap.as_ref().map(|gap| Gap { answered: gap.answered.within(&span), ..gap.clone() });
+        let span = self.stretch.span();
+        let gap = gap.map(|gap| Gap { answered: gap.answered.within(&span), ..gap.clone() });
         if gap.is_some() {
             self.survey.sights.clone_from(&old.survey.sights);
         }
@@ -159,14 +178,23 @@ impl Route {
     pub fn server(&self) -> Option<Server> {
         match self.phase {
             Phase::Open { server, .. } => Some(server),
-            Phase::Idle | Phase::Settling { .. } => None,
+            _ => None,
         }
+    }
+
+    /// The same, or the server that it is about to leave.
+    pub fn last_server(&self) -> Option<Server> {
+        if let Phase::Draining { server, .. } = self.phase { Some(server) } else { self.server() }
+    }
+
+    pub fn is_second_best(&self, server: Server) -> bool {
+        matches!(server, Server::Peer(peer) if self.own == Own::Serves || self.holders[0].peer != peer)
     }
 
     pub fn gap(&self) -> Option<&Gap> {
         match &self.phase {
             Phase::Open { gap, .. } => gap.as_ref(),
-            Phase::Idle | Phase::Settling { .. } => None,
+            _ => None,
         }
     }
 

@@ -198,7 +198,7 @@ impl Router {
                 continue;
             }
             placed[first..].iter_mut().for_each(|heir| heir.inherit(old, self.executor.is_field()));
-            if let Some(server) = old.server() {
+            if let Some(server) = old.last_server() {
                 self.note_answered(index, server);
             }
             homeless.extend(std::mem::take(&mut self.routes[index].parked).into_values());

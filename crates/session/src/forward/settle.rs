@@ -18,7 +18,7 @@ use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, Span, overlap, pro
 use super::Failure;
 use super::ledger::meet;
 use super::peer::PeerIndex;
-use super::route::{Detour, Gap, Holder, Own, Phase, Route, Server, Survey};
+use super::route::{DETOUR_MIN, Detour, Gap, Holder, Own, Phase, Route, Server, Survey};
 use super::router::{Request, Router};
 use crate::work::Work;
 
@@ -31,9 +31,8 @@ const BEST_LINK_WAIT: Duration = Duration::from_millis(300);
 /// behind, and all the cell's pipelines wait with the route.
 const BEST_HOME_WAIT: Duration = Duration::from_millis(15);
 
-/// The first and the longest time before a route tries to go back to that home.
-const DETOUR_MIN: Duration = Duration::from_secs(2);
-const DETOUR_MAX: Duration = Duration::from_secs(300);
+/// How long it waits for the present server's answers first. A read may wait there for a fetch, for seconds.
+const DRAIN_WAIT: Duration = Duration::from_millis(50);
 
 impl Router {
     pub(super) fn advance_all(&mut self, now: Now) {
@@ -53,12 +52,13 @@ impl Router {
         if self.routes[index].is_detour_due(now.uptime) {
             self.review_detour(index, now);
         }
-        if self.routes[index].server().is_none() {
+        self.review_drain(index, now);
+        if self.routes[index].last_server().is_none() {
             self.settle(index, now);
         }
         self.release(index, now);
         let route = &mut self.routes[index];
-        if route.parked.is_empty() && route.wish.is_none() {
+        if route.parked.is_empty() && route.wish.is_none() && !matches!(route.phase, Phase::Draining { .. }) {
             self.unsettled.remove(&index);
             if route.server().is_none() {
                 self.leave(index);
@@ -80,7 +80,7 @@ impl Router {
         }
         let epoch = self.next_number();
         let route = &mut self.routes[index];
-        let server = route.server();
+        let server = route.last_server();
         (route.phase, route.epoch, route.survey) = (Phase::Idle, epoch, Survey::default());
         if !route.parked.is_empty() {
             self.unsettled.insert(index);
@@ -144,11 +144,8 @@ impl Router {
         let gap = is_stopgap.then(|| Gap { answered: answered.clone(), known, since: now.uptime });
         let route = &mut self.routes[index];
         (route.phase, route.was_refused) = (Phase::Open { server, gap }, false);
-        let is_second_best =
-            matches!(server, Server::Peer(peer) if route.own == Own::Serves || route.holders[0].peer != peer);
-        let length = route.detour.map_or(DETOUR_MIN, |last| (last.length * 2).min(DETOUR_MAX));
-        route.detour = (is_second_best && route.wish.is_none() && !self.executor.is_field())
-            .then_some(Detour { review_at: now.uptime + length, length });
+        route.detour = (route.is_second_best(server) && route.wish.is_none() && !self.executor.is_field())
+            .then(|| Detour::after(route.detour, now.uptime));
         if route.is_local() {
             self.publish_table();
         }
@@ -157,14 +154,30 @@ impl Router {
 
     /// Leaves the server once the best home has said that it serves, and until then keeps asking it.
     fn review_detour(&mut self, index: usize, now: Now) {
+        let until = now.uptime + DRAIN_WAIT + self.slowest_home(&self.routes[index]) * ROUND_TRIPS_PER_WAIT;
         let route = &mut self.routes[index];
         let best = route.survey.sights.get(&route.holders[0].peer);
-        if route.own == Own::Serves || best.is_some_and(|sight| sight.serves) {
+        if let Some(server) = route.server()
+            && (route.own == Own::Serves || best.is_some_and(|sight| sight.serves))
+        {
             probe!("session: a route goes back to its best home");
-            return self.leave(index);
+            route.phase = Phase::Draining { server, until };
+            return;
         }
         route.detour = route.detour.map(|detour| Detour { review_at: now.uptime + DETOUR_MIN, ..detour });
         self.ask_holders(index, Duration::ZERO, now);
+    }
+
+    fn review_drain(&mut self, index: usize, now: Now) {
+        let route = &mut self.routes[index];
+        let Phase::Draining { server, until } = route.phase else { return };
+        if route.in_flight == 0 {
+            self.leave(index);
+        } else if now.uptime >= until {
+            probe!("session: a route stays with a home that owes answers");
+            route.phase = Phase::Open { server, gap: None };
+            route.detour = Some(Detour::after(route.detour, now.uptime));
+        }
     }
 
     /// The servers that the route may open on, best first.
@@ -193,9 +206,13 @@ impl Router {
     /// Whether the route's best server may yet be found current without a long wait.
     fn awaits_best(&self, route: &Route, now: Now) -> bool {
         let Phase::Settling { since } = route.phase else { return route.own == Own::Serves };
+        now.uptime < since + (BEST_HOME_WAIT + self.slowest_home(route) * ROUND_TRIPS_PER_WAIT).min(BEST_LINK_WAIT)
+    }
+
+    /// The longest round trip to a linked home.
+    fn slowest_home(&self, route: &Route) -> Duration {
         let homes = route.holders.iter().filter(|holder| holder.is_home);
-        let slowest = homes.filter_map(|home| Some(self.peers[home.peer].link.as_ref()?.facts.round_trip)).max();
-        now.uptime < since + (BEST_HOME_WAIT + slowest.unwrap_or_default() * ROUND_TRIPS_PER_WAIT).min(BEST_LINK_WAIT)
+        homes.filter_map(|home| Some(self.peers[home.peer].link.as_ref()?.facts.round_trip)).max().unwrap_or_default()
     }
 
     /// How many of the linked holders the route may choose from yet. If it took whichever was linked or current

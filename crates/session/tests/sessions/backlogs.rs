@@ -104,3 +104,30 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
         assert_eq!(world.cells[third].service.status()["stale_reads"], stale_reads, "{mode}");
     }
 }
+
+#[test]
+fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
+    let mut world = World::new();
+    let homes = world.homes("k");
+    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let (reader, writer) = (world.connect(heir), world.connect(heir));
+    assert_eq!(world.run(writer, "INCR k"), "1");
+    let [server, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };
+    world.send(reader, "GET {k}slow");
+    stall_fetches(&mut world, server, Duration::from_millis(500));
+
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: other.into(), to: heir.into() }).unwrap();
+    world.activate_all();
+    world.tell_map(heir);
+    for count in 2..14 {
+        world.send(writer, "INCR k");
+        stall_fetches(&mut world, server, Duration::from_millis(500));
+        assert_eq!([world.take(writer), world.take(reader)], [count.to_string(), String::new()]);
+    }
+
+    assert_eq!(world.receive(reader, 1), "nil");
+    world.replicate(server, heir);
+    world.pass(Duration::from_secs(20));
+    assert_eq!([world.run(writer, "GET k"), world.run(writer, "INCR k")], ["13", "14"]);
+    assert_eq!(world.run_at(server, "MESH READS LOCAL; GET k"), "OK; 13");
+}
