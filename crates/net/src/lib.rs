@@ -22,6 +22,7 @@ mod pacer;
 mod peer;
 mod socket;
 mod tcp_info;
+mod throttle;
 mod tls;
 mod wire;
 
