@@ -157,7 +157,7 @@ fn the_first_header_refers_to_what_the_receiver_said_first() {
     let mut said = heard.clone();
     said.add(&vec![(RING.clone(), vector(8))].into());
     let (mut packer, mut unpacker) = (Packer::default(), Unpacker::default());
-    let sizes = [frame(&left, vector(7)), frame(&right, Vector::default())].map(|parcels| {
+    let sizes = [frame(&left, vector(7)), frame(&right, vector(7)), frame(&right, Vector::default())].map(|parcels| {
         let bytes = packer.pack(&parcels, &heard, Effort::Light);
         let Ok(Message::Batch(batch)) = decode(&bytes) else { panic!("it is no batch") };
         assert_eq!(unpacker.unpack(&batch, &said).unwrap(), parcels);
