@@ -12,8 +12,38 @@ showed more.
 | a third of a frame's processor time in vectors | `covers` and `join` went through a generic merge of two iterators. | Equal lengths compare side by side. With a release build too, a write fell from 7.4 to 3.5 ms, and the two causes were not separated. |
 | a move that took over 60 s | Its target was killed after a tenth of a second each time. It ended 5 s after the cells were left running. | The measurement lets a restarted cell end the moves that are under way. |
 
-Not built: a table of ended actors that vectors share, in memory and between links. It is what would cut the 295 kB that
-a link costs to set up and the memory of hundreds of stretches, and it changes `Vector`, which every layer reads as a slice.
+## Keeping them once
+
+That still left a core cell at 288 MB under `--memory 256MiB`. A heap profile after 500 restarts and 500 map changes had 28 MB
+of its 71 MB in vectors, and no single holder: the frame decoders had 9, history 7, and each link's record of its peer and the
+sessions' ledgers the rest. Each kept a vector for every stretch, so the cost was actors × stretches × copies.
+
+| option | for | against |
+| --- | --- | --- |
+| raise an ended actor's entry over the whole ring, so that stretches coalesce | one vector at rest | Cells must be told where an actor never wrote, and be right about old disks. Every range would name every cell's actors, and writes part the stretches again. |
+| let an actor's entry imply its predecessor's last | a vector has one entry for each cell | Every `has` needs a table that dark cells and clones agree on. |
+| ids that sort by age | long runs of equal entries | It takes random bits from the guard against clones. |
+| cut vectors into chunks by actor id, and keep each distinct chunk once in a process (chosen) | No meaning changes, so it is tested against a plain map. Equal chunks compare by address. | A change to a long vector takes two lookups in a shared table. |
+
+The first three were not built. Simulated clusters have too few actors to be cut into chunks, so seeds also ran with chunks
+of two entries.
+
+| after 1,000 restarts | before | after | by what |
+| --- | --- | --- | --- |
+| a core cell's memory | 288 MB | 131 and 154 MB | Vectors fell to 7 MB of 35 in the same profile. |
+| stored knowledge | 44 and 48 kB | 22 and 23 kB | An entry is absent, the actor's highest, or rarely something else. And an actor that was replaced after a drop had never been raised over its ranges, so it differed in each. |
+| linking to four homes | 275 and 295 kB | 115 and 120 kB | One packed form, and one for all ranges of a message. |
+| the minute after | 155 and 191 kB | 17 and 18 kB | A stretch's first frame refers to what the receiver first said of it. |
+
+We had guessed that long vectors were what made a write dear. Afterwards they were 2% of its profile, and a fifth was a link
+looking up all 500 stretches for each batch, to find its receipts. Two knowledges are now compared side by side.
+
+Not built:
+
+- **Naming chunks by digest on a link.** A chunk with a live or new actor differs at the two ends, and among 280 cells that is
+  nearly every chunk. A miss costs a round trip, which on an 800 ms link is five times as long as sending 1,000 actors.
+- **Closings that share a table.** A closing must keep an entry as it was even when an old disk raises it later, so it cannot
+  refer to the knowledge. Packing all closings into one note would rewrite them all for each.
 
 ## Metadata of the relief mix
 
