@@ -1,7 +1,7 @@
 """Times commands on a set, a hash, a ranked list and a graph at 1,000 members and at 5 million.
 
-Then it restarts the cell, and times the first command of each kind that could have to read the whole key. Every reply is
-checked. Run it as `PYTHONPATH=examples python3 scripts/bench_collections.py`, after `cargo build --release --bins
+Then it restarts the cell, and times the first command of each kind that could have to read the whole key. Every reply
+is checked. Run it as `PYTHONPATH=examples python3 scripts/bench_collections.py`, after `cargo build --release --bins
 --examples`. `--link-bytes` needs valkey-benchmark on the path.
 """
 

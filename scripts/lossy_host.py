@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Runs this host's field cells for `cellmesh drill --hosts`, each behind a line that caps, delays and loses real packets.
+"""Runs this host's field cells for `cellmesh drill --hosts`, each behind a line that caps, delays and loses packets.
 
-Provision them with 0.0.0.0 in their `client` addresses. The drill's clients reach a cell beside its line. Give the drill
-`cut` and `restore` of this script as its `--cut` and `--restore`. `serve` needs root, iproute2 and nftables, and turns
-on the host's IP forwarding.
+Provision them with 0.0.0.0 in their `client` addresses. The drill's clients reach a cell beside its line. Give the
+drill `cut` and `restore` of this script as its `--cut` and `--restore`. `serve` needs root, iproute2 and nftables, and
+turns on the host's IP forwarding.
 """
 
 import argparse
