@@ -44,6 +44,9 @@ pub trait Key {
     /// Reads a large key whole to give it an index, if it has none: it was salvaged, or stored before indexes were.
     fn ensure_index(&mut self) {}
 
+    /// Says that these units are about to be used, so that a large key can wait for their memory all at once.
+    fn prefetch(&mut self, _names: &mut dyn Iterator<Item = Blob>) {}
+
     /// The actor that writes.
     fn actor(&self) -> Actor;
 

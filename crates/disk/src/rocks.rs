@@ -182,21 +182,9 @@ impl Rows for RocksStore {
 
 impl Store for RocksStore {
     fn write(&self, batch: &Batch) -> Result<(), StorageError> {
-        // Rows in order go into a memtable at a fraction of the cost. Their first bytes mostly decide.
-        let prefix = |change: &Change| {
-            let mut bytes = [change.table as u8; 16];
-            bytes[1..]
-                .iter_mut()
-                .zip(change.key.iter().chain(std::iter::repeat(&0)))
-                .for_each(|(to, from)| *to = *from);
-            u128::from_be_bytes(bytes)
-        };
-        let mut changes: Vec<_> = batch.changes().map(|change| (prefix(&change), change)).collect();
-        changes.sort_unstable_by_key(|(prefix, change)| (*prefix, change.key));
-
         let mut bytes = [0; Table::ALL.len()];
-        for (_, Change { table, key, value }) in &changes {
-            bytes[*table as usize] += key.len() + value.map_or(0, <[u8]>::len) + 12;
+        for Change { table, key, value } in batch.changes() {
+            bytes[table as usize] += key.len() + value.map_or(0, <[u8]>::len) + 12;
         }
         self.written_bytes.iter().zip(bytes).for_each(|(total, bytes)| _ = total.fetch_add(bytes, Ordering::Relaxed));
         let mut rows = WriteBatch::with_capacity_bytes(bytes.iter().sum());
@@ -204,12 +192,11 @@ impl Store for RocksStore {
             self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..])?;
         }
         let families = Table::ALL.map(|table| family(&self.database, table));
-        for (_, Change { table, key, value }) in changes {
-            match value {
-                Some(value) => rows.put_cf(families[table as usize], key, value),
-                None => rows.delete_cf(families[table as usize], key),
-            }
-        }
+        // Rows in order go into a memtable at a fraction of the cost.
+        batch.for_each_in_order(|Change { table, key, value }| match value {
+            Some(value) => rows.put_cf(families[table as usize], key, value),
+            None => rows.delete_cf(families[table as usize], key),
+        });
         let mut options = WriteOptions::default();
         options.disable_wal(true);
         self.database.write_opt(rows, &options).map_err(storage_error)

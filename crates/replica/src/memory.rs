@@ -184,13 +184,13 @@ impl Store for MemoryDisk {
         for (table, keys) in &batch.cleared {
             Arc::make_mut(&mut tables[*table as usize]).retain(|key, _| !keys.contains(key));
         }
-        for change in batch.changes() {
+        batch.for_each_in_order(|change| {
             let rows = Arc::make_mut(&mut tables[change.table as usize]);
             match change.value {
                 Some(value) => rows.insert(change.key.to_vec(), value.into()),
                 None => rows.remove(change.key),
             };
-        }
+        });
         Ok(())
     }
 

@@ -79,6 +79,7 @@ impl<'a> OpenKey<'a> {
         if has_added {
             self.entry.note_writer(dot);
         }
+        self.entry.settle(&self.replica.cache.backing);
     }
 }
 
@@ -131,6 +132,10 @@ impl Key for OpenKey<'_> {
 
     fn ensure_index(&mut self) {
         or_stop(self.replica, self.entry.ensure_index(&self.replica.cache.backing, self.epoch));
+    }
+
+    fn prefetch(&mut self, names: &mut dyn Iterator<Item = Blob>) {
+        self.entry.prefetch(names);
     }
 
     fn actor(&self) -> Actor {

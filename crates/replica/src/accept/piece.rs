@@ -33,6 +33,7 @@ impl Merge<'_> {
             if !swept {
                 entry.usage.count_use();
             }
+            entry.settle(&cache.backing);
             dirtied_bytes += take(&mut entry.dirtied_bytes);
             ledger.account(entry);
             Ok(())

@@ -30,7 +30,7 @@ impl Merge<'_> {
         let cache = &self.replica.cache;
         let [first, last] = [&span.start, &span.end].map(|border| border.position().unwrap_or(Position(u64::MAX)));
         cache.for_each_unstored(&(first..=last), |entry| {
-            entry.for_each_recent_unit(|unit| examine(entry.position, &entry.key, unit));
+            entry.for_each_recent_unit(&cache.backing, |unit| examine(entry.position, &entry.key, unit));
         });
         scan_rows(&*cache.backing.store, &cache.backing.codec, span, &mut |stored| {
             examine(stored.position, &stored.key, &stored.unit);

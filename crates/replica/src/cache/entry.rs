@@ -5,10 +5,10 @@ use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, Border, Dot, KeyDelta, Memo, Part, Position, Span, Unit, probe};
 
-use super::index::{Order, StoredIndex};
+use super::index::{CutOrder, Order, StoredIndex};
 use super::overlay::Overlay;
 use super::owner::Owner;
-use super::page::Pressure;
+use super::pressure::Pressure;
 use super::shard::Usage;
 use super::{Backing, Epoch};
 use crate::store::row::{Content, Fingerprints, Head, Units};
@@ -133,6 +133,13 @@ impl Entry {
         matches!(&self.body, Body::Split(overlay) if overlay.needs_store(&owner, name))
     }
 
+    /// Brings the packed rows of these units into the processor's cache. No name is taken if there are none.
+    pub fn prefetch(&self, names: impl Iterator<Item = Blob>) {
+        if let Body::Split(overlay) = &self.body {
+            overlay.prefetch(names);
+        }
+    }
+
     /// The unit with this name, unless it has no parts.
     pub fn unit(&mut self, backing: &Backing, name: &[u8]) -> Result<Option<&Unit>, StorageError> {
         match &mut self.body {
@@ -189,10 +196,20 @@ impl Entry {
     }
 
     /// Visits every unit that the store may not have as it is now, and perhaps others.
-    pub fn for_each_recent_unit(&self, visit: impl FnMut(&Unit)) {
+    pub fn for_each_recent_unit(&self, backing: &Backing, visit: impl FnMut(&Unit)) {
         match &self.body {
             Body::Whole(units) => units.iter().for_each(visit),
-            Body::Split(overlay) => overlay.recent_units().for_each(visit),
+            Body::Split(overlay) => {
+                overlay.for_each_recent_unit(&Owner { backing, position: self.position, key: &self.key }, visit);
+            }
+        }
+    }
+
+    /// Lets a large key put away the units that have just changed. None may have a pending dot.
+    #[inline]
+    pub fn settle(&mut self, backing: &Backing) {
+        if let Body::Split(overlay) = &mut self.body {
+            overlay.settle(&Owner { backing, position: self.position, key: &self.key });
         }
     }
 
@@ -301,19 +318,20 @@ impl Entry {
         was_written
     }
 
-    /// Adds to the batch all that has changed since the last call.
-    pub fn write(&mut self, backing: &Backing, batch: &mut Batch) {
+    /// Adds to the batch all that has changed since the last call, but for what it returns.
+    pub fn write(&mut self, backing: &Backing, batch: &mut Batch) -> Option<CutOrder> {
         self.unwritten = false;
         if let Some(overlay) = self.cleared.take() {
             batch.clear_items(row_key::units_from(self.position, &self.key, &[]));
             batch.free_later(overlay);
         }
-        let head = match &mut self.body {
-            Body::Whole(units) if units.is_empty() => Content::Nothing,
-            Body::Whole(units) => Content::Whole(units),
+        let (head, order) = match &mut self.body {
+            Body::Whole(units) if units.is_empty() => (Content::Nothing, None),
+            Body::Whole(units) => (Content::Whole(units), None),
             Body::Split(overlay) => overlay.write(&Owner { backing, position: self.position, key: &self.key }, batch),
         };
         backing.codec.write(&row_key::head(self.position, &self.key), &head, &mut self.payloads, batch);
+        order
     }
 
     /// Gives up some of a large key's memory.
@@ -366,7 +384,7 @@ impl Entry {
     ) -> Result<R, StorageError> {
         let Body::Split(overlay) = &mut self.body else { return Ok(R::default()) };
         let owner = Owner { backing, position: self.position, key: &self.key };
-        overlay.index.as_mut().map_or(Ok(R::default()), |index| work(index.order(&owner)?, &owner))
+        overlay.index.as_mut().map_or(Ok(R::default()), |index| index.with_order(&owner, |order| work(order, &owner)))
     }
 }
 

@@ -4,17 +4,21 @@
 //! encodes each changed key once, however often it changed. Whoever needs such a key sooner encodes it first, so
 //! the batch shows every key exactly as of that place. A key is evicted only once the store has its last change.
 
+mod directory;
 pub(crate) mod entry;
 mod hot;
 mod index;
+mod likeness;
 mod overlay;
 mod owner;
 mod packed;
 mod page;
 mod preload;
+mod pressure;
 mod rest;
 pub(crate) mod shard;
 mod slots;
+mod through;
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
@@ -26,7 +30,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::entry::Entry;
-use self::page::Pressure;
+use self::pressure::Pressure;
 use self::shard::Shard;
 use crate::scope::Layout;
 use crate::store::row::RowCodec;
@@ -193,7 +197,9 @@ impl Cache {
         let mut batch = Batch::default();
         for shard in &self.shards {
             let mut holds = (0..).map(|hold| hold * KEYS_PER_HOLD..(hold + 1) * KEYS_PER_HOLD);
-            batch.append(holds.find_map(|keys| shard.lock().write_cut(&self.backing, keys)).unwrap_or_default());
+            let (rows, orders) = holds.find_map(|keys| shard.lock().write_cut(&self.backing, keys)).unwrap_or_default();
+            batch.append(rows);
+            orders.into_iter().for_each(|order| batch.append(order.rows(&self.backing)));
         }
         batch
     }

@@ -6,11 +6,12 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Blob, Unit, probe};
 
 use super::entry::weight;
-use super::index::StoredIndex;
+use super::index::{CutOrder, StoredIndex};
 use super::owner::Owner;
-use super::page::Pressure;
+use super::pressure::{Need, Pressure};
 use super::rest::Rest;
 use super::slots::{Slot, Slots};
+use super::through::Through;
 use super::{Backing, Epoch};
 use crate::StorageError;
 use crate::store::row::{Content, Fingerprints, Units};
@@ -26,6 +27,10 @@ pub(super) struct Overlay {
     units: u64,
     /// The changed units that are in no batch yet.
     unwritten: Vec<Blob>,
+    /// How many of those keep their slots until then.
+    settled: usize,
+    /// The others that changed.
+    through: Option<Box<Through>>,
     /// The units in the last batch, which may not have reached the store yet.
     written: Vec<Blob>,
     /// The epoch of that batch.
@@ -38,9 +43,23 @@ pub(super) struct Overlay {
 
 impl Overlay {
     fn new(backing: &Backing, rest: Rest, units: u64) -> Self {
-        let (last_found, index, unwritten, written, written_in, shed_at, was_scanned) = Default::default();
+        let (last_found, index, unwritten, settled, through, written, written_in, shed_at, was_scanned) =
+            Default::default();
         let slots = Slots::new(backing.hash_seed);
-        Self { slots, rest, last_found, index, units, unwritten, written, written_in, shed_at, was_scanned }
+        Self {
+            slots,
+            rest,
+            last_found,
+            index,
+            units,
+            unwritten,
+            settled,
+            through,
+            written,
+            written_in,
+            shed_at,
+            was_scanned,
+        }
     }
 
     pub fn over_store(owner: &Owner, units: u64) -> Result<Self, StorageError> {
@@ -61,7 +80,12 @@ impl Overlay {
     pub fn memory_bytes(&self) -> usize {
         let index_bytes = self.index.as_ref().map_or(0, |index| index.memory_bytes());
         let names_bytes = self.written.len() * size_of::<Blob>();
-        size_of::<Self>() + self.slots.bytes + self.rest.memory_bytes() + index_bytes + names_bytes
+        size_of::<Self>() + self.passing_bytes() + self.rest.memory_bytes() + index_bytes + names_bytes
+    }
+
+    /// The memory that can go once the store has the changes.
+    fn passing_bytes(&self) -> usize {
+        self.slots.bytes + self.through.as_ref().map_or(0, |through| through.memory_bytes())
     }
 
     pub fn unit_count(&self) -> u64 {
@@ -86,12 +110,57 @@ impl Overlay {
         self.slots.get(name).is_none() && self.rest.needs_store(owner, name)
     }
 
+    pub fn prefetch(&self, names: impl Iterator<Item = Blob>) {
+        if self.rest.packed().page_count() > 0 {
+            let names = Vec::from_iter(names);
+            self.rest.packed().prefetch(self.slots.lacking(&names));
+        }
+    }
+
     pub fn cached_unit(&mut self, name: &[u8]) -> Option<&mut Unit> {
         self.slots.get_mut(name).map(|slot| &mut slot.unit)
     }
 
-    pub fn recent_units(&self) -> impl Iterator<Item = &Unit> {
-        self.unwritten.iter().chain(&self.written).filter_map(|name| self.slots.get(name)?.live())
+    pub fn for_each_recent_unit(&self, owner: &Owner, mut visit: impl FnMut(&Unit)) {
+        self.unwritten.iter().chain(&self.written).filter_map(|name| self.slots.get(name)?.live()).for_each(&mut visit);
+        for name in self.through.iter().flat_map(|through| through.names()) {
+            match self.slots.get(name) {
+                Some(slot) => slot.live().into_iter().for_each(&mut visit),
+                // Only reading a payload can fail. The store has a unit whose payload it has.
+                None => {
+                    let slot = self.rest.packed().get(name).and_then(|row| owner.decode(name, &row).ok());
+                    slot.inspect(|slot| visit(&slot.unit));
+                }
+            }
+        }
+    }
+
+    /// Moves the units that have just changed, and whose dots are numbered, from their slots to their pages.
+    pub fn settle(&mut self, owner: &Owner) {
+        let (mut row, mut apart) = (Vec::new(), Vec::new());
+        for at in (self.settled..self.unwritten.len()).rev() {
+            let name = &self.unwritten[at];
+            if !self.rest.packed().covers(name) {
+                continue;
+            }
+            let (through, slot) = (self.through.get_or_insert_default(), self.slots.get(name));
+            let is_plain = |slot: &&Slot| slot.live().is_some() && slot.payloads.is_empty();
+            let Some(slot) = slot.filter(is_plain).filter(|_| !through.is_paused && !through.is_hot(owner, name))
+            else {
+                continue;
+            };
+            row.clear();
+            row.reserve(64);
+            owner.backing.codec.encode(&Content::Unit(&slot.unit), &mut row, &mut apart);
+            if take(&mut apart).is_empty() {
+                probe!("a unit is written through to its page");
+                through.add(owner, slot.changed_in, name, &row);
+                self.rest.set(owner, name, Some(&row));
+                self.slots.remove(name);
+                self.unwritten.swap_remove(at);
+            }
+        }
+        self.settled = self.unwritten.len();
     }
 
     pub fn change<R>(
@@ -158,7 +227,8 @@ impl Overlay {
         let Backing { units_cached_by_scan_max, bytes_cached_by_scan_max, .. } = *owner.backing;
         if visited > self.units / 2 && self.units <= units_cached_by_scan_max && bytes <= bytes_cached_by_scan_max {
             self.was_scanned = true;
-            if may_load {
+            // A slot made from a page counts as stored.
+            if may_load && self.through.as_ref().is_none_or(|through| through.names().next().is_none()) {
                 self.rest.scan(owner, &[], 0, &mut |name, value| {
                     self.slots.get_or_make(name, || owner.decode(name, value)).map(|_| ControlFlow::Continue(()))
                 })?;
@@ -197,9 +267,10 @@ impl Overlay {
         Ok(())
     }
 
-    /// Adds the changed units to the batch, and returns what the key's head row is to hold.
-    pub fn write(&mut self, owner: &Owner, batch: &mut Batch) -> Content<'static> {
-        self.written = take(&mut self.unwritten);
+    /// Adds the changed units to the batch. Returns what the key's head row is to hold, and what the index has yet to add.
+    pub fn write(&mut self, owner: &Owner, batch: &mut Batch) -> (Content<'static>, Option<CutOrder>) {
+        self.through.iter_mut().for_each(|through| through.write(batch));
+        (self.written, self.settled) = (take(&mut self.unwritten), 0);
         let mut row = row_key::unit(owner.position, owner.key, &[]);
         let name_offset = row.len();
         for name in &self.written {
@@ -216,8 +287,8 @@ impl Overlay {
         if self.index.take_if(|_| self.units == 0).is_some() {
             batch.clear_index(row_key::units_from(owner.position, owner.key, &[]));
         }
-        self.index.iter_mut().for_each(|index| index.write(owner, batch));
-        if self.units == 0 { Content::Nothing } else { Content::Split { units: self.units } }
+        let order = self.index.as_mut().and_then(|index| index.write(owner, batch));
+        (if self.units == 0 { Content::Nothing } else { Content::Split { units: self.units } }, order)
     }
 
     /// Gives up some memory: first the slots of units that the store has and that were not used lately, then pages.
@@ -231,6 +302,7 @@ impl Overlay {
         let is_due = !awaits_removals
             && (self.slots.is_shedding() || is_bloated || !little_to_gain)
             && !take(&mut self.was_scanned);
+        let slots_before = self.slots.len();
         if is_due {
             probe!("a large key sheds units");
             let began_in = if self.slots.is_shedding() { self.shed_at.0 } else { stored };
@@ -240,8 +312,12 @@ impl Overlay {
             }
             self.shed_at = (began_in, self.slots.len());
         }
-        let is_pressed = pressure.is_high(self.slots.bytes, self.memory_bytes() - self.slots.bytes);
-        self.rest.shed(owner, pressure.second, is_pressed);
-        self.index.iter_mut().for_each(|index| index.shed(stored, pressure.second, is_pressed));
+        let is_high = pressure.is_high(self.passing_bytes(), self.memory_bytes() - self.passing_bytes());
+        let need = Need { second: pressure.second, is_high, is_met: self.slots.len() < slots_before };
+        let pages = self.rest.pages_to_drop(need);
+        if self.through.as_mut().is_none_or(|through| through.lets_pages_go(stored, pages > 0)) {
+            self.rest.drop_pages(owner, pages);
+        }
+        self.index.iter_mut().for_each(|index| index.shed(stored, need));
     }
 }

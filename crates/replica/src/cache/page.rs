@@ -1,69 +1,169 @@
-//! A few dozen sorted rows in one allocation. They take about a tenth of the memory of decoded units.
+//! A hundred or so sorted rows in one allocation. They take a tenth to a twentieth of the memory of decoded units.
+//!
+//! A search reads the first two bytes in which names differ, which lie together, and then mostly a single row.
 
 use std::ops::{ControlFlow, Range};
 
-use smallvec::SmallVec;
-
-use crate::store::{put, take};
+use super::likeness::{self, Buffer, Model};
 
 /// What a page costs beyond its bytes: its border, its place in a directory and its allocation.
 const PAGE_BYTES: usize = 128;
+const MODELS_BYTES: usize = 2 * size_of::<Model>();
+const CACHE_LINE_BYTES: usize = 64;
+const LINES_TOUCHED_MAX: usize = 32;
+/// In place of a row's length: the row starts with it.
+const LONG: u8 = u8::MAX;
 
-#[derive(Default)]
+/// The two bytes of a name that follow the prefix, filled up with zeros.
+type Head = [u8; 2];
+
 pub(super) struct Page {
-    /// What all names start with, then each row as the rest of its name and its value.
+    /// Models for names and for values, what all names start with, each row's head, each row's length, and the rows.
+    /// A row is the rest of its name and its value, each by its [`likeness`] to its model.
     bytes: Vec<u8>,
-    prefix_bytes: usize,
+    prefix_bytes: u32,
+    count: u32,
 }
 
-struct Row<'a> {
-    suffix: &'a [u8],
-    value: &'a [u8],
-    /// Where it lies in the page.
-    at: Range<usize>,
+/// Rows in order, on their way into a page.
+#[derive(Default)]
+pub(super) struct Draft {
+    bytes: Vec<u8>,
+    /// Where each name starts, where its value starts, and where that ends.
+    rows: Vec<[usize; 3]>,
 }
 
-/// Where a name is, or belongs.
-pub(super) struct Place<'a> {
-    /// How many rows come before it.
-    pub rank: usize,
-    pub value: Option<&'a [u8]>,
-    at: Range<usize>,
+impl Draft {
+    pub fn len_bytes(&self) -> usize {
+        self.bytes.len() + self.rows.len()
+    }
+
+    pub fn push(&mut self, name: &[u8], value: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(name);
+        self.bytes.extend_from_slice(value);
+        self.rows.push([start, start + name.len(), self.bytes.len()]);
+    }
+
+    fn row(&self, rank: usize) -> (&[u8], &[u8]) {
+        self.rows
+            .get(rank)
+            .map_or((&[], &[]), |&[name, value, end]| (&self.bytes[name..value], &self.bytes[value..end]))
+    }
+
+    pub fn page(&self) -> Page {
+        self.part(0..self.rows.len())
+    }
+
+    fn part(&self, ranks: Range<usize>) -> Page {
+        let (name, value) = self.row(ranks.start.midpoint(ranks.end));
+        let prefix_bytes =
+            if ranks.len() > 1 { shared_bytes(self.row(ranks.start).0, self.row(ranks.end - 1).0) } else { 0 };
+        let models = [&name[prefix_bytes..], value].map(likeness::model_of);
+        let (mut heads, mut lengths, mut rows) = (Vec::new(), Vec::new(), Buffer::new());
+        for (name, value) in ranks.clone().map(|rank| self.row(rank)) {
+            heads.push(head_of(&name[prefix_bytes..]));
+            lengths.push(encode_row(&models, &name[prefix_bytes..], value, &mut rows));
+        }
+        let bytes = [models.as_flattened(), &name[..prefix_bytes], heads.as_flattened(), &lengths, &rows].concat();
+        Page { bytes, prefix_bytes: prefix_bytes as u32, count: ranks.len() as u32 }
+    }
+}
+
+fn head_of(suffix: &[u8]) -> Head {
+    [0, 1].map(|at| suffix.get(at).copied().unwrap_or(0))
+}
+
+/// A name's head is known, so its row need not repeat it.
+fn with_head(mut model: Model, head: Head) -> Model {
+    model[..head.len()].copy_from_slice(&head);
+    model
+}
+
+/// Appends a row, and returns what stands for its length.
+fn encode_row([names, values]: &[Model; 2], suffix: &[u8], value: &[u8], output: &mut Buffer) -> u8 {
+    let start = output.len();
+    likeness::encode(suffix, &with_head(*names, head_of(suffix)), output);
+    likeness::encode(value, values, output);
+    let length = output.len() - start;
+    if length >= LONG.into() {
+        let mut told = Buffer::new();
+        likeness::put_length(length, &mut told);
+        output.insert_from_slice(start, &told);
+    }
+    length.min(LONG.into()) as u8
+}
+
+#[inline]
+fn take_row<'a>(rows: &mut &'a [u8], length: u8) -> &'a [u8] {
+    let length = if length == LONG { likeness::take_length(rows) } else { length.into() };
+    rows.split_off(..length).expect("a page has all its rows")
 }
 
 impl Page {
+    /// The size of the rows.
     pub fn len_bytes(&self) -> usize {
-        self.bytes.len()
+        self.bytes.len() - self.heads_start()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes.len() == self.prefix_bytes
+        self.count == 0
     }
 
     pub fn memory_bytes(&self) -> usize {
         PAGE_BYTES + self.bytes.capacity()
     }
 
-    fn prefix(&self) -> &[u8] {
-        &self.bytes[..self.prefix_bytes]
+    fn models(&self) -> &[Model; 2] {
+        self.bytes.as_chunks().0.first_chunk().expect("a page starts with its models")
     }
 
-    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let mut rest = &self.bytes[self.prefix_bytes..];
-        std::iter::from_fn(move || {
-            let start = self.bytes.len() - rest.len();
-            let (suffix, value) = (take_bytes(&mut rest)?, take_bytes(&mut rest)?);
-            Some(Row { suffix, value, at: start..self.bytes.len() - rest.len() })
-        })
+    fn prefix(&self) -> &[u8] {
+        &self.bytes[MODELS_BYTES..self.heads_start()]
+    }
+
+    fn heads_start(&self) -> usize {
+        MODELS_BYTES + self.prefix_bytes as usize
+    }
+
+    fn lengths_start(&self) -> usize {
+        self.heads_start() + self.count as usize * size_of::<Head>()
+    }
+
+    fn heads(&self) -> &[Head] {
+        self.bytes[self.heads_start()..self.lengths_start()].as_chunks().0
+    }
+
+    fn lengths(&self) -> &[u8] {
+        &self.bytes[self.lengths_start()..][..self.count as usize]
+    }
+
+    /// The rows from this rank on.
+    fn rows_from(&self, rank: usize) -> &[u8] {
+        let (lengths, mut rows) = (&self.lengths()[..rank], &self.bytes[self.lengths_start() + self.count as usize..]);
+        if lengths.iter().copied().max() != Some(LONG) {
+            return &rows[lengths.iter().map(|length| u32::from(*length)).sum::<u32>() as usize..];
+        }
+        lengths.iter().for_each(|length| _ = take_row(&mut rows, *length));
+        rows
+    }
+
+    /// Appends the rest of a row's name, and returns its value, still encoded.
+    #[inline]
+    fn read<'a>(&self, rank: usize, rows: &mut &'a [u8], suffix: &mut Buffer) -> &'a [u8] {
+        let mut row = take_row(rows, self.lengths()[rank]);
+        likeness::decode(&mut row, with_head(self.models()[0], self.heads()[rank]), suffix);
+        row
     }
 
     /// Visits the names and values from this rank on.
     pub fn visit<B>(&self, rank: usize, mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<B>) -> ControlFlow<B> {
-        let mut name = SmallVec::<[u8; 64]>::from_slice(self.prefix());
-        self.rows().skip(rank).try_for_each(|row| {
-            name.truncate(self.prefix_bytes);
-            name.extend_from_slice(row.suffix);
-            visit(&name, row.value)
+        let (mut rows, mut name, mut value) = (self.rows_from(rank), Buffer::from_slice(self.prefix()), Buffer::new());
+        (rank..self.count as usize).try_for_each(|rank| {
+            name.truncate(self.prefix_bytes as usize);
+            value.clear();
+            likeness::decode(&mut self.read(rank, &mut rows, &mut name), self.models()[1], &mut value);
+            visit(&name, &value)
         })
     }
 
@@ -74,135 +174,151 @@ impl Page {
         });
     }
 
-    pub fn find(&self, name: &[u8]) -> Place<'_> {
-        let end = self.bytes.len();
+    pub fn prefetch(&self) {
+        touch(&self.bytes);
+    }
+
+    /// How many rows come before a name, and its encoded value if it is here.
+    fn find(&self, name: &[u8]) -> (usize, Option<&[u8]>) {
+        touch(&self.bytes[..self.lengths_start() + self.count as usize]);
         let Some(wanted) = name.strip_prefix(self.prefix()) else {
-            let (rank, at) = if name < self.prefix() { (0, self.prefix_bytes) } else { (self.rows().count(), end) };
-            return Place { rank, value: None, at: at..at };
+            return (if name < self.prefix() { 0 } else { self.count as usize }, None);
         };
-        let mut rank = 0;
-        for Row { suffix, value, at } in self.rows() {
+        let head = u16::from_be_bytes(head_of(wanted));
+        let count =
+            |(below, up_to): (u32, u32), other| (below + u32::from(other < head), up_to + u32::from(other <= head));
+        let (low, high) = self.heads().iter().map(|head| u16::from_be_bytes(*head)).fold((0, 0), count);
+        let (mut low, mut high, mut suffix) = (low as usize, high as usize, Buffer::new());
+        while low < high {
+            let middle = low.midpoint(high);
+            suffix.clear();
+            let value = self.read(middle, &mut self.rows_from(middle), &mut suffix);
             // The suffixes are a few bytes long, for which a call of `memcmp` costs most.
             match suffix.iter().cmp(wanted) {
-                std::cmp::Ordering::Less => rank += 1,
-                std::cmp::Ordering::Equal => return Place { rank, value: Some(value), at },
-                std::cmp::Ordering::Greater => return Place { rank, value: None, at: at.start..at.start },
+                std::cmp::Ordering::Less => low = middle + 1,
+                std::cmp::Ordering::Equal => return (middle, Some(value)),
+                std::cmp::Ordering::Greater => high = middle,
             }
         }
-        Place { rank, value: None, at: end..end }
+        (low, None)
+    }
+
+    /// How many rows come before a name.
+    pub fn rank(&self, name: &[u8]) -> usize {
+        self.find(name).0
+    }
+
+    pub fn get(&self, name: &[u8]) -> Option<Buffer> {
+        let mut value = Buffer::new();
+        likeness::decode(&mut self.find(name).1?, self.models()[1], &mut value);
+        Some(value)
     }
 
     /// Writes a row, or with no value removes it.
     pub fn set(&mut self, name: &[u8], value: Option<&[u8]>) {
-        let mut row = Vec::new();
-        if let Some(value) = value {
-            if !name.starts_with(self.prefix()) {
-                *self = self.part(0..usize::MAX, shared_bytes(name, self.prefix()));
+        let (rank, found) = self.find(name);
+        let (removed, mut row) = (usize::from(found.is_some()), Buffer::new());
+        let added = match (value, name.strip_prefix(self.prefix()).filter(|_| !self.is_empty())) {
+            (None, _) => None,
+            (Some(value), Some(suffix)) => Some((head_of(suffix), encode_row(self.models(), suffix, value, &mut row))),
+            (Some(value), None) => return self.add_at_an_end(name, value, rank == 0),
+        };
+        let mut rows = self.rows_from(rank);
+        let start = self.bytes.len() - rows.len();
+        self.lengths()[rank..][..removed].iter().for_each(|length| _ = take_row(&mut rows, *length));
+        let (end, length_at) = (self.bytes.len() - rows.len(), self.lengths_start() + rank);
+        let head_at = self.heads_start() + rank * size_of::<Head>();
+        self.replace(start..end, &row);
+        self.replace(length_at..length_at + removed, added.map(|(_, length)| length).as_slice());
+        self.replace(
+            head_at..head_at + removed * size_of::<Head>(),
+            added.map(|(head, _)| head).as_slice().as_flattened(),
+        );
+        self.count = self.count + u32::from(added.is_some()) - removed as u32;
+    }
+
+    fn replace(&mut self, old: Range<usize>, new: &[u8]) {
+        if old.len() != new.len() {
+            let (old_bytes, new_bytes) = (self.bytes.len(), self.bytes.len() + new.len() - old.len());
+            if new_bytes > self.bytes.capacity() {
+                self.bytes.reserve_exact(new.len() + old_bytes / 16);
             }
-            row.reserve(name.len() + value.len() + 4);
-            put(&mut row, &(&name[self.prefix_bytes..], value));
+            self.bytes.resize(new_bytes.max(old_bytes), 0);
+            self.bytes.copy_within(old.end..old_bytes, old.start + new.len());
+            self.bytes.truncate(new_bytes);
         }
-        let at = self.find(name).at;
-        if self.bytes.capacity() < self.bytes.len() + row.len() - at.len() {
-            self.bytes.reserve_exact(row.len() + self.bytes.len() / 16);
-        }
-        self.bytes.splice(at, row);
+        self.bytes[old.start..][..new.len()].copy_from_slice(new);
     }
 
-    /// Adds a row after all others to a page that is being built. [`Page::tighten`] ends that.
-    pub fn push(&mut self, name: &[u8], value: &[u8]) {
-        put(&mut self.bytes, &(&name[self.prefix_bytes..], value));
+    /// Adds a row that changes the prefix or the models.
+    fn add_at_an_end(&mut self, name: &[u8], value: &[u8], is_first: bool) {
+        let mut draft = Draft::default();
+        is_first.then(|| draft.push(name, value));
+        self.for_each(|name, value| draft.push(name, value));
+        (!is_first).then(|| draft.push(name, value));
+        *self = draft.page();
     }
 
-    /// Leaves out of each name as much as they all share.
-    pub fn tighten(self) -> Self {
-        self.tight_part(0..usize::MAX)
-    }
-
-    /// Takes away the upper half, if there are two rows, with its number of rows and a short border before it.
+    /// Takes away the upper half, if there are two rows, with a short border before it and its number of rows.
     pub fn split(&mut self) -> Option<(Vec<u8>, Self, usize)> {
-        let rows = Vec::from_iter(self.rows().map(|row| row.suffix));
-        let (count, half) = (rows.len(), rows.len() / 2);
-        let (last_low, first_high) = (rows[..half].last()?, rows[half]);
-        let border = [self.prefix(), &first_high[..=shared_bytes(last_low, first_high)]].concat();
-        let upper = self.tight_part(half..count);
-        *self = self.tight_part(0..half);
-        Some((border, upper, count - half))
-    }
-
-    fn tight_part(&self, ranks: Range<usize>) -> Self {
-        let mut suffixes = self.rows().skip(ranks.start).take(ranks.len()).map(|row| row.suffix);
-        let ends = suffixes.next().zip(suffixes.last());
-        self.part(ranks, self.prefix_bytes + ends.map_or(0, |(first, last)| shared_bytes(first, last)))
-    }
-
-    fn part(&self, ranks: Range<usize>, prefix_bytes: usize) -> Self {
-        let (mut part, mut left) = (Self::default(), ranks.len());
-        let _ = self.visit(ranks.start, |name, value| {
-            if part.bytes.is_empty() {
-                part.bytes.reserve(self.bytes.len());
-                part.bytes.extend_from_slice(&name[..prefix_bytes]);
-                part.prefix_bytes = prefix_bytes;
-            }
-            part.push(name, value);
-            left -= 1;
-            if left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        });
-        // A copy, because an allocator may not shrink in place.
-        Self { bytes: part.bytes.as_slice().into(), ..part }
+        let (count, half, mut draft) = (self.count as usize, self.count as usize / 2, Draft::default());
+        let last_low = half.checked_sub(1)?;
+        self.for_each(|name, value| draft.push(name, value));
+        let (last_low, first_high) = (draft.row(last_low).0, draft.row(half).0);
+        *self = draft.part(0..half);
+        Some((first_high[..=shared_bytes(last_low, first_high)].to_vec(), draft.part(half..count), count - half))
     }
 }
 
-fn shared_bytes(left: &[u8], right: &[u8]) -> usize {
+/// Reads a byte of each cache line. Asked for together, several come in little more than the time of one.
+fn touch(bytes: &[u8]) {
+    std::hint::black_box(
+        bytes.iter().step_by(CACHE_LINE_BYTES).take(LINES_TOUCHED_MAX).fold(0, |any, byte| any | byte),
+    );
+}
+
+pub(super) fn shared_bytes(left: &[u8], right: &[u8]) -> usize {
     left.iter().zip(right).take_while(|(left, right)| left == right).count()
 }
 
-/// The state of a cache that is over its budget, when its hand comes to a key.
-#[derive(Clone, Copy)]
-pub(crate) struct Pressure {
-    /// The uptime of the latest command.
-    pub second: u32,
-    pub bytes: usize,
-    pub budget_bytes: usize,
-}
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
 
-impl Pressure {
-    /// Whether even pages in use must go: nothing else has given way, or they crowd out all other keys. The key's own
-    /// slots are no reason, since they go once they are stored.
-    pub(super) fn is_high(self, slot_bytes: usize, page_bytes: usize) -> bool {
-        self.bytes.saturating_sub(slot_bytes) > self.budget_bytes + self.budget_bytes / 32
-            || page_bytes > self.budget_bytes - self.budget_bytes / 16
-    }
-}
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
 
-/// Whether a key's pages are used enough to be worth their memory.
-#[derive(Default)]
-pub(super) struct Demand {
-    pub uses: usize,
-    since_second: Option<u32>,
-    is_low: bool,
-}
+    use super::*;
 
-impl Demand {
-    /// Each page must be used about once in this many seconds.
-    const PATIENCE_SECONDS: usize = 16;
-    const PAGES_PER_VISIT: usize = 16;
-
-    pub fn pages_to_drop(&mut self, pages: usize, second: u32, is_pressed: bool) -> usize {
-        let since = self.since_second.replace(second).unwrap_or(second);
-        if let seconds @ 1.. = second.saturating_sub(since) as usize {
-            self.is_low = std::mem::take(&mut self.uses) * Self::PATIENCE_SECONDS < pages * seconds;
+    #[test]
+    fn a_page_answers_as_a_map_does() {
+        for seed in 0..200 {
+            let (mut random, mut page, mut map) =
+                (SmallRng::seed_from_u64(seed), Draft::default().page(), BTreeMap::new());
+            for _ in 0..200 {
+                let [name, value] = [(); 2].map(|()| {
+                    let (shared, own) =
+                        ([0, 3, 40][random.random_range(0..3)], [3, 3, 9, 400][random.random_range(0..4)]);
+                    let own = (0..random.random_range(0..own)).map(|_| [0, 1, 255][random.random_range(0..3)]);
+                    Vec::from_iter(std::iter::repeat_n(1, shared).chain(own))
+                });
+                assert_eq!(page.get(&name).as_deref(), map.get(&name).map(Vec::as_slice));
+                assert_eq!(page.rank(&name), map.range(..name.clone()).count());
+                let value = random.random_bool(0.7).then_some(value);
+                page.set(&name, value.as_deref());
+                map.remove(&name);
+                map.extend(value.map(|value| (name, value)));
+                if let Some((border, upper, count)) = random.random_bool(0.05).then(|| page.split()).flatten() {
+                    let high = map.split_off(&border);
+                    assert_eq!(high.len(), count);
+                    if random.random() {
+                        (page, map) = (upper, high);
+                    }
+                }
+            }
+            let mut rows = Vec::new();
+            page.for_each(|name, value| rows.push((name.to_vec(), value.to_vec())));
+            assert_eq!(rows, Vec::from_iter(map));
         }
-        let wanted = if self.is_low { pages / 64 } else { 0 };
-        pages.min(wanted + Self::PAGES_PER_VISIT * usize::from(self.is_low || is_pressed))
-    }
-}
-
-/// Takes a length and that many bytes. Nearly every length is one byte, and a lookup takes a hundred.
-#[inline]
-fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    match **rest {
-        [length @ ..0x80, ..] => rest.split_off(..=usize::from(length)).map(|taken| &taken[1..]),
-        _ => take(rest).ok(),
     }
 }

@@ -8,7 +8,8 @@ use hashbrown::HashTable;
 
 use super::owner::Owner;
 use super::packed::Packed;
-use super::page::{Demand, Page};
+use super::page::{Draft, Page};
+use super::pressure::{Demand, Need};
 use super::slots::{Slot, hash_name};
 use crate::StorageError;
 use crate::store::RowVisitor;
@@ -52,6 +53,15 @@ impl Rest {
         matches!(self.beyond, Beyond::Nothing)
     }
 
+    pub fn packed(&self) -> &Packed {
+        &self.packed
+    }
+
+    /// Writes the row of a name that is packed.
+    pub fn set(&mut self, owner: &Owner, name: &[u8], row: Option<&[u8]>) {
+        self.packed.set(name, row, owner.backing.large_keys.page_bytes_max);
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.packed.bytes + if let Beyond::Hashed(hashes) = &self.beyond { hashes.allocation_size() } else { 0 }
     }
@@ -73,7 +83,7 @@ impl Rest {
             let is_covered = self.packed.covers(name);
             self.demand.uses += usize::from(is_covered);
             let row = is_covered.then(|| self.packed.get(name)).flatten();
-            return row.map_or_else(|| Ok(Slot::absent(name)), |row| owner.decode(name, row));
+            return row.map_or_else(|| Ok(Slot::absent(name)), |row| owner.decode(name, &row));
         }
         self.count_read(owner, units)?;
         owner.read(name)
@@ -109,17 +119,17 @@ impl Rest {
     fn pack_more(&mut self, owner: &Owner) -> Result<(), StorageError> {
         let Some(from) = self.packed.end().cloned() else { return Ok(()) };
         probe!("rows are packed from the store");
-        let (mut page, mut pages_left) = (Page::default(), PAGES_PER_PACKING);
+        let (mut page, mut pages_left) = (Draft::default(), PAGES_PER_PACKING);
         owner.scan(&from, &mut |name, value| {
             if page.len_bytes() > owner.backing.large_keys.page_bytes_max {
-                self.packed.extend(take(&mut page), Some(Blob::new(name)));
+                self.packed.extend(take(&mut page).page(), Some(Blob::new(name)));
                 pages_left -= 1;
             }
             page.push(name, value);
             Ok(if pages_left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         })?;
         if pages_left > 0 {
-            self.cover_the_end(page);
+            self.cover_the_end(page.page());
         }
         Ok(())
     }
@@ -133,12 +143,12 @@ impl Rest {
     pub fn add(&mut self, owner: &Owner, slot: &Slot, units: u64) {
         let (name, unit) = (&slot.unit.name, slot.live());
         if self.is_nothing() && unit.is_some() && owner.is_large(units) {
-            self.cover_the_end(Page::default());
+            self.cover_the_end(Draft::default().page());
         }
         if self.packed.covers(name) {
             let mut row = Vec::with_capacity(64);
             unit.inspect(|unit| owner.backing.codec.encode(&Content::Unit(unit), &mut row, &mut Vec::new()));
-            self.packed.set(name, unit.map(|_| &row[..]), owner.backing.large_keys.page_bytes_max);
+            self.set(owner, name, unit.map(|_| &row[..]));
         } else if unit.is_some() {
             self.add_beyond(owner, name);
         }
@@ -158,9 +168,13 @@ impl Rest {
         }
     }
 
-    /// Drops some packed rows, if they are little used or the pressure is high.
-    pub fn shed(&mut self, owner: &Owner, second: u32, is_pressed: bool) {
-        let pages = self.demand.pages_to_drop(self.packed.page_count(), second, is_pressed);
+    /// How many pages should go, because they are little used or the need is high.
+    pub fn pages_to_drop(&mut self, need: Need) -> usize {
+        self.demand.pages_to_drop(self.packed.page_count(), need)
+    }
+
+    /// Drops pages, whose rows the store must have.
+    pub fn drop_pages(&mut self, owner: &Owner, pages: usize) {
         self.reads_until_packing = READS_DUE_MAX.min(self.reads_until_packing + pages * READS_PER_DROPPED_PAGE);
         for _ in 0..pages {
             self.packed.retreat().inspect(|page| page.for_each(|name, _| self.add_beyond(owner, name)));

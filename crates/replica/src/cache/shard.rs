@@ -8,6 +8,7 @@ use hashbrown::{HashTable, hash_table};
 
 use super::entry::Entry;
 use super::hot::HotKey;
+use super::index::CutOrder;
 use super::{Backing, Cache, Epoch};
 use crate::scope::Layout;
 use crate::store::Batch;
@@ -70,6 +71,8 @@ pub(crate) struct Ledger {
     passing: Vec<Position>,
     /// The rows of the epoch before, as far as they are encoded.
     batch: Batch,
+    /// Those that are encoded later, with no key locked.
+    orders: Vec<CutOrder>,
 }
 
 impl Ledger {
@@ -96,7 +99,7 @@ impl Ledger {
     /// A key that changed before the cut is encoded before anything else can change it.
     fn write_if_cut(&mut self, entry: &mut Entry, backing: &Backing) {
         if entry.unwritten && entry.changed_in < self.epoch {
-            entry.write(backing, &mut self.batch);
+            self.orders.extend(entry.write(backing, &mut self.batch));
         }
     }
 }
@@ -115,7 +118,7 @@ fn hash(position: Position) -> u64 {
 
 impl Shard {
     pub fn new(layout: Arc<Layout>) -> Self {
-        let (heat, hot, changed, cut, passing, batch) = Default::default();
+        let (heat, hot, changed, cut, passing, batch, orders) = Default::default();
         let ledger = Ledger {
             epoch: 1,
             layout,
@@ -128,6 +131,7 @@ impl Shard {
             cut,
             passing,
             batch,
+            orders,
         };
         Self { entries: HashTable::new(), ledger, hand: 0 }
     }
@@ -239,7 +243,7 @@ impl Shard {
     }
 
     /// Encodes some of the keys that changed before the cut. Once there are none left, it returns all their rows.
-    pub fn write_cut(&mut self, backing: &Backing, keys: std::ops::Range<usize>) -> Option<Batch> {
+    pub fn write_cut(&mut self, backing: &Backing, keys: std::ops::Range<usize>) -> Option<(Batch, Vec<CutOrder>)> {
         for index in keys.start..keys.end.min(self.ledger.cut.len()) {
             let position = self.ledger.cut[index];
             for entry in self.entries.iter_hash_mut(hash(position)).filter(|entry| entry.position == position) {
@@ -247,7 +251,7 @@ impl Shard {
                 self.ledger.passing.extend((entry.usage.recency == Recency::Passing).then_some(position));
             }
         }
-        (keys.end >= self.ledger.cut.len()).then(|| take(&mut self.ledger.batch))
+        (keys.end >= self.ledger.cut.len()).then(|| (take(&mut self.ledger.batch), take(&mut self.ledger.orders)))
     }
 
     /// Notes that the store has the epoch before the cut.

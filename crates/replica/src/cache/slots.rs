@@ -83,6 +83,13 @@ impl Slots {
         self.table.find(hash, |(other, slot)| *other == hash && *slot.unit.name == *name).map(|(_, slot)| &**slot)
     }
 
+    /// Those of the names that have no slot, as far as their hashes tell.
+    pub fn lacking<'a>(&self, names: &'a [Blob]) -> impl Iterator<Item = &'a [u8]> {
+        let hashes = Vec::from_iter(names.iter().map(|name| self.hash(name)));
+        let lacks = |(_, hash): &(_, u64)| self.table.find(*hash, |(other, _)| other == hash).is_none();
+        names.iter().zip(hashes).filter(lacks).map(|(name, _)| &**name)
+    }
+
     pub fn get_mut(&mut self, name: &[u8]) -> Option<&mut Slot> {
         let hash = self.hash(name);
         self.table
@@ -119,7 +126,8 @@ impl Slots {
         let hash = self.hash(name);
         if let Ok(found) = self.table.find_entry(hash, |(_, slot)| *slot.unit.name == *name) {
             self.bytes -= found.remove().0.1.memory_bytes();
-            if let Some(order) = &mut self.order {
+            let was_unordered = self.unordered.pop_if(|last| **last == *name).is_some();
+            if let Some(order) = self.order.as_mut().filter(|_| !was_unordered) {
                 order.extend(self.unordered.drain(..));
                 order.remove(name);
             }

@@ -2,10 +2,11 @@
 
 use std::any::Any;
 use std::ops::Range;
+use std::sync::Arc;
 
 use cellmesh_crdt::Blob;
 
-use super::{Table, row_key};
+use super::{Table, row_key, sorting};
 
 /// One row to write or delete.
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +21,7 @@ pub struct Change<'a> {
 
 /// Rows that lie one after the other in one buffer, since a batch may have a million.
 #[derive(Debug, Default)]
-struct Packed {
+pub(crate) struct Changes {
     bytes: Vec<u8>,
     /// Each row's table, and where its key and its value end. A row with no value is deleted.
     rows: Vec<(Table, usize, usize)>,
@@ -28,13 +29,37 @@ struct Packed {
     payloads: Vec<(Vec<u8>, Blob)>,
 }
 
-impl Packed {
-    fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+impl Changes {
+    pub fn iter(&self) -> impl Iterator<Item = Change<'_>> {
         let rows = self.rows.iter().scan(0, |start, &(table, key_end, end)| {
             let key = &self.bytes[std::mem::replace(start, end)..key_end];
             Some(Change { table, key, value: self.bytes[key_end..end].strip_prefix(&[HAS_VALUE]) })
         });
         rows.chain(self.payloads.iter().map(|(key, value)| Change { table: Table::Payloads, key, value: Some(value) }))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.rows[..])
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
+        self.bytes.extend_from_slice(key);
+        let key_end = self.bytes.len();
+        self.bytes.push(HAS_VALUE);
+        encode(&mut self.bytes);
+        self.rows.push((table, key_end, self.bytes.len()));
+    }
+
+    pub fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
+        if let Some(value) = value {
+            return self.put(table, key, |bytes| bytes.extend_from_slice(value));
+        }
+        self.bytes.extend_from_slice(key);
+        self.rows.push((table, self.bytes.len(), self.bytes.len()));
     }
 }
 
@@ -46,35 +71,44 @@ const HAS_VALUE: u8 = 1;
 pub struct Batch {
     /// Ranges of row keys to empty.
     pub cleared: Vec<(Table, Range<Vec<u8>>)>,
-    own: Packed,
-    appended: Vec<Packed>,
+    own: Changes,
+    appended: Vec<Arc<Changes>>,
     /// Memory that would take long to free with a key locked.
     garbage: Vec<Box<dyn Any + Send>>,
 }
 
 impl Batch {
-    /// The rows to write or delete, in no order. Each comes at most once.
+    /// The rows to write or delete, in no order. Of two with one key, the later counts.
     pub fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.appended.iter().chain([&self.own]).flat_map(Packed::changes)
+        self.appended.iter().map(|changes| &**changes).chain([&self.own]).flat_map(Changes::iter)
+    }
+
+    /// Visits those that count, in the order of their tables and keys.
+    pub fn for_each_in_order(&self, mut visit: impl FnMut(Change)) {
+        let mut tables = Table::ALL.map(|_| Vec::new());
+        self.changes().for_each(|change| tables[change.table as usize].push(change));
+        for changes in tables {
+            // Gathered in a loop of their own, their cache misses overlap.
+            let sorted =
+                Vec::from_iter(sorting::places(changes.len(), |at| changes[at].key).into_iter().map(|at| changes[at]));
+            drop(changes);
+            sorted.chunk_by(|left, right| left.key == right.key).for_each(|same| visit(same[same.len() - 1]));
+        }
     }
 
     /// Writes a row whose value `encode` appends.
     pub(crate) fn put(&mut self, table: Table, key: &[u8], encode: impl FnOnce(&mut Vec<u8>)) {
-        let Packed { bytes, rows, .. } = &mut self.own;
-        bytes.extend_from_slice(key);
-        let key_end = bytes.len();
-        bytes.push(HAS_VALUE);
-        encode(bytes);
-        rows.push((table, key_end, bytes.len()));
+        self.own.put(table, key, encode);
     }
 
     /// Writes a row, or with no value deletes it.
     pub(crate) fn set(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) {
-        if let Some(value) = value {
-            return self.put(table, key, |bytes| bytes.extend_from_slice(value));
-        }
-        self.own.bytes.extend_from_slice(key);
-        self.own.rows.push((table, self.own.bytes.len(), self.own.bytes.len()));
+        self.own.set(table, key, value);
+    }
+
+    /// Adds rows that are older than any others with their keys, and that the caller goes on reading.
+    pub(crate) fn share(&mut self, changes: Changes) -> Arc<Changes> {
+        self.appended.push_mut(Arc::new(changes)).clone()
     }
 
     pub(crate) fn put_payload(&mut self, key: Vec<u8>, payload: Blob) {
@@ -100,7 +134,7 @@ impl Batch {
     pub(crate) fn append(&mut self, other: Self) {
         self.garbage.extend(other.garbage);
         self.cleared.extend(other.cleared);
-        self.appended
-            .extend(other.appended.into_iter().chain([other.own]).filter(|packed| packed.changes().next().is_some()));
+        self.appended.extend(other.appended);
+        self.appended.extend((!other.own.is_empty()).then(|| Arc::new(other.own)));
     }
 }

@@ -5,12 +5,14 @@ mod batch;
 pub(crate) mod meta;
 pub(crate) mod row;
 pub(crate) mod row_key;
+pub(crate) mod sorting;
 
 use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::Blob;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::batch::Changes;
 pub use self::batch::{Batch, Change};
 use crate::StorageError;
 

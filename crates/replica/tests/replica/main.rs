@@ -5,5 +5,6 @@ mod faults;
 mod frames;
 mod loading;
 mod model;
+mod packed;
 mod support;
 mod threads;

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Blob, Border, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Unit, Version};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Config, LargeKeys};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use crate::support::{Cell, frame_of};
+use crate::support::{Cell, frame_of, tiny};
 
 const KEYS: [&str; 12] = ["a", "a\0", "{t}1", "{t}2", "b", "c", "d", "e", "f", "g", "h", ""];
 const UNITS: [&str; 8] = ["", "\0", "m", "m1", "n", "o", "p", "q"];
@@ -215,20 +217,45 @@ fn run(cells: &mut [Checked], at: usize, step: Step, serial: u64) {
     }
 }
 
+fn check_against_the_model(config: &Config, steps: impl IntoIterator<Item = (usize, Step)>) {
+    let mut cells = [1, 2, 3].map(|actor| Checked {
+        cell: Cell::open(MemoryDisk::default(), config.clone(), actor),
+        model: Model::default(),
+        remembered: Default::default(),
+        opened_with: Knowledge::default(),
+    });
+    for (serial, (at, step)) in (0..).zip(steps) {
+        run(&mut cells, at, step, serial);
+    }
+    cells.iter().for_each(Checked::check_all);
+}
+
+/// The step on one of two keys, with payloads that stay in their rows, so that those keys are mostly packed.
+fn on_few_keys(step: Step) -> Step {
+    match step {
+        Step::Put { key, units, part, .. } => Step::Put { key: key % 2, units, part, large: key > 8 },
+        Step::Remove { key, unit, part } => Step::Remove { key: key % 2, unit, part },
+        Step::Check { key } => Step::Check { key: key % 2 },
+        other => other,
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn replicas_equal_the_model(steps in prop::collection::vec(step(), 1..400)) {
-        let mut cells = [1, 2, 3].map(|actor| Checked {
-            cell: Cell::new(actor),
-            model: Model::default(),
-            remembered: Default::default(),
-            opened_with: Knowledge::default(),
-        });
-        for (serial, (at, step)) in (0..).zip(steps) {
-            run(&mut cells, at, step, serial);
-        }
-        cells.iter().for_each(Checked::check_all);
+        check_against_the_model(&tiny(), steps);
+    }
+
+    #[test]
+    fn packed_keys_equal_the_model(
+        steps in prop::collection::vec(step(), 1..800),
+        cache_bytes in 1000..6000_usize,
+        units_cached_by_scan_max in prop_oneof![Just(0), Just(8_u64)],
+    ) {
+        let large_keys = LargeKeys { units_min: 3, page_bytes_max: 24, derive: None };
+        let config = Config { cache_bytes, units_cached_by_scan_max, large_keys, ..tiny() };
+        check_against_the_model(&config, steps.into_iter().map(|(at, step)| (at, on_few_keys(step))));
     }
 }

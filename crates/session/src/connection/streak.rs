@@ -53,6 +53,7 @@ impl Session {
         let (position, executor) = (Position::of(key), &self.service.executor);
         self.is_local(&[position]).then_some(())?;
         let run_all = |locked: &mut [&mut dyn Key]| {
+            locked[0].prefetch(&mut calls.iter().flat_map(|(command, args)| command.likely_units(args)));
             calls.iter().map(|(command, args)| command.run(args, locked)).collect::<SmallVec<[Reply; 16]>>()
         };
         // After a refusal, the commands meet it again one by one.

@@ -4,17 +4,23 @@
 //! the tallies and writers, one for each entry, and one with the count of each *bucket*, which is a stretch of entries.
 
 mod bucket;
+mod keeper;
 mod order;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cellmesh_crdt::{Actor, Blob, Derive, Derived, Dot, TALLIES, Unit, Vector};
+use cellmesh_crdt::{Actor, Blob, Derive, Dot, TALLIES, Unit, Vector};
 use hashbrown::HashTable;
+use parking_lot::Mutex;
 use smallvec::SmallVec;
 
+pub(crate) use self::keeper::CutOrder;
+use self::keeper::{Keeper, Moved};
 pub(crate) use self::order::Order;
 use super::Epoch;
 use super::owner::Owner;
+use super::pressure::Need;
 use super::slots::hash_name;
 use crate::StorageError;
 use crate::store::{Batch, Table, put, take};
@@ -24,14 +30,6 @@ const TALLIES_ROW: u8 = 0;
 const BUCKET_ROW: u8 = 1;
 const ENTRY_ROW: u8 = 2;
 
-/// A unit whose entries have changed since the order last heard of it.
-struct Moved {
-    hash: u64,
-    name: Blob,
-    before: SmallVec<[Blob; 2]>,
-    after: Derived,
-}
-
 /// About how much memory a [`Moved`] takes. Like a batch's, it counts towards what is unwritten and not towards the cache.
 const MOVED_BYTES: usize = 192;
 
@@ -40,7 +38,9 @@ pub(crate) struct StoredIndex {
     pub tallies: [usize; TALLIES],
     writers: BTreeMap<Actor, u64>,
     /// Read when it is first needed.
-    order: Option<Order>,
+    keeper: Option<Arc<Mutex<Keeper>>>,
+    /// Its memory when it was last looked at.
+    order_bytes: usize,
     /// The order hears of these when it is read or written. So a unit that changes often costs it one change, and many
     /// changes go in sorted.
     moved: Vec<Moved>,
@@ -53,8 +53,8 @@ pub(crate) struct StoredIndex {
 impl StoredIndex {
     /// An index of no units. [`StoredIndex::add`] and [`StoredIndex::set_entries`] build it.
     pub(super) fn new(derive: Derive, built_in: Epoch) -> Box<Self> {
-        let (tallies, writers, order, moved, moved_by_name) = Default::default();
-        Box::new(Self { derive, tallies, writers, order, moved, moved_by_name, built_in })
+        let (tallies, writers, keeper, order_bytes, moved, moved_by_name) = Default::default();
+        Box::new(Self { derive, tallies, writers, keeper, order_bytes, moved, moved_by_name, built_in })
     }
 
     pub(super) fn load(owner: &Owner) -> Result<Option<Box<Self>>, StorageError> {
@@ -76,7 +76,8 @@ impl StoredIndex {
     }
 
     pub(super) fn set_entries(&mut self, owner: &Owner, entries: Vec<Blob>) {
-        self.order = Some(Order::of(owner, entries));
+        let order = Order::of(owner, entries);
+        (self.order_bytes, self.keeper) = (order.bytes, Some(Keeper::new(order)));
     }
 
     pub fn writers(&self) -> Vector {
@@ -94,27 +95,35 @@ impl StoredIndex {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.order.as_ref().map_or(0, |order| order.bytes)
+        size_of::<Self>() + self.order_bytes
     }
 
-    /// The entries as they are now.
-    pub(super) fn order(&mut self, owner: &Owner) -> Result<&mut Order, StorageError> {
-        let order = match &mut self.order {
-            Some(order) => order,
-            unread => unread.insert(Order::load(owner)?),
-        };
-        if !self.moved.is_empty() {
-            let mut changes = Vec::with_capacity(self.moved.len() * 2);
-            for Moved { before, after: Derived { entries: after, .. }, .. } in std::mem::take(&mut self.moved) {
-                changes
-                    .extend(before.iter().filter(|entry| !after.contains(entry)).map(|entry| (entry.clone(), false)));
-                changes.extend(after.into_iter().filter(|entry| !before.contains(entry)).map(|entry| (entry, true)));
-            }
-            self.moved_by_name = HashTable::new();
-            changes.sort_unstable_by(|(left, _), (right, _)| (**left).cmp(right));
-            changes.iter().for_each(|(entry, is_there)| order.set(owner, entry, *is_there));
-        }
-        Ok(order)
+    fn keeper(&mut self, owner: &Owner) -> Result<&Arc<Mutex<Keeper>>, StorageError> {
+        Ok(match &mut self.keeper {
+            Some(keeper) => keeper,
+            unread => unread.insert(Keeper::new(Order::load(owner)?)),
+        })
+    }
+
+    fn take_moved(&mut self) -> Vec<Moved> {
+        self.moved_by_name = HashTable::new();
+        std::mem::take(&mut self.moved)
+    }
+
+    /// Works on the entries as they are now.
+    pub(super) fn with_order<R>(
+        &mut self,
+        owner: &Owner,
+        work: impl FnOnce(&mut Order) -> Result<R, StorageError>,
+    ) -> Result<R, StorageError> {
+        let moved = (!self.moved.is_empty()).then(|| self.take_moved());
+        let mut keeper = self.keeper(owner)?.lock();
+        keeper.write_cut(owner);
+        moved.into_iter().for_each(|moved| keeper.hear(owner, moved));
+        let (result, bytes) = (work(&mut keeper.order), keeper.order.bytes);
+        drop(keeper);
+        self.order_bytes = bytes;
+        result
     }
 
     /// Changes a unit, and the index with it.
@@ -141,9 +150,7 @@ impl StoredIndex {
         self.count(before.tallies, after.tallies);
         if before.entries != after.entries {
             // A batch cannot fail, so the order is read now.
-            if self.order.is_none() {
-                self.order(owner)?;
-            }
+            self.keeper(owner)?;
             *dirtied_bytes += MOVED_BYTES;
             let hash = hash_name(&unit.name, owner.backing.hash_seed);
             self.moved_by_name.insert_unique(hash, self.moved.len(), |at| self.moved[*at].hash);
@@ -158,16 +165,22 @@ impl StoredIndex {
         }
     }
 
-    /// Adds to the batch all that has changed since the last call.
-    pub(super) fn write(&mut self, owner: &Owner, batch: &mut Batch) {
+    /// Adds to the batch all that has changed since the last call, but for the order, which it returns.
+    pub(super) fn write(&mut self, owner: &Owner, batch: &mut Batch) -> Option<CutOrder> {
         batch
             .put(Table::Items, &owner.index_row(TALLIES_ROW, &[]), |value| put(value, &(&self.tallies, &self.writers)));
-        if self.order.is_some() {
-            self.order(owner).expect("the order has been read").write(owner, batch);
-        }
+        let shared = self.keeper.clone()?;
+        let mut keeper = shared.lock();
+        (keeper.cut, self.order_bytes) = (Some(self.take_moved()), keeper.order.bytes);
+        drop(keeper);
+        Some(CutOrder { position: owner.position, key: owner.key.into(), keeper: shared })
     }
 
-    pub(super) fn shed(&mut self, stored: Epoch, second: u32, is_pressed: bool) {
-        self.order.iter_mut().filter(|_| self.built_in <= stored).for_each(|order| order.shed(second, is_pressed));
+    pub(super) fn shed(&mut self, stored: Epoch, need: Need) {
+        if let Some(mut keeper) = self.keeper.as_ref().filter(|_| self.built_in <= stored).and_then(|it| it.try_lock())
+        {
+            keeper.order.shed(need);
+            self.order_bytes = keeper.order.bytes;
+        }
     }
 }

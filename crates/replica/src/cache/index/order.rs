@@ -6,34 +6,22 @@ use std::ops::{ControlFlow, Range};
 
 use cellmesh_crdt::{Blob, probe};
 
+use super::super::directory::{At, Directory};
 use super::super::owner::Owner;
-use super::super::page::{Demand, Page};
+use super::super::page::{Draft, Page};
+use super::super::pressure::{Demand, Need};
 use super::bucket::Bucket;
 use super::{BUCKET_ROW, ENTRY_ROW};
 use crate::StorageError;
 use crate::store::{self, Batch, Table};
 
 /// A bucket has as many entries as fill a page if they are of this size.
-const TYPICAL_ENTRY_BYTES: usize = 16;
+const TYPICAL_ENTRY_BYTES: usize = 12;
 
-/// A run of buckets. With two levels, a rank is a sum of a few hundred counts and a split moves little.
-#[derive(Default)]
-struct Section {
-    buckets: Vec<Bucket>,
-    counts: Vec<usize>,
-    total: usize,
-    /// Whether the next write has anything to do here.
-    has_changes: bool,
-}
-
-/// A section, and a bucket in it.
-type At = (usize, usize);
-
-#[derive(Default)]
 pub(crate) struct Order {
-    /// The first bucket has the empty border.
-    sections: Vec<Section>,
-    /// The most entries in a bucket. A section has twice as many buckets at most.
+    /// Each border is above all earlier entries, and not above any of its bucket's. The first is empty.
+    buckets: Directory<Bucket>,
+    /// The most entries in a bucket.
     entries_max: usize,
     /// The borders whose rows are to be deleted.
     removed_borders: BTreeSet<Blob>,
@@ -41,158 +29,119 @@ pub(crate) struct Order {
     is_new: bool,
     demand: Demand,
     pages: usize,
-    /// The section whose pages go next.
-    hand: usize,
+    /// The bucket whose page went last.
+    hand: At,
     pub(super) bytes: usize,
 }
 
 impl Order {
-    fn empty(owner: &Owner) -> Self {
-        Self { entries_max: (owner.backing.large_keys.page_bytes_max / TYPICAL_ENTRY_BYTES).max(2), ..Self::default() }
+    fn empty(owner: &Owner, is_new: bool) -> Self {
+        let entries_max = (owner.backing.large_keys.page_bytes_max / TYPICAL_ENTRY_BYTES).max(2);
+        let (removed_borders, demand, pages, hand, bytes) = Default::default();
+        Self {
+            buckets: Directory::new(entries_max * 2),
+            entries_max,
+            removed_borders,
+            is_new,
+            demand,
+            pages,
+            hand,
+            bytes,
+        }
     }
 
     pub(super) fn of(owner: &Owner, mut entries: Vec<Blob>) -> Self {
         entries.sort_unstable_by(|left, right| (**left).cmp(right));
-        let mut order = Self { is_new: true, ..Self::empty(owner) };
+        let mut order = Self::empty(owner, true);
         for chunk in entries.chunks(order.entries_max * 3 / 4).chain(entries.is_empty().then_some(&[][..])) {
-            let mut page = Page::default();
-            chunk.iter().for_each(|entry| page.push(entry, &[]));
-            let border = if order.sections.is_empty() { Blob::default() } else { chunk[0].clone() };
-            order.push(Bucket::new(border, Some(page.tighten())), chunk.len());
+            let (mut draft, last) = (Draft::default(), order.buckets.last());
+            chunk.iter().for_each(|entry| draft.push(entry, &[]));
+            let border = last.map(|_| chunk[0].clone()).unwrap_or_default();
+            order.insert_after(last, border, Bucket::new(Some(draft.page()), None), chunk.len());
         }
         order
     }
 
     pub(super) fn load(owner: &Owner) -> Result<Self, StorageError> {
-        let mut order = Self::empty(owner);
+        let mut order = Self::empty(owner, false);
         owner.scan_index(BUCKET_ROW, (&[], None), |border, mut count| {
-            store::take(&mut count).map(|count| order.push(Bucket::new(border.into(), None), count))
+            let count: u32 = store::take(&mut count)?;
+            order.insert_after(order.buckets.last(), border.into(), Bucket::new(None, Some(count)), count as usize);
+            Ok(())
         })?;
-        let has_first = order.sections.first().is_some_and(|section| section.buckets[0].border.is_empty());
+        let has_first = order.buckets.first().is_some_and(|first| order.buckets.border(first).is_empty());
         if has_first { Ok(order) } else { Err(store::damaged("an index lacks its first bucket")) }
     }
 
-    fn push(&mut self, bucket: Bucket, count: usize) {
-        if self.sections.last().is_none_or(|section| section.buckets.len() >= self.entries_max) {
-            self.sections.push(Section::default());
-        }
-        let section = self.sections.len() - 1;
-        self.insert((section, self.sections[section].buckets.len()), bucket, count);
-    }
-
-    fn insert(&mut self, (section, index): At, bucket: Bucket, count: usize) {
+    fn insert_after(&mut self, earlier: Option<At>, border: Blob, bucket: Bucket, count: usize) {
         self.bytes += bucket.memory_bytes();
         self.pages += usize::from(bucket.page.is_some());
-        let section = &mut self.sections[section];
-        section.total += count;
-        section.has_changes |= bucket.is_unwritten;
-        section.counts.insert(index, count);
-        section.buckets.insert(index, bucket);
+        self.buckets.insert_after(earlier, border, bucket, count);
     }
 
-    fn remove(&mut self, (section, index): At) -> (Bucket, usize) {
-        let section = &mut self.sections[section];
-        let (bucket, count) = (section.buckets.remove(index), section.counts.remove(index));
-        section.total -= count;
-        self.bytes -= bucket.memory_bytes();
-        self.pages -= usize::from(bucket.page.is_some());
-        (bucket, count)
-    }
-
-    /// Works on a bucket and its count, and keeps the sums up.
-    fn with<R>(&mut self, (section, index): At, work: impl FnOnce(&mut Bucket, &mut usize) -> R) -> R {
-        let section = &mut self.sections[section];
-        let (bucket, count) = (&mut section.buckets[index], &mut section.counts[index]);
-        let before = (bucket.memory_bytes(), bucket.page.is_some(), *count);
-        let result = work(bucket, count);
+    /// Works on a bucket, and keeps the sums up.
+    fn with<R>(&mut self, at: At, work: impl FnOnce(&mut Bucket) -> R) -> R {
+        let bucket = self.buckets.item_mut(at);
+        let before = (bucket.memory_bytes(), bucket.page.is_some());
+        let result = work(bucket);
         self.bytes = self.bytes + bucket.memory_bytes() - before.0;
         self.pages = self.pages + usize::from(bucket.page.is_some()) - usize::from(before.1);
-        section.total = section.total + *count - before.2;
-        section.has_changes |= bucket.is_unwritten || bucket.has_changes();
         result
     }
 
-    fn locate(&self, entry: &[u8]) -> At {
-        let section = self.sections[1..].partition_point(|section| *section.buckets[0].border <= *entry);
-        (section, self.sections[section].buckets[1..].partition_point(|bucket| *bucket.border <= *entry))
-    }
-
-    fn after(&self, (section, index): At) -> Option<At> {
-        let exists = |&(section, index): &At| self.sections.get(section).is_some_and(|it| index < it.buckets.len());
-        [(section, index + 1), (section + 1, 0)].into_iter().find(exists)
-    }
-
     fn page(&mut self, owner: &Owner, at: At) -> Result<&Page, StorageError> {
-        if self.sections[at.0].buckets[at.1].page.is_none() {
-            let end = self.after(at).map(|(section, index)| self.sections[section].buckets[index].border.clone());
-            self.with(at, |bucket, _| bucket.load(owner, end.as_deref()))?;
+        if self.buckets.item(at).page.is_none() {
+            let border = |at| self.buckets.border(at).clone();
+            let (start, end) = (border(at), self.buckets.after(at).map(border));
+            self.with(at, |bucket| bucket.load(owner, (&start, end.as_deref())))?;
         }
-        Ok(self.sections[at.0].buckets[at.1].page.as_ref().expect("the bucket was just read"))
+        Ok(self.buckets.item(at).page.as_ref().expect("the bucket was just read"))
     }
 
     /// Adds an entry that is not there, or removes one that is.
-    pub(super) fn set(&mut self, owner: &Owner, entry: &Blob, is_there: bool) {
-        let (at, is_noted) = (self.locate(entry), !self.is_new);
-        let count = self.with(at, |bucket, count| {
-            bucket.set(entry, is_there, is_noted);
-            *count = if is_there { *count + 1 } else { *count - 1 };
-            *count
-        });
+    pub(super) fn set(&mut self, owner: &Owner, entry: Blob, is_there: bool) {
+        let (at, is_noted) = (self.buckets.locate(&entry), !self.is_new);
+        self.with(at, |bucket| bucket.set(entry, is_there, is_noted));
+        let count = if is_there { self.buckets.count(at) + 1 } else { self.buckets.count(at) - 1 };
+        self.buckets.set_count(at, count);
         if count > self.entries_max {
             // If the bucket cannot be read it stays too large, and the next command that needs it meets the error.
             if self.page(owner, at).is_ok() {
                 self.split(at);
             }
         } else if !is_there && count <= self.entries_max / 8 {
-            self.join_neighbour(entry);
+            self.join_neighbour(at);
         }
     }
 
     fn split(&mut self, at: At) {
-        let upper = self.with(at, |bucket, count| bucket.split().inspect(|(_, moved)| *count -= moved));
-        let Some((upper, count)) = upper else { return };
-        self.removed_borders.remove(&upper.border);
-        self.insert((at.0, at.1 + 1), upper, count);
-        let section = &mut self.sections[at.0];
-        if section.buckets.len() > self.entries_max * 2 {
-            let half = section.buckets.len() / 2;
-            let (buckets, counts) = (section.buckets.split_off(half), section.counts.split_off(half));
-            let total = counts.iter().sum();
-            section.total -= total;
-            self.sections.insert(at.0 + 1, Section { buckets, counts, total, has_changes: true });
-        }
+        let Some((border, upper, count)) = self.with(at, Bucket::split) else { return };
+        self.buckets.set_count(at, self.buckets.count(at) - count);
+        self.removed_borders.remove(&border);
+        self.insert_after(Some(at), border, upper, count);
     }
 
-    /// Makes one of this entry's bucket and its neighbour, if it is empty or both are nearly so.
-    fn join_neighbour(&mut self, entry: &[u8]) {
-        let (section, _) = self.locate(entry);
-        if self.sections[section].buckets.len() == 1 && self.sections.len() > 1 {
-            let next = self.sections.remove(section.max(1));
-            let first = &mut self.sections[section.max(1) - 1];
-            first.buckets.extend(next.buckets);
-            first.counts.extend(next.counts);
-            (first.total, first.has_changes) = (first.total + next.total, true);
-        }
-        let (section, index) = self.locate(entry);
-        let (counts, high) = (&self.sections[section].counts, index.max(1));
-        if high < counts.len() && (counts[index] == 0 || counts[high - 1] + counts[high] <= self.entries_max / 2) {
+    /// Makes one of this bucket and its neighbour, if it is empty or both are nearly so.
+    fn join_neighbour(&mut self, at: At) {
+        let low = self.buckets.before(at).unwrap_or(at);
+        let Some(high) = self.buckets.after(low) else { return };
+        let count = self.buckets.count(low) + self.buckets.count(high);
+        if self.buckets.count(at) == 0 || count <= self.entries_max / 2 {
             probe!("buckets of an index are joined");
-            let (next, moved) = self.remove((section, high));
-            self.removed_borders.insert(next.border.clone());
-            self.with((section, high - 1), |bucket, count| {
-                bucket.absorb(next);
-                *count += moved;
-            });
+            let next = self.with(high, take);
+            let (border, emptied) = self.buckets.remove(high);
+            self.bytes -= emptied.memory_bytes();
+            self.removed_borders.insert(border);
+            self.with(low, |bucket| bucket.absorb(next));
+            self.buckets.set_count(low, count);
         }
     }
 
     /// How many entries sort before these bytes.
     pub(in crate::cache) fn rank(&mut self, owner: &Owner, entry: &[u8]) -> Result<usize, StorageError> {
         self.demand.uses += 1;
-        let at @ (section, index) = self.locate(entry);
-        let in_sections: usize = self.sections[..section].iter().map(|section| section.total).sum();
-        let in_buckets: usize = self.sections[section].counts[..index].iter().sum();
-        Ok(in_sections + in_buckets + self.page(owner, at)?.find(entry).rank)
+        let at = self.buckets.locate(entry);
+        Ok(self.page(owner, at)?.rank(entry) + self.buckets.count_before(at))
     }
 
     /// Visits the entries with these ranks.
@@ -202,19 +151,16 @@ impl Order {
         ranks: Range<usize>,
         visit: &mut dyn FnMut(&[u8]) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        let (mut skipped, mut left) = (ranks.start, ranks.len());
-        let mut reaches = |count: usize| skipped.checked_sub(count).map(|rest| skipped = rest).is_none();
-        let section = self.sections.iter().position(|section| reaches(section.total));
-        let index = section.and_then(|section| self.sections[section].counts.iter().position(|count| reaches(*count)));
-        let mut next = section.zip(index).filter(|_| left > 0);
-        while let Some(at) = next {
+        let mut left = ranks.len();
+        let mut next = self.buckets.locate_rank(ranks.start).filter(|_| left > 0);
+        while let Some((at, skipped)) = next {
             self.demand.uses += 1;
-            let flow = self.page(owner, at)?.visit(take(&mut skipped), |entry, _| {
+            let flow = self.page(owner, at)?.visit(skipped, |entry, _| {
                 left -= 1;
                 visit(entry)?;
                 if left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
-            next = self.after(at).filter(|_| flow.is_continue());
+            next = self.buckets.after(at).filter(|_| flow.is_continue()).map(|at| (at, 0));
         }
         Ok(())
     }
@@ -230,34 +176,31 @@ impl Order {
             batch.set(Table::Items, &row, value);
         };
         take(&mut self.removed_borders).iter().for_each(|border| write(BUCKET_ROW, border, None));
-        let mut value = Vec::new();
-        for section in 0..self.sections.len() {
-            let has_changes = take(&mut self.sections[section].has_changes);
-            for index in (0..self.sections[section].buckets.len()).take_while(|_| has_changes) {
-                self.with((section, index), |bucket, count| {
-                    if take(&mut bucket.is_unwritten) {
-                        value.clear();
-                        store::put(&mut value, count);
-                        write(BUCKET_ROW, &bucket.border, Some(&value));
-                    }
-                    let new_page = bucket.page.as_ref().filter(|_| is_new);
-                    new_page.inspect(|page| page.for_each(|entry, _| write(ENTRY_ROW, entry, Some(&[]))));
-                    bucket.write(|entry, is_there| write(ENTRY_ROW, entry, is_there.then_some(&[])));
+        let (mut value, mut next) = (Vec::new(), self.buckets.first());
+        while let Some(at) = next {
+            let count = self.buckets.count(at) as u32;
+            if self.buckets.item_mut(at).written_count.replace(count) != Some(count) {
+                value.clear();
+                store::put(&mut value, &count);
+                write(BUCKET_ROW, self.buckets.border(at), Some(&value));
+            }
+            let new_page = self.buckets.item(at).page.as_ref().filter(|_| is_new);
+            new_page.inspect(|page| page.for_each(|entry, _| write(ENTRY_ROW, entry, Some(&[]))));
+            if self.buckets.item(at).has_changes() {
+                self.with(at, |bucket| {
+                    bucket.write(|entry, is_there| write(ENTRY_ROW, entry, is_there.then_some(&[])))
                 });
             }
+            next = self.buckets.after(at);
         }
     }
 
     /// Drops some buckets' entries, if they are little used or the pressure is high.
-    pub(super) fn shed(&mut self, second: u32, is_pressed: bool) {
-        let kept = self.pages - self.demand.pages_to_drop(self.pages, second, is_pressed);
+    pub(super) fn shed(&mut self, need: Need) {
+        let kept = self.pages - self.demand.pages_to_drop(self.pages, need);
         while self.pages > kept {
-            self.hand = (self.hand + 1) % self.sections.len();
-            for index in 0..self.sections[self.hand].buckets.len() {
-                if self.pages > kept {
-                    self.with((self.hand, index), |bucket, _| bucket.page = None);
-                }
-            }
+            self.hand = self.buckets.after(self.hand).unwrap_or_default();
+            self.with(self.hand, |bucket| bucket.page = None);
         }
     }
 }
