@@ -2,6 +2,8 @@
 //!
 //! The form is the length, a bit for each of the first bytes, those of them that differ, and the rest as it is.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 
 /// The bytes that are compared, filled up with zeros.
@@ -30,21 +32,43 @@ pub(super) fn encode(text: &[u8], model: &Model, output: &mut Buffer) {
     }
 }
 
+/// Takes the start of what [`encode`] wrote off the input: the text's length, and which of its first bytes differ.
+#[inline]
+fn take_shape(input: &mut &[u8]) -> (usize, u32) {
+    let length = take_length(input);
+    let bit_bytes = input.split_off(..length.min(MODEL_BYTES).div_ceil(8)).unwrap_or_default();
+    (length, bit_bytes.iter().rev().fold(0, |bits, byte| bits << 8 | u32::from(*byte)))
+}
+
+/// The order of an encoded text and another. If they are equal, the first is taken off the input.
+///
+/// Decoding it first would take several times as long, since bytes that were just copied are slow to read one by one.
+#[inline]
+pub(super) fn compare(input: &mut &[u8], model: &Model, other: &[u8]) -> Ordering {
+    let (length, bits) = take_shape(input);
+    let mut taken = 0;
+    for (index, theirs) in other.iter().enumerate().take(length) {
+        let differs = index >= MODEL_BYTES || bits >> index & 1 == 1;
+        let own = if differs { input[taken] } else { model[index] };
+        if own != *theirs {
+            return own.cmp(theirs);
+        }
+        taken += usize::from(differs);
+    }
+    *input = &input[taken..];
+    length.cmp(&other.len())
+}
+
 /// Takes what [`encode`] wrote off the input, and appends the text.
 #[inline]
 pub(super) fn decode(input: &mut &[u8], mut model: Model, output: &mut Buffer) {
-    let length = take_length(input);
-    let compared = length.min(MODEL_BYTES);
-    let (bit_bytes, mut rest) = input.split_at(compared.div_ceil(8));
-    let mut bits = bit_bytes.iter().rev().fold(0_u32, |bits, byte| bits << 8 | u32::from(*byte));
+    let (length, mut bits) = take_shape(input);
+    let (compared, mut rest) = (length.min(MODEL_BYTES), *input);
     while bits != 0 {
         (model[bits.trailing_zeros() as usize], rest) = (rest[0], &rest[1..]);
         bits &= bits - 1;
     }
-    // A copy of a fixed size needs no call.
-    let start = output.len();
-    output.extend_from_slice(&model);
-    output.truncate(start + compared);
+    output.extend_from_slice(&model[..compared]);
     if length > compared {
         output.extend_from_slice(&rest[..length - compared]);
     }

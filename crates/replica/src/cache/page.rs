@@ -141,19 +141,15 @@ impl Page {
     /// The rows from this rank on.
     fn rows_from(&self, rank: usize) -> &[u8] {
         let (lengths, mut rows) = (&self.lengths()[..rank], &self.bytes[self.lengths_start() + self.count as usize..]);
-        if lengths.iter().copied().max() != Some(LONG) {
+        if lengths.iter().fold(0, |longest, length| *length.max(&longest)) < LONG {
             return &rows[lengths.iter().map(|length| u32::from(*length)).sum::<u32>() as usize..];
         }
         lengths.iter().for_each(|length| _ = take_row(&mut rows, *length));
         rows
     }
 
-    /// Appends the rest of a row's name, and returns its value, still encoded.
-    #[inline]
-    fn read<'a>(&self, rank: usize, rows: &mut &'a [u8], suffix: &mut Buffer) -> &'a [u8] {
-        let mut row = take_row(rows, self.lengths()[rank]);
-        likeness::decode(&mut row, with_head(self.models()[0], self.heads()[rank]), suffix);
-        row
+    fn name_model(&self, rank: usize) -> Model {
+        with_head(self.models()[0], self.heads()[rank])
     }
 
     /// Visits the names and values from this rank on.
@@ -162,7 +158,9 @@ impl Page {
         (rank..self.count as usize).try_for_each(|rank| {
             name.truncate(self.prefix_bytes as usize);
             value.clear();
-            likeness::decode(&mut self.read(rank, &mut rows, &mut name), self.models()[1], &mut value);
+            let mut row = take_row(&mut rows, self.lengths()[rank]);
+            likeness::decode(&mut row, self.name_model(rank), &mut name);
+            likeness::decode(&mut row, self.models()[1], &mut value);
             visit(&name, &value)
         })
     }
@@ -188,15 +186,13 @@ impl Page {
         let count =
             |(below, up_to): (u32, u32), other| (below + u32::from(other < head), up_to + u32::from(other <= head));
         let (low, high) = self.heads().iter().map(|head| u16::from_be_bytes(*head)).fold((0, 0), count);
-        let (mut low, mut high, mut suffix) = (low as usize, high as usize, Buffer::new());
+        let (mut low, mut high) = (low as usize, high as usize);
         while low < high {
             let middle = low.midpoint(high);
-            suffix.clear();
-            let value = self.read(middle, &mut self.rows_from(middle), &mut suffix);
-            // The suffixes are a few bytes long, for which a call of `memcmp` costs most.
-            match suffix.iter().cmp(wanted) {
+            let mut row = take_row(&mut self.rows_from(middle), self.lengths()[middle]);
+            match likeness::compare(&mut row, &self.name_model(middle), wanted) {
                 std::cmp::Ordering::Less => low = middle + 1,
-                std::cmp::Ordering::Equal => return (middle, Some(value)),
+                std::cmp::Ordering::Equal => return (middle, Some(row)),
                 std::cmp::Ordering::Greater => high = middle,
             }
         }
