@@ -56,7 +56,8 @@ pub(super) struct Source {
     pub lost_at: Option<Duration>,
     /// Rises with each event that ends answers, so that it tells those before it from those after.
     serial: u64,
-    renewed: RangeMap<Border, u64>,
+    /// For each pending span, the serials and times of its renewals, from the last that a waiting read may predate.
+    renewed: RangeMap<Border, Vec<(u64, Duration)>>,
     /// When the peer last wrote too much to mark.
     unmarked: Option<(u64, Duration)>,
 }
@@ -100,7 +101,7 @@ impl Source {
     }
 
     /// Takes an announcement. Returns the spans to renew at other peers.
-    pub fn announce(&mut self, pending: Pending, renewed: &Pending) -> Pending {
+    pub fn announce(&mut self, pending: Pending, renewed: &Pending, wait_max: Duration, now: Duration) -> Pending {
         let before = self.pending_spans();
         self.pending = pending;
         let after = self.pending_spans();
@@ -115,7 +116,13 @@ impl Source {
         }
         for (span, _) in anew.iter() {
             self.filter.forget(span);
-            self.renewed.insert(span.clone(), self.serial);
+            let earlier = entries_within(&self.renewed, span);
+            self.renewed.insert(span.clone(), vec![(self.serial, now)]);
+            for (span, mut renewals) in earlier {
+                renewals.drain(..renewals.partition_point(|(_, at)| *at + wait_max < now).saturating_sub(1));
+                renewals.push((self.serial, now));
+                self.renewed.insert(span, renewals);
+            }
         }
         anew
     }
@@ -144,19 +151,21 @@ impl Source {
         };
     }
 
-    /// The answer, unless its span was renewed after it.
-    fn standing(&self, position: Position, answer: Option<Answer>) -> Option<Answer> {
-        let renewed = self.renewed.get(&Border::before(position))?;
-        answer.filter(|answer| answer.serial >= *renewed)
+    /// The serial from which answers counted at that time, if the key was pending by then.
+    fn renewal(&self, position: Position, as_of: Duration) -> Option<u64> {
+        let renewals = self.renewed.get(&Border::before(position))?;
+        renewals.iter().rfind(|(_, at)| *at <= as_of).map(|(serial, _)| *serial)
     }
 
     pub fn refused_at(&self, position: Position, check: &Check) -> Option<Duration> {
-        self.standing(position, check.refusal).map(|refusal| refusal.at)
+        let renewal = self.renewal(position, Duration::MAX)?;
+        check.refusal.filter(|refusal| refusal.serial >= renewal).map(|refusal| refusal.at)
     }
 
-    /// How far what this cell shows of a key is behind the peer, going by its last answer.
-    pub fn lag(&self, position: Position, check: &Check, now: Duration) -> Lag {
-        let Some(answer) = self.standing(position, check.answer) else { return Lag::Unknown };
+    /// How far what this cell shows of a key is behind the peer, going by its last answer and its word until `as_of`.
+    pub fn lag(&self, position: Position, check: &Check, as_of: Duration, now: Duration) -> Lag {
+        let Some(renewal) = self.renewal(position, as_of) else { return Lag::Level };
+        let Some(answer) = check.answer.filter(|answer| answer.serial >= renewal) else { return Lag::Unknown };
         let unmarked_at = self.unmarked.filter(|(serial, _)| answer.serial < *serial).map(|_| answer.at);
         answer.outdated_at.into_iter().chain(unmarked_at).min().map_or(Lag::Level, |at| Lag::since(at, now))
     }

@@ -53,6 +53,15 @@ fn ship_just_linked(config: AheadConfig, changes: impl FnOnce(&mut Net)) -> Net 
     net
 }
 
+/// Another field cell, whose home is the far cell.
+fn add_camp(net: &mut Net) -> usize {
+    let camp = net.add_cell();
+    net.ships.push(camp);
+    net.connect(camp, FAR);
+    net.run(Duration::from_secs(5));
+    camp
+}
+
 fn pieces(net: &Net, cell: usize) -> usize {
     net.cells[cell].replica.published().knowledge.iter().count()
 }
@@ -248,6 +257,43 @@ fn a_second_ship_ends_earlier_answers_and_filters() {
     assert_eq!(read(&mut net, FAR, &filtered).1, [Blob::from("old"), "second".into()]);
 }
 
+/// It may have waited behind others in its pipeline, which would otherwise each fetch anew, one after the other.
+#[test]
+fn a_read_does_not_wait_for_a_ship_that_returned_after_it_came() {
+    let [key] = late();
+    let mut net = returning_ship(|net| net.set(SHIP, &key, b"first"));
+    let (camp, second) = (add_camp(&mut net), net.add_cell());
+    fill(&mut net, second, "more", 1000, 5000);
+    let came_at = net.now;
+    read(&mut net, camp, &key);
+    net.connect(second, HOME);
+    net.run(Duration::from_millis(600));
+    let poll = |since| net.cells[camp].ahead.poll_current_as_of(&[key.as_bytes()], since, Waker::noop(), net.clock());
+    assert_eq!([poll(came_at), poll(net.now)], [Poll::Ready(Freshness::Current), Poll::Pending]);
+}
+
+#[test]
+fn a_read_that_came_while_a_ship_had_no_link_waits_for_its_next() {
+    for is_cut in [true, false] {
+        let [key] = late();
+        let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
+        let camp = add_camp(&mut net);
+        if is_cut {
+            net.cut(SHIP, HOME)
+        } else {
+            net.link(SHIP, HOME).set_spans(Spans::new())
+        }
+        net.run(Duration::from_secs(1));
+        let came_at = net.now;
+        net.connect(SHIP, FAR);
+        net.run(Duration::from_secs(2));
+        for cell in [HOME, FAR, camp] {
+            let poll = net.cells[cell].ahead.poll_current_as_of(&[key.as_bytes()], came_at, Waker::noop(), net.clock());
+            assert!(poll.is_pending(), "{poll:?} at {cell}");
+        }
+    }
+}
+
 /// The home has the backlog long before the far cell does.
 #[test]
 fn reads_are_right_from_the_first_announcement_to_the_last_frame() {
@@ -315,10 +361,7 @@ fn assert_current_for(net: &mut Net, cells: &[usize], key: &str, time: Duration)
 fn reads_wait_for_a_new_home_that_takes_seconds_to_dial() {
     let [key] = late();
     let mut net = returning_ship(|net| net.set(SHIP, &key, b"new"));
-    let camp = net.add_cell();
-    net.ships.push(camp);
-    net.connect(camp, FAR);
-    net.run(Duration::from_secs(5));
+    let camp = add_camp(&mut net);
     net.link(SHIP, HOME).set_spans(Spans::new());
     net.run(Duration::from_secs(1));
     for _ in 0..10 {

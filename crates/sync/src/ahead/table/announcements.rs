@@ -53,15 +53,20 @@ impl Table {
         let (reached, renewed) = (clip(&source.said.reached, &shared), clip(renewed, &shared));
         self.has_new_reach |= reached != source.reached;
         (source.reached, source.said.applied_to) = (reached, Some(spans));
-        let anew = source.announce(clip(&source.said.pending, &shared), &renewed);
-        self.end_waits(&renewed);
+        let anew = source.announce(clip(&source.said.pending, &shared), &renewed, self.config.wait_max, now);
+        // Only a home speaks for all others. Any other link may have taken a backlog over from another.
+        if !neighbor.link.is_uplink() {
+            self.handed_over_at = now;
+        }
+        self.end_waits(&renewed, now);
         Some(anew)
     }
 
     /// Stops waiting for backlogs that a link speaks for again.
-    pub(super) fn end_waits(&mut self, renewed: &Pending) {
+    pub(super) fn end_waits(&mut self, renewed: &Pending, now: Duration) {
         let has_lost_source = self.sources.values().any(|it| it.lost_at.is_some() && !it.pending.is_empty());
         if has_lost_source || self.handovers.spans().next().is_some() {
+            self.handed_over_at = now;
             let mut reached = Pending::new();
             for (span, origin) in self.sources.values().flat_map(|source| source.reached.iter()) {
                 add(&mut reached, span.clone(), origin.clone());

@@ -66,6 +66,8 @@ pub(super) struct Table {
     config: AheadConfig,
     pub sources: BTreeMap<u64, Source>,
     pub handovers: Handovers,
+    /// When a backlog may last have changed links. What links said of it counts for reads that came before, too.
+    handed_over_at: Duration,
     /// Whether what the sources reach has changed since the last tick.
     pub has_new_reach: bool,
     entries: BTreeMap<Name, Entry>,
@@ -156,7 +158,10 @@ impl Table {
         });
         let unchecked = Check::default();
         let check = entry.and_then(|entry| entry.check(link)).unwrap_or(&unchecked);
-        let lag = source.lag(name.0, check, now).min(source.filter.lag(name.0, &name.1, now));
+        // Renewals can follow each other faster than fetches end. But a peer takes an answer to know of all of them.
+        let came_at = demand.since.max(self.handed_over_at).max(now.saturating_sub(self.config.wait_max));
+        let as_of = if demand.from.is_some() { Duration::MAX } else { came_at };
+        let lag = source.lag(name.0, check, as_of, now).min(source.filter.lag(name.0, &name.1, now));
         let was_refused = source.refused_at(name.0, check).is_some_and(|at| now < at + self.config.recheck_after);
         let (mut asked_at, is_lost) = (check.asked_at, source.lost_at.is_some());
         if lag > Lag::Behind(demand.renewed_after) && asked_at.is_none() && !was_refused && !is_lost {

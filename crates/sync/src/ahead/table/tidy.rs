@@ -62,7 +62,7 @@ impl Table {
         looked_at.retain(|at| Some(Border::around(*at..=*at)).is_some_and(|at| !is_pending(&at) || !is_cut_out(&at)));
         looked_at.iter().for_each(|at| _ = self.merged.remove(at));
         self.handovers.expire(&self.config, now);
-        self.end_waits(&Pending::new());
+        self.end_waits(&Pending::new(), now);
     }
 
     /// Tidies the next few entries. Returns whether there are more before it starts again.
