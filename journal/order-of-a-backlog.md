@@ -18,7 +18,8 @@ holding the others back four round trips before its estimated end.
 Runs with the same bytes differed by up to 15 s, and homes' frames were rejected by the hundred. A trace of each link's
 starts showed cells going back to their preferred home halfway through. They may when no link has a backlog of over a second,
 and the estimate dipped below that: the rate was overestimated (`link-pacing.md`), and a download that waits for other cells'
-uploads is at times really empty. The cell now waits until there has been no backlog for 5 s.
+uploads is at times really empty. The cell now waits until there has been no backlog for 5 s, and
+until that home keeps up (`slowest-of-sixty.md`).
 
 ## Admission
 

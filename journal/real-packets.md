@@ -48,13 +48,10 @@ With six cells, the mean link decides. With sixty, the worst does: a lost handsh
 home with more than its share of cells. At 2 Mbit/s most cells ended after 48 to 54 s, and the merge after 59.7. Thirty core cells
 gave the same time as twelve, so homes were not the limit there. At 14 Mbit/s they were: 47.6 s with twelve, and about 40.5 with thirty.
 
-At 50 Mbit/s the merge took 73.8 s against a floor of 30.4. Uploads began again after 58 s, when they had been quiet for 12. The likely
-cause is cells that went back to a preferred home which had not yet got their writes from the other homes; a cell knows only its own
-links' backlogs. That was not traced. Going back only once the new home covers what the old one confirmed would be the thing to try.
+At 50 Mbit/s the merge took 73.8 s against a floor of 30.4. `slowest-of-sixty.md` says what a trace of these cases found.
 
-Two ideas for the first seconds were weighed and not built. Treating a link as up before the home's answer would save two round trips of
-about twelve, or 2% of a merge at 600 ms, and would show a retired cell as linked for a moment. Dialling more often would save half a
-second, and cost tens of megabytes a day on a billed line whose core is down.
+Dialling more often would save half a second, and cost tens of megabytes a day on a billed line whose core is down. It was not built.
 
 One run failed its oracle, on one edge of 8.7 million copies of keys. `MESH CONFLICTS` had the expected value, so nothing was lost, and the
-winner's machine had the fastest of twenty clocks and the loser's the slowest, 110 ms apart. The oracle allows 50 ms. It was left as it is.
+winner's machine had the fastest of twenty clocks and the loser's the slowest, 110 ms apart. The oracle allowed 50 ms. It now allows those
+50 ms around each cell's measured offset; a wider slack would have weakened every run.
