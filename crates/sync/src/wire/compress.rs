@@ -24,6 +24,10 @@ const WORTH_A_BLOCK_BYTES: usize = 200;
 /// memory of a stream for each link in a storm.
 const ALONE_BYTES: usize = 128 << 10;
 
+/// When the lightest effort leaves more than this share of such a batch, so many of the next go as they are.
+const LEFT_SHARE_MAX: f64 = 0.75;
+const PLAIN_BATCHES: u8 = 15;
+
 /// No batch unpacks to more. Only one that holds a huge unit comes near.
 const UNPACKED_BYTES_MAX: usize = 2 << 30;
 
@@ -45,6 +49,7 @@ type Stream = zstd::Encoder<'static, Vec<u8>>;
 #[derive(Default)]
 pub(crate) struct Compressor {
     stream: Option<(Effort, Stream)>,
+    plain_batches_left: u8,
 }
 
 impl Compressor {
@@ -64,20 +69,26 @@ impl Compressor {
 
     fn try_pack(&mut self, columns: &[Column], effort: Effort) -> io::Result<(Packing, Vec<u8>)> {
         let bytes: usize = columns.iter().map(|column| column.0.len()).sum();
+        let plain = || Ok((Packing::Plain, Vec::from_iter(columns.iter().map(|column| &column.0[..])).concat()));
+        if effort == Effort::Lightest && bytes >= ALONE_BYTES && self.plain_batches_left > 0 {
+            (self.stream, self.plain_batches_left) = (None, self.plain_batches_left - 1);
+            return plain();
+        }
         if effort <= Effort::Light && bytes >= ALONE_BYTES {
             self.stream.take_if(|(open_effort, _)| *open_effort != effort);
             let mut alone = open(effort, Vec::with_capacity(bytes))?;
             alone.window_log(WINDOW_LOG)?;
             alone.set_pledged_src_size(Some(bytes as u64))?;
             write_columns(&mut alone, columns)?;
-            return Ok((Packing::Alone, alone.finish()?));
+            let packed = alone.finish()?;
+            let is_in_vain = packed.len() as f64 > bytes as f64 * LEFT_SHARE_MAX;
+            self.plain_batches_left = if is_in_vain { PLAIN_BATCHES } else { 0 };
+            return Ok((Packing::Alone, packed));
         }
         let small = bytes < WORTH_A_STREAM_BYTES;
         let (packing, stream) = match &mut self.stream {
             Some((open_effort, stream)) if small || *open_effort == effort => (Packing::Continuing, stream),
-            None if small => {
-                return Ok((Packing::Plain, columns.iter().flat_map(|column| &column.0).copied().collect()));
-            }
+            None if small => return plain(),
             slot => (Packing::Opening, &mut slot.insert((effort, open(effort, Vec::new())?)).1),
         };
         write_columns(stream, columns)?;

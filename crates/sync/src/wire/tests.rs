@@ -9,6 +9,8 @@ use itertools::Itertools;
 use proptest::collection::{btree_map, btree_set, vec};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::sketch::Summary;
@@ -199,4 +201,23 @@ fn a_large_batch_at_a_light_effort_stands_alone() {
         packing
     });
     assert_eq!(packings, [Packing::Opening, Packing::Alone, Packing::Continuing, Packing::Alone]);
+}
+
+#[test]
+fn the_lightest_effort_is_spared_while_it_saves_little() {
+    let mut random = StdRng::seed_from_u64(1);
+    let noise = Vec::from_iter((0..200_000).map(|_| random.random::<u8>()));
+    let (mut compressor, mut decompressor) = (Compressor::default(), Decompressor::default());
+    let mut plain_among_32 = |bytes: &[u8], effort| {
+        let is_plain = |_: &u32| {
+            let (packing, packed) = compressor.pack(&[Column(bytes.to_vec())], effort);
+            assert!(decompressor.unpack(packing, &packed).as_deref() == Ok(bytes));
+            packing == Packing::Plain
+        };
+        (0..32).filter(is_plain).count()
+    };
+    assert_eq!(plain_among_32(&noise, Effort::Lightest), 30);
+    assert_eq!(plain_among_32(&noise, Effort::Light), 0);
+    assert_eq!(plain_among_32(&[0; 200_000], Effort::Lightest), 15);
+    assert_eq!(plain_among_32(&[0; 200_000], Effort::Lightest), 0);
 }
