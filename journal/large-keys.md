@@ -39,8 +39,7 @@ times between write-backs had made one. What is left is the price of the first r
 ## Lookups
 
 No tuning brings a RocksDB read within three times a pipelined lookup in memory, so the members had to fit. A unit that
-leaves the cache now goes, as its stored row, into a sorted page of 2 KB that leaves out the names' common start: some
-20 to 30 B a member.
+leaves the cache now goes, as its stored row, into a sorted page of 2 KB that leaves out what its rows share.
 
 | which pages to keep | why not, or why |
 | --- | --- |
@@ -51,7 +50,28 @@ At first pages went whenever the cache was over its budget and the key took most
 because of units that wait for the store, and a set that fitted easily ended up unpacked: 70,000 lookups a second for the
 first seconds. Those units are no longer counted as pressure.
 
+## Writes and ranks, 16 deep
+
+The first benchmark filled scores in order and checked no replies. With random scores a ranked list and its order did not
+fit the cache, and `ZRANK` fell to 10,000 a second. A profile of writes showed each member found three times with the key
+locked, by the command, the write-back and eviction, each time cold. [The figures](../docs/performance/collections.md) are for all of these together:
+
+| change | why |
+| --- | --- |
+| A row is kept as its differences from a model row of its page. | Dots, times and scores share bytes in the middle, which a common start does not catch. Now both fit. |
+| A written member goes straight to its page and into the next batch, unless it was written just before. | It is found once. The price is that a page cannot go until the store has it. |
+| The order has a lock of its own, and the write-back updates it under that alone. | `ZADD` no longer waits for it. |
+| Pages and their directory are searched by short heads that lie together, and a pipeline's writes ask for their pages at once. | Cache misses overlap. |
+
+`ZRANK` became 20 times as fast and `ZADD` twice, but other writes only 10 to 18% faster, and `ZSCORE` 15% slower. We had
+reckoned with 100 ns for a cache miss, and the profile suggests several times that on these virtual machines.
+
+One surprise came after that measurement. A search decoded each candidate's name into a buffer and compared that, which took a quarter of
+the time under the lock. Comparing with the encoded row took `SADD` from 145,000 to 214,000 a second, in one run each on a busy machine.
+
 ## Left
 
-A ranked list's rows and its order together only just fit in the default cache, and pipelined writes cost 3 to 6 times.
-Random members, and the expiry of a key that holds numbers or that other cells wrote under its deadline, still read it whole.
+Reads take the key's lock one by one, so their cache misses do not overlap. Running a pipeline's reads of one key together, as its
+writes are, is the next step. An edge's weight is part of its reverse entry, so changing it writes two more rows, and
+compaction takes a quarter of the processor time. Random members, and the expiry of a key that holds numbers or that other cells wrote
+under its deadline, still read it whole.

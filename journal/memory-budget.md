@@ -43,7 +43,7 @@ We blamed the remaining spikes on building a large key's index. A heap profile a
 | --- | --- | --- |
 | 146 of 128, at the first `HLEN` | A scan caches a key of up to 4,096 units, which may be megabytes, yet evicted only as much as a `GET` does. | A use evicts in proportion to what it added, and a scan caches no key above a 16th of the cache. |
 | 70 of 64, under 4 KB `SET`s | 16 MiB of requests had been read, only to wait for the disk. | While writes wait, they are left in their sockets. |
-| 243 of 204, three homes overloaded | One message of fetched keys was bounded by the link's rate alone, and took 70 MB decoded. | Its size is capped. |
+| 243 of 204, three homes overloaded | One message of fetched keys was bounded by the link's rate alone, and took 70 MB decoded. | Its size is capped, but the peak is still 247: queued messages, and fetched keys that spill to the log together, now make it. |
 | 146 of 128, the same | Links had an eighth of the whole budget, which a small one cannot spare. | They get at most a quarter of what scales. |
 
 Unmapping the program's code under pressure was tried too. Most of it was back within seconds, so it took 7 MiB off the
