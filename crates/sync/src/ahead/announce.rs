@@ -110,6 +110,11 @@ impl Herald {
         }
     }
 
+    /// Has the peer owe what this cell knows by the next announcement, too.
+    pub fn forget_new_spans(&mut self) {
+        self.noted.clear();
+    }
+
     /// Whether the peer has confirmed all that keeps some span pending.
     pub fn is_paid(&self, link: &Link) -> bool {
         let mut own = self.announced.iter().filter(|(span, _)| !self.passed_on.overlaps(span));
@@ -143,7 +148,7 @@ impl Herald {
             self.owed.join(&replica.latest(&span).0);
         }
         self.note_new_spans(&outlook.shared, replica);
-        self.noted.clear();
+        self.forget_new_spans();
         for span in without(&outlook.shared, &self.shared) {
             add(&mut renewed, span, Origin::default());
         }

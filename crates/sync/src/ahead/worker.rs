@@ -118,15 +118,19 @@ impl Worker {
     /// Brings the next tick forward if there is news. `asking` are the links that have just sent something.
     fn plan_tick(&mut self, links: &Links, asking: &[u64], has_lost_link: bool, ahead: &ReadAhead, now: Duration) {
         let (mut is_urgent, mut is_paired_anew) = (has_lost_link || !self.renewed.is_empty(), false);
+        // Behind a backlog, what arrives during a pause may be old.
+        let may_pause = !ahead.is_active();
+        self.is_pausing &= may_pause;
         for (id, Channel { herald, .. }) in &mut self.channels {
             let link = links[id].link;
-            if !link.is_in_core() {
-                is_urgent |= herald.is_outdated(link);
-            } else if herald.is_outdated(link) {
+            if !herald.is_outdated(link) {
+                is_urgent |= link.is_in_core() && asking.contains(id) && herald.is_paid(link);
+            } else if link.is_in_core() && may_pause {
                 herald.note_new_spans(&link.shared(), &ahead.replica);
                 is_paired_anew = true;
             } else {
-                is_urgent |= asking.contains(id) && herald.is_paid(link);
+                herald.forget_new_spans();
+                is_urgent = true;
             }
         }
         // When a slot moves, its homes pair anew. After this pause they have mostly confirmed, and no read fetches.

@@ -80,3 +80,16 @@ fn a_survey_starts_only_once_reads_have_kept_fetching() {
     fetches_in(80..200);
     assert_eq!(fetches_in(200..280), 0);
 }
+
+#[test]
+fn a_home_behind_a_backlog_tells_a_new_partner_at_once() {
+    let mut net = joining(5000);
+    let partner = net.add_cell();
+    net.connect(1, partner);
+    set_spans(&mut net, 1, partner, &Spans::new());
+    net.run(Duration::from_millis(1100));
+    set_spans(&mut net, 1, partner, &everything());
+    net.run(TICK * 4);
+    (0..50).for_each(|number| read(&net, partner, &format!("key:{number}")));
+    assert!(net.cells[partner].ahead.totals().fetches > 0);
+}
