@@ -66,7 +66,7 @@ locked, by the command, the write-back and eviction, each time cold. [The figure
 `ZRANK` became 20 times as fast and `ZADD` twice, but other writes only 10 to 18% faster, and `ZSCORE` 15% slower. We had
 reckoned with 100 ns for a cache miss, and the profile suggests several times that on these virtual machines.
 
-One surprise came after that measurement. A search decoded each candidate's name into a buffer and compared that, which took a quarter of
+One surprise came after that measurement. A search decoded each candidate's name into a buffer and compared that, which took a fifth of
 the time under the lock. Comparing with the encoded row took `SADD` from 145,000 to 214,000 a second, in one run each on a busy machine.
 
 ## Left
