@@ -37,6 +37,7 @@ impl Handovers {
 
     /// A home that comes back may have another disk, so it is asked again.
     pub fn forget(&mut self, cell: &CellId) {
+        self.unsent.remove(cell);
         for handover in self.open.values_mut() {
             handover.asked.remove(cell);
             handover.confirmed.remove(cell);
