@@ -109,11 +109,11 @@ impl Notifier {
     }
 
     fn announce(&mut self, delta: &KeyDelta, executor: &Executor, now: Now) {
-        let exists = || {
+        let shown = || {
             let kind = executor.replica.execute(&[&delta.key], Access::Relay, now, |keys, _| kind_of(keys[0]));
-            kind.is_ok_and(|kind| kind.value.is_some())
+            kind.ok()?.value
         };
-        for event in events(delta, exists) {
+        for event in events(delta, shown) {
             let event = Blob::from(event.as_bytes());
             self.publish(Blob::fused(KEYSPACE_PREFIX, &delta.key), &event, &delta.key, executor);
             self.publish(Blob::fused(KEYEVENT_PREFIX, &event), &delta.key, &delta.key, executor);

@@ -9,18 +9,37 @@ use crate::number::{Item, Role, is_number_part, number_parts};
 
 const DELETED: &str = "del";
 
-/// The Redis events that describe a change, each once. `exists` says whether the key shows anything now.
-pub fn events(delta: &KeyDelta, exists: impl FnOnce() -> bool) -> Vec<&'static str> {
+/// The Redis events that describe a change, each once. `shown` gives the type that the key shows now, if any.
+pub fn events(delta: &KeyDelta, shown: impl FnOnce() -> Option<Kind>) -> Vec<&'static str> {
     let changes = delta.units.iter().filter_map(change).unique().collect_vec();
     let has_removed = delta.whole || changes.iter().any(|(_, is_removal)| *is_removal);
-    let is_gone = has_removed && !exists();
     let named = changes.into_iter().filter(|(name, is_removal)| *name != DELETED && !(*is_removal && delta.whole));
     let mut names = named.map(|(name, _)| name).collect_vec();
-    if is_gone {
-        names.retain(|name| *name != "json.del");
-        names.push(DELETED);
+    match has_removed.then(shown) {
+        Some(None) => {
+            names.retain(|name| *name != "json.del");
+            names.push(DELETED);
+        }
+        // A concurrent write has outlived the key's deletion, so the key has changed and is not gone.
+        Some(Some(kind)) if names.is_empty() => {
+            let [assigned, _, removed] = names_of(kind);
+            names.push(if removed == DELETED { assigned } else { removed });
+        }
+        _ => {}
     }
     names
+}
+
+/// A type's events for an assignment, an increment and a removal.
+fn names_of(kind: Kind) -> [&'static str; 3] {
+    match kind {
+        Kind::String => ["set", "incrby", DELETED],
+        Kind::Document => ["json.set", "json.numincrby", "json.del"],
+        Kind::Hash => ["hset", "hincrby", "hdel"],
+        Kind::Ranked => ["zadd", "zincr", "zrem"],
+        Kind::Set => ["sadd", "sadd", "srem"],
+        Kind::Graph => ["edge.add", "edge.add", "edge.del"],
+    }
 }
 
 /// The event for one unit, and whether it is a removal. Collection changes no value, and has none.
@@ -30,14 +49,7 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
         // A write under a deadline adds a claim to this unit, which is no event.
         return (!unit.versions(DEADLINES).is_empty()).then_some(("expire", false));
     }
-    let [assigned, incremented, removed] = match Kind::of(unit)? {
-        Kind::String => ["set", "incrby", DELETED],
-        Kind::Document => ["json.set", "json.numincrby", "json.del"],
-        Kind::Hash => ["hset", "hincrby", "hdel"],
-        Kind::Ranked => ["zadd", "zincr", "zrem"],
-        Kind::Set => ["sadd", "sadd", "srem"],
-        Kind::Graph => ["edge.add", "edge.add", "edge.del"],
-    };
+    let [assigned, incremented, removed] = names_of(Kind::of(unit)?);
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
     if is_assigned {
         Some((assigned, false))

@@ -65,6 +65,19 @@ fn a_write_that_merges_before_a_restarted_cell_serves_is_announced() {
 }
 
 #[test]
+fn a_deletion_that_a_concurrent_write_outlives_is_announced() {
+    let mut world = World::new();
+    let ([home, _], listener) = (world.homes("{own}k"), world.connect(FIELD));
+    world.run_at(home, "SET {own}k 10");
+    world.replicate(home, FIELD);
+    assert_eq!([world.run_at(FIELD, "INCRBY {own}k 3"), world.run_at(home, "DEL {own}k")], ["13", "1"]);
+    world.run(listener, "SUBSCRIBE __keyspace@0__:{own}k");
+    world.replicate(home, FIELD);
+    assert_eq!(world.run_at(FIELD, "GET {own}k"), "3");
+    assert_eq!(world.take(listener), "[message __keyspace@0__:{own}k set]");
+}
+
+#[test]
 fn a_slot_that_moves_in_is_not_announced() {
     let mut world = World::new();
     let homes = world.homes("k");
