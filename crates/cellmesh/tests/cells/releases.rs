@@ -7,10 +7,8 @@ use tokio::process::Command;
 
 use crate::plan;
 
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cells/release-0.1.0.tar.gz");
-
-const CONTENT: [(&str, &str); 12] = [
-    ("DBSIZE", "9"),
+/// What every archive holds: each data type, a token, and a map with a split slot.
+const CONTENT: [(&str, &str); 11] = [
     ("GET note", "two pallets"),
     ("GET fuel", "2.5"),
     ("HGETALL depot", "[bays, 3, city, Mombasa]"),
@@ -24,14 +22,31 @@ const CONTENT: [(&str, &str); 12] = [
     ("MESH SPLIT 2", "OK"),
 ];
 
-#[tokio::test]
-async fn a_folder_of_the_first_release_opens_with_every_data_type_its_tokens_and_its_map() -> Result<()> {
+async fn check_folder(release: &str, more_content: &[(&str, &str)]) -> Result<()> {
     let cluster = Cluster::provision(plan(1, 0)).await?;
-    let unpacked = Command::new("tar").args(["-xzf", ARCHIVE, "-C"]).arg(cluster.folder("core-1")).status().await?;
+    let archive = format!("{}/tests/cells/release-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let unpacked = Command::new("tar").args(["-xzf", &archive, "-C"]).arg(cluster.folder("core-1")).status().await?;
     ensure!(unpacked.success(), "tar ended with {unpacked}");
     cluster.serve_all().await?;
-    for (command, reply) in CONTENT {
+    for &(command, reply) in CONTENT.iter().chain(more_content) {
         assert_eq!(cluster.run("core-1", command).await?, reply, "{command}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_folder_of_the_first_release_opens_with_every_data_type_its_tokens_and_its_map() -> Result<()> {
+    check_folder("0.1.0", &[("DBSIZE", "9")]).await
+}
+
+#[tokio::test]
+async fn a_folder_of_the_second_release_opens_with_its_receipts_and_a_large_keys_index_too() -> Result<()> {
+    let content = [
+        ("DBSIZE", "10"),
+        ("MESH ONCE order-2 DECRBY stock 5", "37"),
+        ("ZCARD queue", "32999"),
+        ("ZRANK queue 20000", "19999"),
+        ("ZRANGE queue 6 7", "[00006, 00008]"),
+    ];
+    check_folder("0.2.0", &content).await
 }
