@@ -66,3 +66,26 @@ Knowing its own queue, the window can also grow fast until there is one, and the
 Two measurements had been wrong all along. The rate was 2.6 times the line's on lossy links, because a repair releases several
 round trips of data at once; it is now bounded by the rate of sending. And a relay passed for an end-to-end link whenever
 delayed acknowledgements raised TCP's smoothed round trip, so no window applied; the least round trip decides now.
+
+## A rate as well as a window
+
+In the drill at 14 Mbit/s and 50 ms, a home's fetch from a field cell took 400 ms. The cells took a few of those, and the rest was
+the relay's queue. Each of a field cell's links had once had the line to itself, and kept a window for all of it.
+
+A model of one such line with up to six links, in both directions, compared the options on a backlog of 30 s:
+
+| option | merge | queue at the median |
+| --- | --- | --- |
+| the window alone | 33 to 53 s | 0.6 to 2.8 s |
+| a window that shrinks with the one-way delay | 33 to 40 s, since acknowledgements bunch and each bunch lets a burst go | 27 to 47 ms |
+| the window, and a rate that follows the one-way delay (chosen) | 30 to 32 s | 15 to 47 ms |
+
+The model exaggerates the window's queue, and at first hid the rate's weakness: any delay that is taken for a queue slows the link.
+
+| at 2 Mbit/s and 600 ms | merge, against the window alone | field reads' p99 |
+| --- | --- | --- |
+| aiming at 34 ms, on a quiet machine, three runs each | 40.3 to 44.3 s, against 36.8 to 39.0 | 1.9 to 2.8 s, against 2.9 to 4.8 |
+| the same, with five runnable threads for each core, one run | 55.6 s, against 40.1 | over 9 s for both |
+
+A piece's own time on the line, 20 ms, had counted as queue, and so had a busy relay's jitter. With both taken out the overloaded
+machine kept the line 99% full, and the queue is longer. A sender that wakes late falls back on the window for 2 s.

@@ -68,8 +68,19 @@ command runs on a draft with and without the overlay, and is applied as it is if
 to 512 the drill no longer needs that: merging always gave 0 and 20 stale reads, against 0 and 0 to 3. But a cell merges
 only 30 to 60 keys with it, and 2,000 counters that are read and incremented stay right.
 
+That limit still made reads stale for any client that reads and then replaces more than 512 keys. With 20,000 such keys at
+400 kbit/s and no limit, the writes stayed near 1 ms, and two other costs showed. After 6,000 the link stalled, because the
+receiver told its whole knowledge every 8 s; it now tells at most 256 stretches. And a forwarded command took 16 ms after 1,000
+and 300 ms after 15,000, because each answer's report walked the whole range; it now tells only the stretches of the keys
+answered, and takes 1 to 5 ms. The limit is now 16,384.
+
 **A full overlay.** Dropping a key would take a session back in time if the link then failed, and merging it would
 shatter the knowledge. So its state moves to disk.
+
+Its index stays in memory, and ends fetching when it is full. A cell must know exactly what its sessions have seen of each
+fetched key when a range moves or splits. One vector for all evicted keys would claim too much: after a plain split, every
+older session would be refused, its writes too, until the backlog had passed. That is worse than a counted stale read, so
+eviction was dropped on paper.
 
 **A lost source.** Merging at most 256 orphans left replicas apart for ever. The options:
 
@@ -115,13 +126,6 @@ With four suites on eight cores of a loaded machine (`--seed 2256 --only backlog
 The third was a core cell's write, 11 s late at a field cell that had heard of nothing pending, and that took a change of its own: each
 link allowed 6 s, and the suite 10 s in all.
 
-The trace showed two more things, both left as they are:
-
-- If a slot moves just as a ship catches up in it, no later announcement names that ship, and the wait for it runs its
-  whole 20 s. Each further move can start it again. Reads there are stale or refused for nothing.
-- Such a wait gains hops with each move, up to the limit at which nothing is passed on. What a cell owes in that span
-  keeps those hops, which could hide it from a third cell. No failure was traced to that.
-
 In one run behind an hour's backlog no filter formed. The likely cause, not reproduced, is that a first page was paid for at
 the rate of a link that had only just begun. That rate now has a floor, and four later runs formed theirs.
 
@@ -138,3 +142,44 @@ with 6 s 204,000 to 222,000, in three runs each. They were level 30 s, and 29 to
 Six seconds were still too many. A core write reaches a field cell over two links, so it could be 12 s late with nothing
 announced, and the suite allows 10. It found one of 11 s in 13 runs short of CPU. Links now announce after 4 s, which with a
 fetched key's 5 s of trust stays under 10. The price is that backlogs of 4 to 6 s now make reads fetch.
+
+## Waiting for a field cell that changes homes
+
+A wait for a field cell was passed on as a pending span, and ended only by an announcement that named the cell. One that had
+caught up meanwhile, or was released, was never named again, and a home that is leaving hears no announcements at all. Reads
+were then stale for 20 s, and each move could start that anew. A leaving home also refused the fetches for its own backlog.
+
+| option | outcome |
+| --- | --- |
+| remember for 20 s which cells have spoken, and replay that | The memory of one move would end the wait for the next. On paper. |
+| number each attachment of a field cell | Does not help when a link between homes changes, and the field cell stays. On paper. |
+| core cells say whom they reach, with or without a backlog | Chosen. It is a state and not an event, so its order does not matter. A wait carries its age instead of hops. |
+
+## Large keys and walks
+
+A trace of every stale read in the fault suite's backlog rounds (`--only backlog,split,move,hold,drain`, 64 MiB) then showed
+about 1,200, all of keys that were too large for the overlay, or half merged.
+
+| option | outcome |
+| --- | --- |
+| fetch a key in pages, into an overlay on disk | It would be a second sweep, without its sketches, and each renewal would name every member. On paper. |
+| give the key the highest priority, and answer once the peer has confirmed it | Chosen. Two later runs counted 0 to 2 stale reads in a round. |
+
+Walks use the same means. Fetching only names would reach further, but a name that was listed could vanish with its link, and
+whether a key exists can depend on the values at both ends. So a walk is right only if the link can bring its range's values.
+
+## A transaction that reads and writes
+
+It never waited, since writes must not, so its reads were stale or refused whenever they were a key's first. But whoever sends
+`MULTI`, `DECR`, `GET`, `EXEC` wants the number, and the same commands in a pipeline wait too. Waiting before `QUEUED` would keep
+both promises to the letter, and change nothing for a client. It now waits at `EXEC`, and `LOCAL` is there for those who must not.
+
+## Renewals and pipelines
+
+With 1% loss at 600 ms, 99% of fetches ended within 8 s, yet half the reads that waited took over 5.6 s, and about 1,500 ran out
+of time. Spans there fall overdue and catch up again every few seconds, and each renewal ended the answers that a pipeline's reads
+had fetched together. At a field cell, a read now ignores renewals that came after it, which left 34 and 122 stale reads in two
+runs. The first try did so at every cell, and its own test found that a backlog which moves between two links was then missed.
+
+The fetches themselves stay slow there: a message took 0.7 s at the median and 3.4 s at worst of a hundred from a field cell,
+behind repairs of lost frames. Only a connection of its own would spare it that.

@@ -15,7 +15,7 @@ use crate::settle::Breach;
 
 const PAGE_ENTRIES: usize = 2000;
 /// The large collections under these tags start with many members, and soon pass the sizes at which cells store them
-/// in another way and no longer fetch them ahead of a backlog.
+/// in another way, and read them ahead of a backlog as frames.
 const PRELOADED_TAGS: [Tag; 2] = [Tag::Stock, Tag::Depot(0)];
 const PRELOADED_MEMBERS: usize = 16_000;
 const PRELOADED_PREFIX: &str = "first-";
