@@ -155,6 +155,9 @@ were then stale for 20 s, and each move could start that anew. A leaving home al
 | number each attachment of a field cell | Does not help when a link between homes changes, and the field cell stays. On paper. |
 | core cells say whom they reach, with or without a backlog | Chosen. It is a state and not an event, so its order does not matter. A wait carries its age instead of hops. |
 
+A state can be out of date. While three homes pair anew they form a triangle, and each ended its wait on the other's old word,
+after which reads were wrong and not counted. So a cell also begins a wait when a peer drops a backlog without having lost its link.
+
 ## Large keys and walks
 
 A trace of every stale read in the fault suite's backlog rounds (`--only backlog,split,move,hold,drain`, 64 MiB) then showed

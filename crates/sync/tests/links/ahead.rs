@@ -425,6 +425,34 @@ fn no_read_waits_for_a_ship_that_the_map_no_longer_lists() {
     assert_eq!(read(&mut net, FAR, &key), (Freshness::Current, vec!["old".into()], Duration::ZERO));
 }
 
+/// Homes that pair anew form a triangle for a moment, in which each hears of the ship from the other too.
+#[test]
+fn outdated_word_of_a_ship_does_not_end_the_wait_for_it() {
+    let [key] = late();
+    let mut net = ship_just_linked(AheadConfig::default(), |net| net.set(SHIP, &key, b"new"));
+    let third = net.add_cell();
+    [HOME, FAR].into_iter().for_each(|home| net.connect(home, third));
+    net.run(Duration::from_secs(3));
+    net.link(SHIP, HOME).set_spans(Spans::new());
+    net.run(Duration::from_secs(4));
+    for cell in [HOME, FAR, third] {
+        let poll = net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+        assert!(poll.is_pending(), "{poll:?} at {cell}");
+    }
+    net.cut(FAR, third);
+    net.connect(SHIP, FAR);
+    net.run(Duration::from_secs(6));
+    assert_current_for(&mut net, &[HOME, FAR, third], &key, Duration::from_secs(1));
+}
+
+#[test]
+fn no_read_waits_for_a_ship_that_has_gone_dark() {
+    let ([key], mut net) = (late(), returning_ship(|_| ()));
+    net.cut(SHIP, HOME);
+    net.run(Duration::from_secs(7));
+    assert_eq!(read(&mut net, FAR, &key), (Freshness::Current, vec!["old".into()], Duration::ZERO));
+}
+
 #[test]
 fn no_read_waits_for_a_home_that_has_left() {
     let ([key], mut net) = (late(), Net::new(2, SHORT_HISTORY));

@@ -1,5 +1,6 @@
 //! Applies what peers announce, and what becomes of that when their links change.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellmesh_crdt::{Span, Spans};
@@ -8,11 +9,15 @@ use super::Table;
 use crate::ahead::Neighbor;
 use crate::ahead::announce::{Announcement, Origin, Pending, add};
 use crate::ahead::handover::{Owner, Wait};
-use crate::spans::{entries_within, within};
+use crate::spans::{entries_within, within, without};
 use crate::wire::span_set;
 
 fn clip(all: &Pending, spans: &Spans) -> Pending {
     spans.iter().flat_map(|span| entries_within(all, span)).collect()
+}
+
+fn of(owner: Owner, all: &Pending) -> Spans {
+    all.iter().filter(|(_, origin)| origin.owners.contains(&owner)).map(|(span, _)| span.clone()).collect()
 }
 
 impl Table {
@@ -51,7 +56,16 @@ impl Table {
             }
         }
         let (reached, renewed) = (clip(&source.said.reached, &shared), clip(renewed, &shared));
-        self.has_new_reach |= reached != source.reached;
+        // The same if the peer drops a backlog without having lost its link. Outdated word of it may have ended a wait.
+        let has_new_reach = reached != source.reached;
+        let owners = source.pending.iter().filter(|_| has_new_reach).flat_map(|(_, origin)| &origin.owners);
+        for &owner in BTreeSet::from_iter(owners) {
+            let before = &of(owner, &source.pending) & &of(owner, &source.reached);
+            for span in without(&before, &(&of(owner, &reached) | &of(owner, &source.said.pending))) {
+                self.handovers.expect(Wait { owner, span, since: now });
+            }
+        }
+        self.has_new_reach |= has_new_reach;
         (source.reached, source.said.applied_to) = (reached, Some(spans));
         let anew = source.announce(clip(&source.said.pending, &shared), &renewed, self.config.wait_max, now);
         // Only a home speaks for all others. Any other link may have taken a backlog over from another.
