@@ -63,6 +63,8 @@ impl Wait {
 #[derive(Default)]
 pub(super) struct Handovers {
     waits: Vec<Wait>,
+    /// Whether one has begun since the peers were last told. They must hear of it before any answer to a fetch.
+    pub has_news: bool,
     /// Where a field cell that has just reached the core has not heard from a home yet, and since when.
     arriving: (Spans, Duration),
     pub listings: Option<Listings>,
@@ -98,7 +100,9 @@ impl Handovers {
     /// A wait that has begun already keeps its time, so that no move can prolong it.
     pub fn expect(&mut self, wait: Wait) {
         let begun = self.waits.iter().filter(|other| other.owner == wait.owner).map(|other| other.span.clone());
-        self.waits.extend(Spans::from_iter(begun).gaps(&wait.span).map(|span| Wait { span, ..wait.clone() }));
+        let (begun, count) = (Spans::from_iter(begun), self.waits.len());
+        self.waits.extend(begun.gaps(&wait.span).map(|span| Wait { span, ..wait.clone() }));
+        self.has_news |= self.waits.len() > count;
     }
 
     /// Ends the waits for what a link reaches.

@@ -77,7 +77,7 @@ impl Worker {
             spans.into_iter().for_each(|(span, origin)| add(renewed, span, origin));
         }
         self.plan_tick(&links, &asking, has_lost_link, ahead, now.uptime);
-        let ticks = now.uptime >= self.tick_at;
+        let ticks = now.uptime >= self.tick_at || ahead.table.lock().handovers.has_news;
         if ticks {
             (self.ticked_at, self.tick_at, self.is_pausing) = (now.uptime, now.uptime + ahead.config.tick, false);
             self.announce(&links, ahead, now);
@@ -176,6 +176,7 @@ impl Worker {
             let anew = table.follow_link(neighbor, &Pending::new(), now.uptime);
             anew.into_iter().flatten().for_each(|(span, origin)| add(renewed.entry(*id).or_default(), span, origin));
         }
+        table.handovers.has_news = false;
         let (waits, has_new_reach) = (table.handovers.waits().to_vec(), std::mem::take(&mut table.has_new_reach));
         if has_new_reach {
             self.reached = table.sources.iter().map(|(id, source)| (*id, source.reached.clone())).collect();

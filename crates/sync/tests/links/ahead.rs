@@ -412,6 +412,31 @@ fn a_fetch_that_crosses_the_end_of_its_link_waits_for_the_next() {
 }
 
 #[test]
+fn a_relay_tells_of_a_ship_between_homes_before_it_answers() {
+    // Whether it has only just made an announcement or not.
+    for ticks in (0..50).step_by(2) {
+        let [key] = late();
+        let mut net = ship_just_linked(AheadConfig::default(), |net| net.set(SHIP, &key, b"new"));
+        let asker = net.add_cell();
+        net.connect(FAR, asker);
+        net.run(Duration::from_secs(3) + TICK * ticks);
+        assert!(net.cells[asker].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock()).is_pending());
+        net.run(net.delay * 3 / 2);
+        net.link(SHIP, HOME).set_spans(Spans::new());
+        net.connect(SHIP, FAR);
+        net.link(SHIP, FAR).set_spans(Spans::new());
+        for _ in 0..200 {
+            net.tick();
+            let poll = net.cells[asker].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+            assert!(poll.is_pending(), "{poll:?} after {ticks} ticks");
+        }
+        net.link(SHIP, FAR).set_spans(everything());
+        let (freshness, payloads, _) = read(&mut net, asker, &key);
+        assert_eq!((freshness, payloads), (Freshness::Current, vec!["new".into()]));
+    }
+}
+
+#[test]
 fn no_read_waits_for_a_ship_that_the_map_no_longer_lists() {
     let ([key], mut net) = (late(), returning_ship(|_| ()));
     for cell in [HOME, FAR] {
