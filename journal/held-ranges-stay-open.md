@@ -41,3 +41,6 @@ being local while it is served, and that no request for open local ranges is tol
 
 A split could turn a pipelined `MSET` into a request over two ranges after its connection had sent it on as one. It then joined
 the other queue, and the `GET` behind it ran first. Such a request now keeps its place in its session.
+
+A write that went through the router and found this cell's disk behind got `LOADING` after 3 s, where one that its connection ran just
+waited. The fault suite met that during a courier's merge and after a pause. Both now wait.
