@@ -70,3 +70,17 @@ Two things went wrong.
 Dots and times are not in the floor, and for a counter they are as large as the data. Keys go in byte order so that they
 share prefixes, which makes their dots random; the low byte of each gets a column of its own, so that its noise does not
 spoil the others' statistics. Times go in order of dot, where they differ by a byte or less.
+
+## With no cap
+
+Three stages each took about 2 s of one thread for 1 GB of documents: the sender's scan, its zstd at level -30, and the receiver's
+LZ4 when RocksDB flushes. That zstd saved only 19%. Now, when it saves under a quarter, the next 15 large batches go as they are.
+
+| `scripts/bench_merge.py`'s documents, three runs each in turn | MB/s | CPU seconds in the background, sender and receiver |
+| --- | --- | --- |
+| before | 165 to 229 | 4.4 to 4.7, 0.9 to 1.0 |
+| batches as they are (chosen) | 190 to 286 | 2.7 to 3.5, 0.5 to 0.6 |
+| a second flush thread and a third memtable | 179 to 196 | 4.6 to 4.9, 1.0 |
+| both | 219 to 278 | 2.7 to 3.3, 0.5 to 0.6 |
+
+The machine was overloaded, so only the CPU times are firm. The second flush thread showed no gain there, but may on a quiet one.
