@@ -89,3 +89,7 @@ The model exaggerates the window's queue, and at first hid the rate's weakness: 
 
 A piece's own time on the line, 20 ms, had counted as queue, and so had a busy relay's jitter. With both taken out the overloaded
 machine kept the line 99% full, and the queue is longer. A sender that wakes late falls back on the window for 2 s.
+
+At 14 Mbit/s the first tuning gave a p99 of 0.48 to 0.68 s against 0.82 to 0.93, in the same quiet runs. The last tuning was timed only
+on a busy machine, where it gave no gain: one stall of a round trip passes for a repair, and turns the rate off for 10 to 20 s.
+Telling the two apart is the next thing to try.
