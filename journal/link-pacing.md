@@ -78,7 +78,7 @@ A model of one such line with up to six links, in both directions, compared the 
 | --- | --- | --- |
 | the window alone | 33 to 53 s | 0.6 to 2.8 s |
 | a window that shrinks with the one-way delay | 33 to 40 s, since acknowledgements bunch and each bunch lets a burst go | 27 to 47 ms |
-| the window, and a rate that follows the one-way delay (chosen) | 30 to 32 s | 15 to 47 ms |
+| the window, and a rate that follows the one-way delay | 30 to 32 s | 15 to 47 ms |
 
 The model exaggerates the window's queue, and at first hid the rate's weakness: any delay that is taken for a queue slows the link.
 
@@ -93,3 +93,6 @@ machine kept the line 99% full, and the queue is longer. A sender that wakes lat
 At 14 Mbit/s the first tuning gave a p99 of 0.48 to 0.68 s against 0.82 to 0.93, in the same quiet runs. The last tuning was timed only
 on a busy machine, where it gave no gain: one stall of a round trip passes for a repair, and turns the rate off for 10 to 20 s.
 Telling the two apart is the next thing to try.
+
+The window alone stays. Merge time comes before a fetch's wait, and the one tuning with a measured gain in the second lost a
+tenth of the first. The rate is `alternatives/rate-by-one-way-delay.patch`.

@@ -48,8 +48,6 @@ pub(crate) struct Connection {
     rhythm: Rhythm,
     /// The beat that all new output waits for.
     held_until: Option<Instant>,
-    /// When the throttle lets the frames go that wait for it.
-    frames_due_at: Option<Instant>,
 }
 
 impl Connection {
@@ -68,7 +66,6 @@ impl Connection {
             flushed: true,
             rhythm: Rhythm::new(beat),
             held_until: None,
-            frames_due_at: None,
         }
     }
 
@@ -94,9 +91,7 @@ impl Connection {
                 needs_spare.send_modify(|needed| *needed = !*needed);
             }
             // Deadlines mostly move later, and an early wake costs less than moving the timer for each message.
-            let frames_due_at = self.frames_due_at.filter(|_| self.flushed);
-            let next_due = || frames_due_at.into_iter().fold(self.flow.next_due(wanted, self.flushed).0, Instant::min);
-            let due_at = self.held_until.unwrap_or_else(next_due);
+            let due_at = self.held_until.unwrap_or_else(|| self.flow.next_due(wanted, self.flushed).0);
             if timer.is_elapsed() || due_at < timer.deadline().into_std() {
                 timer.as_mut().reset(due_at.into());
             }
@@ -229,28 +224,16 @@ impl Connection {
         (state.round_trip, state.rate_bytes_per_second) =
             (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
         let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
-        let (mut urgent, mut has_frames) = (false, false);
+        let mut urgent = false;
         let batch_bytes = self.stream.get_mut().0.fit_to(&self.flow.pacer)?;
-        let pacer = &mut self.flow.pacer;
-        let is_throttled = pacer.is_throttled() && !self.stream.get_ref().0.is_end_to_end(pacer.round_trip)?;
-        let is_held = is_throttled && state.outbox.queued_bytes(Lane::SyncBulk) > 0 && pacer.throttle.holds(now);
+        let pacer = &self.flow.pacer;
         let is_unbounded =
             pacer.bulk_piece_bytes(batch_bytes) == 0 && self.stream.get_ref().0.is_end_to_end(pacer.round_trip)?;
         let bulk_bytes = |batched| if is_unbounded { pacer.piece_bytes() } else { pacer.bulk_piece_bytes(batched) };
-        let last_lane = |batched| match is_throttled && (is_held || batched >= pacer.piece_bytes()) {
-            true => Lane::Fetch,
-            false => Lane::SyncBulk,
-        };
-        while let batched = self.output.len()
-            && batched < batch_bytes
-            && let Some(lane) = state.outbox.pop_piece(bulk_bytes(batched), last_lane(batched), &mut self.output)
+        while self.output.len() < batch_bytes
+            && let Some(lane) = state.outbox.pop_piece(bulk_bytes(self.output.len()), &mut self.output)
         {
             urgent |= lane == Lane::Forward;
-            has_frames |= lane == Lane::SyncBulk;
-        }
-        self.frames_due_at = is_held.then_some(pacer.throttle.free_at);
-        if is_throttled {
-            self.flow.pacer.throttle.handle_sent(now, self.output.len(), has_frames);
         }
         let ready =
             Lane::ALL.map(|lane| was_full[lane as usize] && state.outbox.queued_bytes(lane) <= Link::READY_BYTES);

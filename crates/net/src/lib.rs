@@ -22,7 +22,6 @@ mod pacer;
 mod peer;
 mod socket;
 mod tcp_info;
-mod throttle;
 mod tls;
 mod wire;
 

@@ -35,9 +35,9 @@ impl Outbox {
     }
 
     /// Appends the next piece to `out` and returns its lane. Bulk data goes only if `bulk_bytes_max` is not zero, in a
-    /// piece of at most that size. No lane after `last_lane` goes.
-    pub(crate) fn pop_piece(&mut self, bulk_bytes_max: usize, last_lane: Lane, out: &mut BytesMut) -> Option<Lane> {
-        let waiting = Lane::ALL.into_iter().take_while(|&lane| lane <= last_lane).filter(|&lane| {
+    /// piece of at most that size.
+    pub(crate) fn pop_piece(&mut self, bulk_bytes_max: usize, out: &mut BytesMut) -> Option<Lane> {
+        let waiting = Lane::ALL.into_iter().filter(|&lane| {
             !self.queues[lane as usize].messages.is_empty() && (lane < Lane::Fetch || bulk_bytes_max > 0)
         });
         let lane = waiting.min_by_key(|&lane| self.queues[lane as usize].overtaken_bytes < OVERTAKEN_BYTES_MAX)?;
@@ -66,14 +66,14 @@ mod tests {
     use super::*;
 
     fn lanes_in_order(outbox: &mut Outbox, bulk_bytes_max: usize) -> Vec<Lane> {
-        std::iter::from_fn(|| outbox.pop_piece(bulk_bytes_max, Lane::SyncBulk, &mut BytesMut::new())).collect()
+        std::iter::from_fn(|| outbox.pop_piece(bulk_bytes_max, &mut BytesMut::new())).collect()
     }
 
     #[test]
     fn an_urgent_message_overtakes_one_that_is_half_sent() {
         let mut outbox = Outbox::default();
         outbox.push(Lane::SyncBulk, vec![0; 300].into());
-        assert_eq!(outbox.pop_piece(100, Lane::SyncBulk, &mut BytesMut::new()), Some(Lane::SyncBulk));
+        assert_eq!(outbox.pop_piece(100, &mut BytesMut::new()), Some(Lane::SyncBulk));
         outbox.push(Lane::Forward, "get".into());
         outbox.push(Lane::Control, Bytes::new());
         assert_eq!(lanes_in_order(&mut outbox, 100), [Lane::Control, Lane::Forward, Lane::SyncBulk, Lane::SyncBulk]);

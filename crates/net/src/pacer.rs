@@ -12,7 +12,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::throttle::{Sample, Throttle};
 use crate::wire::Ack;
 
 /// A receiver acknowledges this many bytes at once, as the sender's window may be waiting.
@@ -45,17 +44,13 @@ const PEAK_MEMORY: Duration = Duration::from_secs(10);
 const DRAIN_INTERVAL: Duration = Duration::from_secs(60);
 /// The same while the samples are longer than the window can explain, as after a change of route.
 const DRAIN_INTERVAL_SUSPECT: Duration = Duration::from_secs(3);
-const THROTTLED_ROUND_TRIP_MIN: Duration = Duration::from_millis(10);
 const FLIGHTS_MAX: usize = 8192;
 
 /// A batch of bytes that was sent and is not acknowledged yet.
 struct Flight {
     end_bytes: u64,
-    bytes: usize,
     sent_at: Instant,
     acked_bytes_then: u64,
-    /// When those had arrived, by the receiver's clock.
-    received_at_then: Duration,
     /// The time that it took to send all that was in flight with it.
     sending_took: Duration,
 }
@@ -75,9 +70,6 @@ pub(crate) struct Pacer {
     started_at: Instant,
     /// The least seconds that bytes took to the peer since then, off by the difference between the two clocks.
     outward_seconds_min: f64,
-    /// When the acknowledged bytes had arrived, by the receiver's clock.
-    received_at: Duration,
-    pub(crate) throttle: Throttle,
     /// When a flight last met no queue on its way out.
     unqueued_at: Instant,
     /// When the link last showed a lasting queue or had too little to do, unless it is being probed for more.
@@ -101,8 +93,6 @@ impl Pacer {
             round_trip,
             started_at: now,
             outward_seconds_min: f64::INFINITY,
-            received_at: Duration::ZERO,
-            throttle: Throttle::new(now),
             unqueued_at: now,
             settled_at: None,
             return_queue: (Duration::ZERO, now),
@@ -124,10 +114,8 @@ impl Pacer {
             let sending_took = self.flights.front().map_or(Duration::ZERO, |oldest| now - oldest.sent_at);
             self.flights.push_back(Flight {
                 end_bytes: self.sent_bytes,
-                bytes: wire_bytes,
                 sent_at: now,
                 acked_bytes_then: self.acked_bytes,
-                received_at_then: self.received_at,
                 sending_took,
             });
         }
@@ -135,7 +123,7 @@ impl Pacer {
 
     pub(crate) fn handle_ack(&mut self, now: Instant, ack: Ack) {
         let news_bytes = ack.received_bytes.min(self.sent_bytes).saturating_sub(self.acked_bytes);
-        (self.acked_bytes, self.received_at) = (self.acked_bytes + news_bytes, ack.received_at);
+        self.acked_bytes += news_bytes;
         self.peaks[1].burst_bytes = self.peaks[1].burst_bytes.max(news_bytes);
         let landed = self.flights.partition_point(|flight| flight.end_bytes <= self.acked_bytes);
         let Some(flight) = self.flights.drain(..landed).next_back() else { return };
@@ -144,7 +132,12 @@ impl Pacer {
         let busy = self.acked_bytes - flight.acked_bytes_then >= self.window_bytes() / 2;
         self.sample_rate(now, &flight, took, busy);
         self.sample_round_trip(now, &flight, took);
-        self.sample_queues(now, &flight, took, busy);
+        self.sample_queues(
+            now,
+            ack.received_at.as_secs_f64() - (flight.sent_at - self.started_at).as_secs_f64(),
+            took,
+            busy,
+        );
     }
 
     fn sample_rate(&mut self, now: Instant, flight: &Flight, took: Duration, busy: bool) {
@@ -173,21 +166,11 @@ impl Pacer {
         }
     }
 
-    fn sample_queues(&mut self, now: Instant, flight: &Flight, took: Duration, busy: bool) {
-        let outward_seconds = self.received_at.as_secs_f64() - (flight.sent_at - self.started_at).as_secs_f64();
+    fn sample_queues(&mut self, now: Instant, outward_seconds: f64, took: Duration, busy: bool) {
         self.outward_seconds_min = self.outward_seconds_min.min(outward_seconds);
         let queues = took.saturating_sub(self.round_trip);
         let outward_queue =
             Duration::from_secs_f64((outward_seconds - self.outward_seconds_min).min(queues.as_secs_f64()));
-        let arriving_took = self.received_at.saturating_sub(flight.received_at_then).max(self.round_trip / 2);
-        let own_time = Duration::from_secs_f64(flight.bytes as f64 / self.rate_bytes_per_second().max(1) as f64);
-        let sample = Sample {
-            bytes_per_second: (self.acked_bytes - flight.acked_bytes_then) as f64 / arriving_took.as_secs_f64(),
-            best_bytes_per_second: self.rate_bytes_per_second() as f64,
-            queue: outward_queue.saturating_sub(own_time.min(PIECE_TIME)),
-            round_trip: self.round_trip,
-        };
-        self.throttle.handle_sample(now, &sample);
         if outward_queue <= self.round_trip.mul_f64(QUEUE_SHARE_MIN).max(WINDOW_SLACK / 2) {
             self.unqueued_at = now;
         }
@@ -200,19 +183,6 @@ impl Pacer {
         let (earlier, measured_at) = self.return_queue;
         let kept = (1.0 - RETURN_QUEUE_DECAY).powf((now - measured_at).div_duration_f64(took));
         self.return_queue = (queues.saturating_sub(outward_queue).max(earlier.mul_f64(kept)), now);
-    }
-
-    /// Whether the [`Throttle`] applies. Between near cells a delay is more likely a busy process than a queue, and on a lossy link a repair.
-    pub(crate) fn is_throttled(&self) -> bool {
-        // The handshake's round trip may be far too long.
-        let is_measured = self.acked_bytes >= WINDOW_BYTES_MIN / 2;
-        is_measured && self.round_trip >= THROTTLED_ROUND_TRIP_MIN && self.repair_bytes() == 0
-    }
-
-    /// What arrives at once after TCP has repaired a loss, if that has happened lately.
-    fn repair_bytes(&self) -> u64 {
-        let burst_bytes = self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
-        if burst_bytes >= self.bytes_in(self.round_trip) { burst_bytes } else { 0 }
     }
 
     /// The size of the next bulk piece, after `batched_bytes` more were sent. Zero while none may go.
@@ -237,7 +207,8 @@ impl Pacer {
         let round_trip = self.round_trip + self.return_queue.0;
         let round_trips = if self.settled_at.is_some() { WINDOW_ROUND_TRIPS } else { WINDOW_ROUND_TRIPS_PROBING };
         let steady = self.bytes_in(round_trip.mul_f64(round_trips) + WINDOW_SLACK);
-        let bursts = WINDOW_BURSTS * self.repair_bytes();
+        let burst_bytes = self.peaks[0].burst_bytes.max(self.peaks[1].burst_bytes);
+        let bursts = if burst_bytes >= self.bytes_in(self.round_trip) { WINDOW_BURSTS * burst_bytes } else { 0 };
         let bursts_max = self.bytes_in(self.round_trip.mul_f64(WINDOW_BURSTS_ROUND_TRIPS_MAX));
         (steady + bursts.min(bursts_max)).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }
