@@ -58,9 +58,10 @@ async fn the_fault_suite_catches(bug: &str, faults: &str, promises: &[&str]) -> 
     Ok(())
 }
 
-/// The ways in which a lost write shows. If it had a token, a repeat may be the first to tell.
-const LOSS: [&str; 5] = [
+/// The ways in which a lost write shows. It may be a removal, and if it had a token, a repeat may be the first to tell.
+const LOSS: [&str; 6] = [
     "saved_writes_survive",
+    "removals_stay",
     "replicas_agree",
     "sessions_see_their_past",
     "pools_see_answered_writes",
