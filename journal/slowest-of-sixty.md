@@ -37,13 +37,15 @@ losses count against the cap, so it could only ever show 5%. Noise had freed it 
 
 A home that waited for processors dropped every link to the lightest useful effort, which carries 1.04 times the floor's bytes instead of 0.87.
 That is right at 14 Mbit/s. At 2 Mbit/s the second strongest effort takes a thirtieth of a core and keeps over half of the gain, so thin links
-now fall only that far. It was not measured by itself.
+now fall only that far. It was not measured by itself. With all of these changes, six cells on a busy machine carried 0.92 times
+the floor's bytes instead of 1.02.
 
 ## Homes starved each other
 
 The first home of a slot passes everything on to the other two. Those links had one turn each among seven to field cells, so the other homes'
 downloads ran dry. Links to core cells now have turns of their own. With three homes and twelve cells at 50 Mbit/s, the last line fell quiet
-after about 37 s instead of 41; the shorter handshakes were in that run too.
+after about 37 s instead of 41; the shorter handshakes were in that run too. With `--threads 2` on a machine short of CPU it gained
+nothing, and may have lost: 49.0 to 49.2 s against 44.8 to 49.2.
 
 ## What is left
 
