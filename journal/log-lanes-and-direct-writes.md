@@ -61,6 +61,16 @@ meanwhile. The largest single cost in their profile is waking the client for eac
 thread busy, and gain up to a seventh. The rule that was kept never holds a commit back while a thread is idle, so a lightly
 loaded cell answers as soon as before.
 
+Separate builds agree. These are thousands a second on 4 cores, for commits `45c130c` and `9627706` in turn, on the same kind of
+machine: the median and the range of three runs of 2 s. The second also reads the heads of log entries without serde. Only
+pipelined `HSET` is clear of its earlier range in every run.
+
+| command | unpipelined, before | after | 16 deep, before | after |
+| --- | --- | --- | --- | --- |
+| `INCR` | 137 (137 to 142) | 134 (126 to 137) | 831 (763 to 883) | 890 (744 to 897) |
+| `HSET` | 131 (124 to 146) | 133 (122 to 139) | 501 (449 to 521) | 559 (532 to 583) |
+| `SADD` | 128 (114 to 132) | 133 (126 to 147) | 609 (574 to 720) | 779 (672 to 793) |
+
 ## Huge pages
 
 The profile of a merge is mostly cache misses. With transparent huge pages the engine merged 518,000 small items a second
