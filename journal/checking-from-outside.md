@@ -58,6 +58,10 @@ Each new kind of request was worth more than more running time. Over 25 minutes 
 nothing further. Within a minute of getting expiring keys, the suite showed a write coming back after its deadline, when
 another cell had started the key anew.
 
+Marks fit only a few commands. For the rest, give each session its own keys and send every command that was not refused to a
+calm single cell too: the replies must be equal. That found a reordered pipeline in its first minute, which hours of the
+suite had not, because the suite sent nothing behind a transaction. It merges nothing, so it cannot replace the marks.
+
 ## The relay
 
 `tc netem` needs root, and the drill must not. The relay is TCP to TCP, so it cannot lose packets, and the sender's kernel

@@ -17,6 +17,11 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | **A repeat gets the first reply** | suite `repeats_get_the_first_reply` |
 | A session sees its writes, and never an older state than it has read | suite `sessions_see_their_past` |
 | It sees the answered writes of the cell's other connections | suite `pools_see_answered_writes` |
+| **A pipeline's commands on one key run in order** | suite `pipelines_run_in_order` |
+| **`MESH ONCE` on a transaction, and `WAIT` after a repeat** | suite, as requests |
+| **Sessions keep their guarantees under `LOCAL` reads, and in commands that span tags** | the same |
+| **`NOREPLICA` and `UNCERTAIN` are said only when something was lost or out of reach** | suite `errors_are_truthful`, in rounds with only changes of the map |
+| **Replicas agree on deadlines and conflicts** | suite `replicas_agree` |
 | **`MULTI` is whole at the cell that runs it, also after a crash** | suite `transactions_are_whole` |
 | A dark cell serves all that it holds, also after a restart | suite `held_keys_are_served` |
 | A refused write is not applied, and an uncertain one at most once | suite `refused_means_not_applied` |
@@ -32,14 +37,28 @@ not check before 0.2.0. A name with `::` is a test on real cells, which tries on
 | A full or damaged disk refuses clearly and loses no saved write that another cell has | `bad_disks::` |
 | Wrong clocks lose nothing | `clocks::` |
 | A copy older than the horizon doubles nothing, and lists what may be off | the simulator and the scenarios |
-| Backups, courier files, imports and exports are whole, and harmless twice | `operations::`, `transfer::` |
+| Backups, courier files, imports and exports are whole, and harmless twice | `operations::`, `transfer::`; **the suite restores backups made under load** |
 | A stolen field cell gets only its ranges | `stolen::` |
-| A subscriber hears of each change or is closed | `clients::a_subscriber` |
+| **A subscriber hears of each change or is closed** | suite `subscribers_hear_of_changes`, at field cells |
 | What 0.1.0 stored opens whole | `releases::` |
 
-Not checked under random faults: `MESH CONFLICTS`, notifications, the order of `MESH PRIORITY`,
-that a write to a held key never waits on a link for less than 20 s, that the balancer keeps a transaction's tag whole, and
+The suite does not check which values `MESH CONFLICTS` lists, notifications at core cells, the order of `MESH PRIORITY`,
+that a write to a held key never waits on a link for less than 20 s, that the balancer keeps a transaction's tag whole, or
 that a forwarded transaction is whole to a concurrent reader. A client cannot tell which home ran that last one.
+
+## Tried once, with scripts that are not kept
+
+They ran on builds from before the release, without link-time optimisation.
+
+| trial | result |
+| --- | --- |
+| Sessions with keys of their own sent about 65 forms of command beside the suite's faults, and again to one calm cell. With one writer, every reply must be the same. | Three of the first 414,000 differed, all by the overtaken transaction below. None in 600,000 after its fix. |
+| All cells sent those commands to shared keys, and 740,000 increments with tokens to hot ones. | Replicas agreed, totals fit the replies, and ranks and counts matched listings. |
+| Writes to held keys were timed meanwhile. | Of 8,400 pipelines, only two took over 1.5 s, in the check at a start. |
+| Field cells were polled for `caught_up` and for writes that had five copies. | Never true while one of over 6 s before was missing. |
+| A tag ran one `MULTI` and then took all the load for 50 s, also after a kill. | It stayed whole. With no `MULTI` it was cut in four. |
+| A cluster of 0.1.0 was killed with a cell dark and a slot moving, and started as 0.2.0. | Every key and token was right, in three runs. |
+| A ranked list and a hash of 300,000 members, in cells of 64 MiB under kills and moves. | Equal to a model at every cell. |
 
 ## How the new checks were built
 
@@ -57,7 +76,10 @@ that a forwarded transaction is whole to a concurrent reader. A client cannot te
 | --- | --- | --- |
 | `reads_are_right_or_counted` | real, in 0.1.0: strict reads lacked writes 13 s after the link returned | in the first round |
 | `increments_count_once`, `repeats_get_the_first_reply` | real, in 0.1.0: a token was forgotten by a restore | at the first restore |
-| its tally of default reads | planted: `stale_reads` never rose | in the first round |
+| `subscribers_hear_of_changes` | real, twice: see below | in the first round, and in one run in five |
+| `errors_are_truthful` | real: see below | in the first calm round |
+| `pipelines_run_in_order` | only on the records in its unit test. The real bug that it was written for was fixed first | |
+| the tally of stale default reads | planted: `stale_reads` never rose | in the first round |
 | `transactions_are_whole` | planted: a transaction's last write ran 1 ms early | in the second round |
 | `removals_stay` on counters | planted: no cut on another writer's run | within 40 s |
 | large collections | planted: the rank index kept one removed member in seven | in the first round or two |
@@ -74,8 +96,13 @@ These bugs were planted for these runs only, and are not in the code.
 | A wiped field cell refilled from the home that lacked its last writes, and repeats doubled them. | The check was first narrowed to repeats after agreement, since the docs named this limit. That was the wrong way round: the cell now refuses tokens until it has every home's receipts, and the check is whole again. |
 | Strict reads lacked a ship's dark writes while its slot moved. Once in 35 backlogs at the usual rate, and in most runs at twice that rate on 4 cores. | Announcements now name the ships that a new home waits for. Too little CPU is the best way to find such races. |
 | Strict reads lacked another core cell's write of 11 to 18 s before, mostly with too little CPU and after a drain. | The docs allowed 30 s there, and the check kept demanding 10. Links now announce after 4 s, and a read that the router runs at its own cell fetches too. No failure in the 43 backlogs since, which is too few to call it gone. |
-| A restored cell serves, but does not say `caught_up` in 60 s of load. Five times, always with 5 s rounds; seed 2934 does it at round 20 in three runs of three. | A sweep that [kept itself going](sweeps-that-never-end.md). |
-| In a calm round, a field cell refused 9 reads and writes of held keys after 3.4 s. Once in 113 runs. | Open. A trace shows a way in: a home's answer to a `MESH ONCE` repeat makes the cell leave its own range until it has what that home knew. It was not shown to be the cause. |
+| A restored cell served, but did not say `caught_up` in 60 s of load. Mostly with 5 s rounds, and on a crowded machine. | A sender that waited for its turn fell off history and swept for ever, and the test of a link that keeps up could stick. Both are fixed. |
+| A field cell refused held keys after 3 s: in a calm round, while it unpacked a courier's file, and after a pause. | A field cell now never leaves its own replica, and a write that went by way of the router outwaits the cell's own disk. |
+| A forwarded transaction that only reads and has a token showed the next write of its pipeline, 129 times in 1,500, with no fault. | Fixed. The checker had allowed any write that was sent before the reply came, so it could not have seen this. |
+| `WAIT` after a repeat on a new connection counted copies that did not exist. | Fixed. The first fix made repeats `UNCERTAIN` after a move, which the suite had always allowed; `errors_are_truthful` caught it. |
+| A subscriber missed what merged before a restarted cell served, and a `DEL` that a concurrent increment outlived. | Both are announced now. |
+| A strict read at a slot's new home lacked a ship's dark write, 11 s after its return. Once, on a crowded machine. | Two holes were found and fixed, each with a test. That either was the cause is an inference from timing. |
+| In the simulator, a cell with a full disk kept a range for ever, and a field cell panicked over a question for a home whose link had gone. | Both are fixed. They took 5,000 and 3,000 fresh seeds. |
 | A cell that was retired for longer than a horizon of 2 s set a deadline, and the number outlived it. | Allowed: in a trial on an old copy, `MESH CONFLICTS` lists the amount. The suite retires cells only under a longer horizon. |
 | A pipeline got no reply for 28 s, once in about 60 runs. The same had been seen once before 0.2.0, with nothing logged. | Its session's write had gone with a wiped disk, so it was owed `TRYAGAIN` after four round trips. One link had been opened across the end of a cut, and sessions kept the 3.5 s of that handshake as its round trip. The first guess, that each command waits 3 s in turn, did not survive a trial. |
 
@@ -87,3 +114,9 @@ These bugs were planted for these runs only, and are not in the code.
 | A copy of the in-memory disk leaves out unflushed rows | As strict. Opening a disk dropped them already. |
 | The drill's `--direct` | As strict. Dark cells still go through the relay, and only their links make the floor. |
 | The read-ahead fault test ran 8 seeds in place of 60 | Weaker, and it hid a fault: at seed 11 idle links were never silent. |
+| `cellmesh bench` waits for a preload to merge | As strict. The wait comes before the measured part, and every key is still read back. |
+| The simulator's known case for a snapshot after a drop was dropped | It passed without the fix. `no_snapshot_lies_before_a_drop` holds that. |
+| The suite got long lives, large deleted keys, and repeats in rounds that lose a disk | Stricter. |
+| The drill's oracle goes by measured clocks | The same on one machine. On several it is wider only by the measured spread, and only for linked cells. |
+| Two tests of links wait for the core's side, since a field cell no longer waits for its welcome | As strict: the same events in the same order. |
+| A transaction that reads and writes behind a backlog may no longer get `TRYAGAIN` in its test | Stricter. |
