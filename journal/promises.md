@@ -76,7 +76,7 @@ They ran on builds from before the release, without link-time optimisation.
 | --- | --- | --- |
 | `reads_are_right_or_counted` | real, in 0.1.0: strict reads lacked writes 13 s after the link returned | in the first round |
 | `increments_count_once`, `repeats_get_the_first_reply` | real, in 0.1.0: a token was forgotten by a restore | at the first restore |
-| `subscribers_hear_of_changes` | real, twice: see below | in the first round, and in one run in five |
+| `subscribers_hear_of_changes` | real, twice: see below | in the first round, and in 3 runs of 19 |
 | `errors_are_truthful` | real: see below | in the first calm round |
 | `pipelines_run_in_order` | only on the records in its unit test. The real bug that it was written for was fixed first | |
 | the tally of stale default reads | planted: `stale_reads` never rose | in the first round |
@@ -96,7 +96,7 @@ These bugs were planted for these runs only, and are not in the code.
 | A wiped field cell refilled from the home that lacked its last writes, and repeats doubled them. | The check was first narrowed to repeats after agreement, since the docs named this limit. That was the wrong way round: the cell now refuses tokens until it has every home's receipts, and the check is whole again. |
 | Strict reads lacked a ship's dark writes while its slot moved. Once in 35 backlogs at the usual rate, and in most runs at twice that rate on 4 cores. | Announcements now name the ships that a new home waits for. Too little CPU is the best way to find such races. |
 | Strict reads lacked another core cell's write of 11 to 18 s before, mostly with too little CPU and after a drain. | The docs allowed 30 s there, and the check kept demanding 10. Links now announce after 4 s, and a read that the router runs at its own cell fetches too. No failure in the 43 backlogs since, which is too few to call it gone. |
-| A restored cell served, but did not say `caught_up` in 60 s of load. Mostly with 5 s rounds, and on a crowded machine. | A sender that waited for its turn fell off history and swept for ever, and the test of a link that keeps up could stick. Both are fixed. |
+| A restored cell served, but did not say `caught_up` in 60 s of load. Mostly with 5 s rounds, and on a crowded machine. | A sender that waited for its turn fell off history and swept for ever, and the test of a link that keeps up could stick. Both are fixed, and it is still open: seed 2935 now fails in round 26. Its runs of 270 s passed only because they ended before round 20. |
 | A field cell refused held keys after 3 s: in a calm round, while it unpacked a courier's file, and after a pause. | A field cell now never leaves its own replica, and a write that went by way of the router outwaits the cell's own disk. |
 | A forwarded transaction that only reads and has a token showed the next write of its pipeline, 129 times in 1,500, with no fault. | Fixed. The checker had allowed any write that was sent before the reply came, so it could not have seen this. |
 | `WAIT` after a repeat on a new connection counted copies that did not exist. | Fixed. The first fix made repeats `UNCERTAIN` after a move, which the suite had always allowed; `errors_are_truthful` caught it. |
@@ -120,3 +120,4 @@ These bugs were planted for these runs only, and are not in the code.
 | The drill's oracle goes by measured clocks | The same on one machine. On several it is wider only by the measured spread, and only for linked cells. |
 | Two tests of links wait for the core's side, since a field cell no longer waits for its welcome | As strict: the same events in the same order. |
 | A transaction that reads and writes behind a backlog may no longer get `TRYAGAIN` in its test | Stricter. |
+| The planted bugs' tests take `removals_stay` as a sign of a lost write | As strict: a removal is a write, and the run must still fail. |
