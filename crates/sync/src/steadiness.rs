@@ -39,8 +39,8 @@ impl Steadiness {
 
     /// Takes a look at a link with no backlog, whose ends both want the spans. Returns whether it is keeping up.
     pub fn look(&mut self, spans: Spans, mine: &Knowledge, theirs: &Knowledge, now: Duration) -> bool {
-        let mine = over(mine, &spans);
-        let mut both = over(theirs, &spans);
+        let mine = mine.over(spans.iter());
+        let mut both = theirs.over(spans.iter());
         both.join(&mine);
         let goes_on = |run: &&mut Run| {
             now <= run.looked_at + LOOK_GAP_MAX && (run.mine != mine || now <= run.grew_at + STILL_MAX)
@@ -51,9 +51,9 @@ impl Steadiness {
         };
         if run.spans != spans {
             // Nothing says how old the writes in a new span are.
-            let added = over(&both, &without(&spans, &run.spans));
+            let added = both.over(without(&spans, &run.spans).iter());
             for (_, goal) in &mut run.goals {
-                *goal = over(goal, &spans);
+                *goal = goal.over(spans.iter());
                 goal.join(&added);
             }
         }
@@ -67,8 +67,4 @@ impl Steadiness {
         (run.looked_at, run.grew_at, run.spans, run.mine) = (now, if grew { now } else { run.grew_at }, spans, mine);
         keeps_up
     }
-}
-
-fn over(knowledge: &Knowledge, spans: &Spans) -> Knowledge {
-    Vec::from_iter(spans.iter().flat_map(|span| knowledge.pieces(span))).into()
 }
