@@ -6,7 +6,7 @@ use std::time::Duration;
 use cellmesh_map::Change;
 use cellmesh_sync::{Budget, Config, Link, Neighbor, Path};
 
-use crate::world::{CORES, FIELD, World};
+use crate::world::{FIELD, World, core_besides};
 
 /// Gives a cell a new uplink that never says what it has pending, so that all its reads wait, and then are stale.
 fn await_backlog(world: &World, cell: &str) {
@@ -20,7 +20,7 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
     for mode in ["MERGED", "STRICT"] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
-        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        let third = core_besides([first, second]);
         let (reader, writer) = (world.connect(FIELD), world.connect(FIELD));
         assert_eq!(world.run(reader, &format!("MESH READS {mode}; INCR k")), "OK; 1");
         world.replicate(first, second);
@@ -82,7 +82,7 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
     for (mode, expected, stale_reads) in [("MERGED", "1", 1), ("STRICT", "-TRYAGAIN", 0), ("LOCAL", "1", 0)] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
-        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        let third = core_besides([first, second]);
         let (reader, writer) = (world.connect(third), world.connect(third));
         assert_eq!(world.run(reader, &format!("MESH READS {mode}; INCR k")), "OK; 1");
         let holds_write = |home: &&str| world.cells[home].replica.published().history.end > 0;
@@ -109,7 +109,7 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
 fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
     let mut world = World::new();
     let homes = world.homes("k");
-    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let heir = core_besides(homes);
     let (reader, writer) = (world.connect(heir), world.connect(heir));
     assert_eq!(world.run(writer, "INCR k"), "1");
     let [server, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };

@@ -6,7 +6,7 @@ use cellmesh_crdt::Position;
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_map::Change;
 
-use crate::world::{CORES, FIELD, STEP, World};
+use crate::world::{FIELD, STEP, World, core_besides};
 
 #[test]
 fn no_reply_leaves_before_its_sync() {
@@ -91,7 +91,7 @@ fn only_a_session_that_saw_a_lost_homes_last_write_must_wait() {
 fn a_core_cell_goes_back_to_its_best_home_once_that_has_what_it_missed() {
     let mut world = World::new();
     let homes = world.homes("k");
-    let client = world.connect(CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap());
+    let client = world.connect(core_besides(homes));
     assert_eq!(world.run(client, "INCR k"), "1");
     let [best, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };
     world.replicate(best, other);
@@ -286,7 +286,7 @@ fn a_cell_that_starts_serving_first_covers_what_it_was_answered() {
 fn a_new_home_that_is_behind_forwards_until_it_has_what_it_was_answered() {
     let mut world = World::new();
     let homes = world.homes("k");
-    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let heir = core_besides(homes);
     let client = world.connect(heir);
     assert_eq!(world.run(client, "INCR k"), "1");
     let [server, other] = if world.run_at(homes[0], "GET k") == "1" { homes } else { [homes[1], homes[0]] };
@@ -304,7 +304,7 @@ fn a_new_home_that_is_behind_forwards_until_it_has_what_it_was_answered() {
 fn a_route_keeps_its_home_while_other_replicas_come_and_go() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
-    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    let third = core_besides([first, second]);
     assert_eq!(world.run(client, "INCR k"), "1");
     let slot = world.slot_of("k");
     world.map.apply(&Change::Move { slot, from: second.into(), to: third.into() }).unwrap();
@@ -319,7 +319,7 @@ fn a_route_keeps_its_home_while_other_replicas_come_and_go() {
 fn a_pipeline_keeps_its_order_when_its_home_hears_of_a_move_first() {
     let mut world = World::new();
     let ([first, second], client) = (world.homes("k"), world.connect(FIELD));
-    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    let third = core_besides([first, second]);
     assert_eq!(world.run(client, "APPEND k a"), "1");
     world.replicate(first, second);
     world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
@@ -345,7 +345,7 @@ fn a_command_that_a_split_cuts_in_two_keeps_its_place() {
 fn a_field_cell_answers_for_the_core_only_while_no_home_can() {
     let mut world = World::new();
     let homes = world.homes("{own}k");
-    let third = CORES.into_iter().find(|core| !homes.contains(core)).unwrap();
+    let third = core_besides(homes);
     homes.into_iter().for_each(|home| world.isolate(home));
     assert_eq!(world.run_at(third, "INCR {own}k"), "1");
     world.replicate(FIELD, homes[0]);
@@ -392,7 +392,7 @@ fn nothing_overtakes_a_write_over_several_ranges_that_its_home_refuses() {
         let mut world = World::new();
         let (keys, client) = (keys_apart_at_one_home(&world), world.connect(FIELD));
         let ([from, to], [first, second]) = (&keys, world.homes("k"));
-        let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+        let third = core_besides([first, second]);
         assert_eq!(world.run(client, &format!("SET {from} 5; SET {to} 0")), "OK; OK");
         world.replicate(first, second);
         let slot = world.slot_of(&keys[moved]);

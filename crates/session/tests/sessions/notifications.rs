@@ -6,7 +6,7 @@ use cellmesh_map::Change;
 use cellmesh_mesh::View;
 use cellmesh_session::Config;
 
-use crate::world::{CORES, FIELD, STEP, World};
+use crate::world::{FIELD, STEP, World, core_besides};
 
 #[test]
 fn each_kind_of_change_has_its_event() {
@@ -81,7 +81,7 @@ fn a_deletion_that_a_concurrent_write_outlives_is_announced() {
 fn a_slot_that_moves_in_is_not_announced() {
     let mut world = World::new();
     let homes = world.homes("k");
-    let heir = CORES.into_iter().find(|cell| !homes.contains(cell)).unwrap();
+    let heir = core_besides(homes);
     let listener = world.connect(heir);
     world.run(listener, "PSUBSCRIBE *");
     world.run_at(homes[0], "SET k 1");

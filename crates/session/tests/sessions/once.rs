@@ -6,7 +6,7 @@ use cellmesh_crdt::Position;
 use cellmesh_map::{Change, DiskId};
 use cellmesh_replica::memory::MemoryDisk;
 
-use crate::world::{CORES, FIELD, STEP, World};
+use crate::world::{CORES, FIELD, STEP, World, core_besides};
 
 /// Sends a token's write to its home, which runs it or never hears of it, and then breaks the link.
 fn lose(world: &mut World, muted: &'static str) -> [&'static str; 2] {
@@ -70,7 +70,7 @@ fn wait_after_a_repeat_follows_a_write_whose_range_has_left() {
     let [home, second] = world.homes("k");
     assert_eq!(world.run_at(home, "MESH ONCE t INCR k"), "1");
     world.replicate(home, second);
-    let third = CORES.into_iter().find(|core| ![home, second].contains(core)).unwrap();
+    let third = core_besides([home, second]);
     world.map.apply(&Change::Move { slot: world.slot_of("k"), from: home.into(), to: third.into() }).unwrap();
     world.activate_all();
     CORES.into_iter().for_each(|core| world.tell_map(core));
@@ -106,7 +106,7 @@ fn a_retry_goes_only_to_the_home_that_may_have_run_it_even_after_a_move() {
     world.isolate(first);
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k; GET k"), "-UNCERTAIN; nil");
 
-    let third = CORES.into_iter().find(|core| ![first, second].contains(core)).unwrap();
+    let third = core_besides([first, second]);
     world.replicate(first, second);
     world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
     world.activate_all();

@@ -47,6 +47,11 @@ impl Host for NoHost {
     fn hurry(&self) {}
 }
 
+/// The core cell that is neither of these.
+pub fn core_besides(homes: [&str; 2]) -> &'static str {
+    CORES.into_iter().find(|core| !homes.contains(core)).unwrap()
+}
+
 pub struct Cell {
     pub disk: MemoryDisk,
     pub replica: Arc<Replica>,
