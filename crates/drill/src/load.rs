@@ -33,7 +33,7 @@ pub struct Tally {
     /// Reads that lacked a write from before the links came back, which is legal, and when the last of them was sent.
     pub reads_behind: u64,
     pub last_behind_ns: u64,
-    /// Requests answered with `TRYAGAIN`, `UNCERTAIN` and the like, where that is allowed.
+    /// Requests answered with `BEHIND`, `UNCERTAIN` and the like, where that is allowed.
     pub refusals: Findings,
     pub wrong: Findings,
 }
@@ -169,7 +169,7 @@ impl Load {
                 self.oracle.expect(operation.key, operation.item, read).check(&Default::default())?;
             }
             _ if found_nothing => {}
-            Some("TRYAGAIN" | "LOADING" | "NOREPLICA" | "UNCERTAIN") if !self.holds_its_keys => {
+            Some("BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN") if !self.holds_its_keys => {
                 tally.refusals.add(format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
             }
             Some(_) => anyhow::bail!(render(reply)),

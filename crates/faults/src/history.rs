@@ -39,7 +39,7 @@ pub enum Outcome {
     Repeated {
         is_same: bool,
     },
-    /// `NOREPLICA`, `TRYAGAIN`, `LOADING` or `CROSSSLOT`: it was not applied.
+    /// `NOREPLICA`, `BEHIND`, `NOTREADY` or `CROSSSLOT`: it was not applied.
     Refused(Box<str>),
     /// An edit that found no document, and was not applied.
     NoDocument,

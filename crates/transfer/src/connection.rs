@@ -34,6 +34,6 @@ pub(crate) fn send(connection: &mut dyn Connection, requests: &[Request]) -> Res
 }
 
 fn may_pass(reply: &Reply) -> bool {
-    let codes = ["TRYAGAIN", "LOADING", "UNCERTAIN"];
+    let codes = ["BEHIND", "NOTREADY", "UNCERTAIN"];
     matches!(reply, Reply::Error(text) if codes.iter().any(|code| text.starts_with(code)))
 }

@@ -167,10 +167,10 @@ async fn measure_failover() -> Result<()> {
         let all = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
         let met = |error: &str| all.iter().filter(|client| client.errors.contains(error)).count();
         println!(
-            "{fault}: longest silence {:.0?}; of {CLIENTS} clients {} met UNCERTAIN and {} TRYAGAIN; {} of {} requests failed",
+            "{fault}: longest silence {:.0?}; of {CLIENTS} clients {} met UNCERTAIN and {} BEHIND; {} of {} requests failed",
             all.iter().map(|client| client.longest_silence).max().unwrap_or_default(),
             met("UNCERTAIN"),
-            met("TRYAGAIN"),
+            met("BEHIND"),
             all.iter().map(|client| client.refused_count).sum::<usize>(),
             all.iter().map(|client| client.request_count).sum::<usize>(),
         );

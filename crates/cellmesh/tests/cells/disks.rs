@@ -252,7 +252,7 @@ async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confir
         cluster.wipe(cell)?;
         cluster.serve(cell).await?;
         let reply = cluster.connect_local(cell).await?.call("GET last").await?;
-        assert!(matches!(reply.error_code(), Some("NOREPLICA" | "LOADING" | "TRYAGAIN")), "{reply:?}");
+        assert!(matches!(reply.error_code(), Some("NOREPLICA" | "NOTREADY" | "BEHIND")), "{reply:?}");
         cluster.relay.heal();
         assert_ne!(run_when_ready(&cluster, cell, "EXISTS last").await?, "0");
         cluster.wait_until_caught_up().await?;
@@ -309,7 +309,7 @@ async fn a_token_waits_while_the_only_home_that_has_its_write_is_out_of_reach() 
         }
         run_when_ready(&cluster, "ship", "INCR plain").await?;
         let reply = cluster.connect("ship").await?.show(write).await?;
-        ensure!(reply.starts_with("TRYAGAIN"), "{reply}");
+        ensure!(reply.starts_with("BEHIND"), "{reply}");
 
         cluster.relay.heal();
         cluster.wait_for("a new token to be taken", || cluster.run("ship", "MESH ONCE order-2 INCR stock")).await?;

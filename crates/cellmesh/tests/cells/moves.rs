@@ -29,7 +29,7 @@ async fn keep_incrementing(cluster: &Cluster, cell: &str, stop: &AtomicBool) -> 
     let (mut client, mut acknowledged) = (cluster.connect(cell).await?, 0);
     while !stop.load(Relaxed) {
         for reply in client.pipeline(&vec![Command::from("INCR stock"); 16]).await? {
-            ensure!(matches!(reply.error_code(), None | Some("TRYAGAIN")), "{cell} answered {reply:?}");
+            ensure!(matches!(reply.error_code(), None | Some("BEHIND")), "{cell} answered {reply:?}");
             acknowledged += usize::from(!reply.is_error());
         }
     }
@@ -186,7 +186,7 @@ async fn a_dropped_range_stays_dropped_after_a_crash() -> Result<()> {
     cluster.relay.isolate("field-1", Cut::Reset);
     cluster.serve("field-1").await?;
     let reply = cluster.connect_local("field-1").await?.call("SMEMBERS crew").await?;
-    assert!(matches!(reply.error_code(), Some("NOREPLICA" | "LOADING" | "TRYAGAIN")), "{reply:?}");
+    assert!(matches!(reply.error_code(), Some("NOREPLICA" | "NOTREADY" | "BEHIND")), "{reply:?}");
     cluster.relay.heal();
     cluster.change_map("core-1", "MESH HOLD field-1 *").await?;
     cluster.wait_until_caught_up().await?;

@@ -19,7 +19,7 @@ async fn behind_a_backlog(before: &[&str], dark: &[&str]) -> Result<Cluster> {
     for cell in ["core-1", "core-2"] {
         let is_announced = || async {
             let refusal = strict(&cluster, cell).await?.show("SCAN 0 MATCH {crates}*").await?;
-            ensure!(refusal.contains("TRYAGAIN"), "SCAN gives {refusal}");
+            ensure!(refusal.contains("BEHIND"), "SCAN gives {refusal}");
             Ok(())
         };
         cluster.wait_for("the backlog to be announced", is_announced).await?;
@@ -95,7 +95,7 @@ async fn a_walk_waits_for_a_span_that_the_link_can_bring() -> Result<()> {
         let listed = client.show("KEYS {crew}:*").await?;
         assert!(["[{crew}:new, {crew}:old]", "[{crew}:old, {crew}:new]"].contains(&&*listed), "{listed}");
         assert_eq!(client.show("SCAN 0 MATCH {tools}:*").await?, "[0, [{tools}:new]]");
-        assert!(client.show("DBSIZE").await?.contains("TRYAGAIN"));
+        assert!(client.show("DBSIZE").await?.contains("BEHIND"));
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ pub struct Report {
     pub passed: bool,
     pub(super) wrong_answers: u64,
     pub(super) wrong_examples: Vec<String>,
-    /// Errors that the interface allows, such as `TRYAGAIN` at a core cell.
+    /// Errors that the interface allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
     pub(super) dark_writes: u64,
     pub(super) dark_bytes: u64,

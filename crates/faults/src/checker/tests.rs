@@ -113,7 +113,7 @@ fn assignments_rank_in_one_order() {
 
 #[test]
 fn refusals_and_repeats_show() {
-    let refused = Outcome::Refused("TRYAGAIN".into());
+    let refused = Outcome::Refused("BEHIND".into());
     assert_eq!(broken(&[(CORE, Add(0), refused.clone()), (ALL, Read, shows(1))]), Some(RefusedMeansNotApplied));
     assert_eq!(broken(&[(FIELD, Add(0), refused)]), Some(HeldKeysAreServed));
     let twice = Outcome::Read(Shown { elements: 1, repeated: 1 });
@@ -152,10 +152,10 @@ fn behind_a_backlog_a_strict_read_is_right_and_a_default_one_is_tallied() {
     };
     let strict = Source::Session { cell: 1, opened: Duration::ZERO, is_strict: true };
     assert_eq!(check(strict, shows(1)), Ok(vec![]));
-    assert_eq!(check(strict, Outcome::Refused("TRYAGAIN".into())), Ok(vec![]));
+    assert_eq!(check(strict, Outcome::Refused("BEHIND".into())), Ok(vec![]));
     assert_eq!(check(strict, shows(0)), Err(ReadsAreRightOrCounted));
     assert_eq!(check(FIELD, shows(0)), Ok(vec![2]));
-    assert_eq!(broken(&[(strict, Add(0), Outcome::Refused("TRYAGAIN".into()))]), Some(HeldKeysAreServed));
+    assert_eq!(broken(&[(strict, Add(0), Outcome::Refused("BEHIND".into()))]), Some(HeldKeysAreServed));
 }
 
 #[test]

@@ -93,7 +93,7 @@ fn as_json(value: impl Into<Value>) -> Reply {
 }
 
 fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
-    session.service.executor.view.load().map.clone().ok_or(error("LOADING this cell has not heard the map yet"))
+    session.service.executor.view.load().map.clone().ok_or(error("NOTREADY this cell has not heard the map yet"))
 }
 
 fn check_readable(session: &Session, key: &[u8]) -> Result<(), Reply> {

@@ -19,7 +19,7 @@ use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
 use crate::work::{Binding, Executor, Recalled, Tokens, Work, encode_reply};
 
-const DOUBTED: &str = "TRYAGAIN this cell has lost a disk, and a replica that may know this token is out of reach";
+const DOUBTED: &str = "BEHIND this cell has lost a disk, and a replica that may know this token is out of reach";
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };

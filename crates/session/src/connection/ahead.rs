@@ -36,7 +36,7 @@ impl ReadMode {
             Self::Merged => _ = executor.stale_reads.fetch_add(1, Ordering::Relaxed),
             Self::Local => (),
             Self::Strict => {
-                return Err("TRYAGAIN a backlog may hold a newer value, and its link cannot bring it in time");
+                return Err("BEHIND a backlog may hold a newer value, and its link cannot bring it in time");
             }
         }
         Ok(())

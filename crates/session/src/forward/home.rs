@@ -212,9 +212,7 @@ impl Home {
                         if now.uptime < *self.busy_since.get_or_insert(now.uptime) + self.service.config.disk_wait {
                             return false;
                         }
-                        Some(Answer::Failed(
-                            "TRYAGAIN the disk of the cell that holds the key is too far behind".into(),
-                        ))
+                        Some(Answer::Failed("BEHIND the disk of the cell that holds the key is too far behind".into()))
                     }
                     Err(Stop::Failed(reason)) => Some(Answer::Failed(reason)),
                     Err(Stop::NotServed) => Some(self.refuse(epochs)),
@@ -254,7 +252,7 @@ impl Home {
                 return Err("ERR MESH SPLIT needs a position".to_owned().into());
             };
             if self.changes.len() >= CHANGES_MAX {
-                return Err("TRYAGAIN too many changes to the map are waiting".to_owned().into());
+                return Err("BEHIND too many changes to the map are waiting".to_owned().into());
             }
             self.changes.push((number, Box::pin(propose(executor.host.clone(), change))));
             return Ok(None);

@@ -101,13 +101,13 @@ pub(crate) enum Outcome {
 pub(crate) enum Failure {
     #[error("NOREPLICA this cell does not hold the key and reaches no cell that does")]
     NoReplica,
-    #[error("TRYAGAIN no cell in reach is current enough for this session yet")]
+    #[error("BEHIND no cell in reach is current enough for this session yet")]
     Behind,
-    #[error("TRYAGAIN no cell in reach has all that this session has seen; a new connection need not wait for it")]
+    #[error("BEHIND no cell in reach has all that this session has seen; a new connection need not wait for it")]
     OutOfReach,
-    #[error("TRYAGAIN the link to the cell that holds the key broke")]
+    #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,
-    #[error("LOADING no cell in reach is ready to answer for this key yet")]
+    #[error("NOTREADY no cell in reach is ready to answer for this key yet")]
     Loading,
     #[error("UNCERTAIN the write was forwarded and the answer was lost")]
     Uncertain,

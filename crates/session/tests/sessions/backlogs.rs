@@ -62,7 +62,7 @@ fn a_read_that_waited_for_a_fetch_at_its_own_cell_waits_only_the_rest_at_a_home(
     stall_fetches(&mut world, home, Duration::from_secs(6));
     assert_eq!(world.take(reader), "");
     stall_fetches(&mut world, home, Duration::from_secs(1));
-    assert_eq!(world.take(reader), "-TRYAGAIN; -TRYAGAIN");
+    assert_eq!(world.take(reader), "-BEHIND; -BEHIND");
 }
 
 #[test]
@@ -74,12 +74,12 @@ fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
     stall_fetches(&mut world, home, Duration::from_secs(9));
     assert_eq!(world.take(reader), "");
     stall_fetches(&mut world, home, Duration::from_secs(1));
-    assert_eq!(world.take(reader), ["-TRYAGAIN"; 100].join("; "));
+    assert_eq!(world.take(reader), ["-BEHIND"; 100].join("; "));
 }
 
 #[test]
 fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
-    for (mode, expected, stale_reads) in [("MERGED", "1", 1), ("STRICT", "-TRYAGAIN", 0), ("LOCAL", "1", 0)] {
+    for (mode, expected, stale_reads) in [("MERGED", "1", 1), ("STRICT", "-BEHIND", 0), ("LOCAL", "1", 0)] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
         let third = core_besides([first, second]);

@@ -78,8 +78,8 @@ fn only_a_session_that_saw_a_lost_homes_last_write_must_wait() {
     assert_eq!([world.run(writer, "SET k new"), world.run(reader, "GET k")], ["OK", "new"]);
 
     world.isolate(first);
-    assert_eq!(world.run(writer, &format!("GET k; INCR k; GET {neighbour}")), "-TRYAGAIN; -TRYAGAIN; nil");
-    assert_eq!(world.run(reader, "GET k"), "-TRYAGAIN");
+    assert_eq!(world.run(writer, &format!("GET k; INCR k; GET {neighbour}")), "-BEHIND; -BEHIND; nil");
+    assert_eq!(world.run(reader, "GET k"), "-BEHIND");
     assert_eq!([world.run(earlier, "GET k"), world.run_at(FIELD, "GET k; GET k")], ["old", "old; old"]);
     assert_eq!(world.run(reader, "RESET; GET k"), "RESET; old");
 
@@ -120,7 +120,7 @@ fn the_planted_bug_gives_a_stale_read() {
     assert_eq!(world.run(client, "SET k 1"), "OK");
     planted::plant(Some(Bug::StaleSessionRead));
     world.isolate(world.homes("k")[0]);
-    assert_eq!(world.run(client, "GET k"), if planted::ENABLED { "nil" } else { "-TRYAGAIN" });
+    assert_eq!(world.run(client, "GET k"), if planted::ENABLED { "nil" } else { "-BEHIND" });
 }
 
 #[test]
@@ -136,7 +136,7 @@ fn a_new_connection_sees_an_answered_write_as_soon_as_its_cell_is_in_reach_again
     world.isolate(first);
     assert_eq!(world.run_at(FIELD, "INCRBY k 10"), "10");
     world.rejoin(first);
-    assert_eq!(world.run_at(FIELD, "GET k"), "-TRYAGAIN", "each home lacks a write that the other answered");
+    assert_eq!(world.run_at(FIELD, "GET k"), "-BEHIND", "each home lacks a write that the other answered");
     world.replicate(first, second);
     assert_eq!(world.run_at(FIELD, "GET k"), "11");
 }
@@ -151,7 +151,7 @@ fn a_lost_answer_makes_a_write_uncertain_and_a_read_run_again() {
     world.send(reader, "GET k");
     world.pass(STEP * 10);
     world.isolate(first);
-    assert_eq!([world.receive(writer, 2), world.receive(reader, 1)], ["-TRYAGAIN; -UNCERTAIN", "nil"]);
+    assert_eq!([world.receive(writer, 2), world.receive(reader, 1)], ["-BEHIND; -UNCERTAIN", "nil"]);
     assert_eq!(world.run_at(first, "GET k"), "1");
 }
 
@@ -202,7 +202,7 @@ fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
         world.cells[FIELD].service.handle_link_stall(&stalled.into(), true, world.now);
         world.pass(world.config.stall_wait + STEP * 4);
     }
-    assert_eq!(world.take(client), "-TRYAGAIN");
+    assert_eq!(world.take(client), "-BEHIND");
 }
 
 #[test]
@@ -224,7 +224,7 @@ fn a_home_whose_disk_stays_behind_refuses_a_write_in_the_end() {
     while world.cells[home].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
-    assert_eq!(world.run_at(FIELD, "INCR k"), "-TRYAGAIN");
+    assert_eq!(world.run_at(FIELD, "INCR k"), "-BEHIND");
     world.cells.get_mut(home).unwrap().is_disk_stuck = false;
     world.cells[home].replica.write_back().unwrap();
     assert_eq!(world.run_at(FIELD, "INCR k"), "1");
@@ -240,7 +240,7 @@ fn what_a_restored_home_has_lost_holds_up_only_the_session_that_saw_it() {
     let later = world.connect(FIELD);
     assert_eq!(
         [world.run(later, "INCR k"), world.run(later, "INCR k"), world.run(client, "GET k")],
-        ["1", "2", "-TRYAGAIN"]
+        ["1", "2", "-BEHIND"]
     );
 }
 
@@ -251,9 +251,9 @@ fn a_cell_that_stops_serving_forwards_only_to_a_home_with_its_writes() {
     assert_eq!(world.run(client, "SET {own}k 1"), "OK");
     world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
-    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-TRYAGAIN"; 2]);
+    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-BEHIND"; 2]);
     world.restart(FIELD);
-    assert_eq!(world.run_at(FIELD, "GET {own}k"), "-TRYAGAIN");
+    assert_eq!(world.run_at(FIELD, "GET {own}k"), "-BEHIND");
 }
 
 #[test]
@@ -264,7 +264,7 @@ fn writes_that_were_handed_over_and_then_lost_hold_up_only_the_sessions_of_their
     world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
     world.cells[FIELD].replica.drop_range(Position::of_tag(b"own"), Vec::new()).unwrap();
-    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-TRYAGAIN", "nil"]);
+    assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-BEHIND", "nil"]);
 }
 
 #[test]
@@ -361,7 +361,7 @@ fn a_transaction_moves_its_ranges_to_the_one_cell_that_holds_both() {
     let client = world.connect(FIELD);
     assert_eq!(world.run(client, "INCR k"), "1");
     let transaction = format!("MULTI; INCR k; INCR {other}; EXEC; GET k");
-    assert_eq!(world.run(client, &transaction), "OK; QUEUED; QUEUED; -TRYAGAIN; 1");
+    assert_eq!(world.run(client, &transaction), "OK; QUEUED; QUEUED; -BEHIND; 1");
     world.replicate(first, second);
     assert_eq!(world.run(client, &transaction), "OK; QUEUED; QUEUED; [2 1]; 2");
 

@@ -25,7 +25,7 @@ fn a_pipeline_waits_once_for_a_range_and_a_retry_waits_anew() {
     let pipeline = (0..4).map(|token| format!("GET {{new}}k; MESH ONCE t{token} INCR {{new}}k")).join(";");
     world.send(client, &format!("{pipeline}; INCR other"));
     world.pass(world.config.route_wait + STEP * 100);
-    assert_eq!(world.take(client), "-TRYAGAIN; ".repeat(8) + "1");
+    assert_eq!(world.take(client), "-BEHIND; ".repeat(8) + "1");
 
     world.send(client, "INCR {new}k");
     world.pass(world.config.route_wait / 2);
@@ -39,7 +39,7 @@ fn a_pipeline_of_commands_over_several_ranges_waits_once() {
     let client = session_ahead_of_its_cell(&mut world);
     world.send(client, &["COPY {new}k {own}k"; 3].join(";"));
     world.pass(world.config.route_wait + STEP * 100);
-    assert_eq!(world.take(client), "-TRYAGAIN; -TRYAGAIN; -TRYAGAIN");
+    assert_eq!(world.take(client), "-BEHIND; -BEHIND; -BEHIND");
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn a_command_that_is_late_in_a_long_pipeline_has_its_whole_wait() {
     let mut world = World::new();
     let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));
     world.send(client, "GET {new}k; WAIT 5 10000; INCR {new}k");
-    assert!(world.receive(client, 2).starts_with("-TRYAGAIN"));
+    assert!(world.receive(client, 2).starts_with("-BEHIND"));
     world.pass(world.config.route_wait / 2);
     world.replicate(home, FIELD);
     assert_eq!(world.receive(client, 1), "2");
@@ -62,5 +62,5 @@ fn a_handshake_that_was_held_up_does_not_stretch_every_later_wait() {
     let client = session_ahead_of_its_cell(&mut world);
     world.send(client, "GET {new}k");
     world.pass(world.config.route_wait + Duration::from_secs(4) + STEP * 10);
-    assert_eq!(world.take(client), "-TRYAGAIN");
+    assert_eq!(world.take(client), "-BEHIND");
 }
