@@ -77,7 +77,9 @@ const ROWS: &[Row] = &[
     Row { name: "new-document-and-increment", before: &[r#"JSON.SET K $ {"n":10}"#], apart: &[(A, "JSON.NUMINCRBY K $.n -3"), (B, r#"JSON.SET K $ {"n":100}"#)], after: &[("JSON.GET K", r#"{"n":97}"#)], ..ROW },
     Row { name: "json-del-and-increment", before: &[r#"JSON.SET K $ {"n":10}"#, "JSON.NUMINCRBY K $.n 5"], apart: &[(C, "JSON.NUMINCRBY K $.n 3"), (B, "JSON.DEL K $.n")], after: &[("JSON.GET K", r#"{"n":3}"#)], ..ROW },
     Row { name: "two-merges", before: &[r#"JSON.SET K $ {"o":{"a":1,"b":2}}"#], apart: &[(A, r#"JSON.MERGE K $ {"o":{"a":null}}"#), (B, r#"JSON.MERGE K $ {"o":{"c":3}}"#)], after: &[("JSON.GET K", r#"{"o":{"b":2,"c":3}}"#)], ..ROW },
-    Row { name: "merges-that-make-one-object", before: &["JSON.SET K $ {}"], apart: &[(A, r#"JSON.MERGE K $ {"o":{"a":777}}"#), (B, r#"JSON.MERGE K $ {"o":{"b":2}}"#)], after: &[("JSON.GET K", r#"{"o":{"b":2}}"#)], conflict: Some("777") },
+    Row { name: "merges-that-make-one-object", before: &["JSON.SET K $ {}"], apart: &[(A, r#"JSON.MERGE K $ {"o":{"a":777}}"#), (B, r#"JSON.MERGE K $ {"o":{"b":2}}"#)], after: &[("JSON.GET K", r#"{"o":{"a":777,"b":2}}"#)], ..ROW },
+    Row { name: "merges-that-make-one-document", apart: &[(A, r#"JSON.MERGE K $ {"a":1}"#), (B, r#"JSON.MERGE K $ {"b":2}"#)], after: &[("JSON.GET K", r#"{"a":1,"b":2}"#)], ..ROW },
+    Row { name: "del-and-append", before: &["JSON.SET K $ [1]"], apart: &[(A, "JSON.ARRAPPEND K $ 777"), (B, "DEL K")], after: &[("EXISTS K", "0")], conflict: Some("777") },
     Row { name: "new-object-and-path", before: &[r#"JSON.SET K $ {"o":{"a":1}}"#], apart: &[(A, "JSON.SET K $.o.a 2"), (B, r#"JSON.SET K $.o {"a":0,"b":5}"#)], after: &[("JSON.GET K", r#"{"o":{"a":2,"b":5}}"#)], ..ROW },
     Row { name: "two-pops", before: &["JSON.SET K $ [1,2,3]"], apart: &[(A, "JSON.ARRPOP K $"), (B, "JSON.ARRPOP K $")], after: &[("JSON.GET K", "[1,2]")], ..ROW },
     Row { name: "insert-and-edit", before: &["JSON.SET K $ [1,2,3]"], apart: &[(A, "JSON.ARRINSERT K $ 0 0"), (B, "JSON.SET K $[1] 20"), (C, "JSON.NUMINCRBY K $[2] 1")], after: &[("JSON.GET K", "[0,1,20,4]")], ..ROW },
@@ -128,6 +130,9 @@ impl Row {
             let conflicts = client.show(self.command("MESH CONFLICTS K")).await?;
             let is_right = self.conflict.map_or(conflicts == "[]", |loser| conflicts.contains(loser));
             ensure!(is_right, "{}: the conflicts at {cell} are {conflicts}", self.name);
+            let listing = client.show("MESH CONFLICTS").await?;
+            let is_listed = listing.contains(&format!("{:?}", self.name));
+            ensure!(is_listed == self.conflict.is_some(), "{}: the listing at {cell} is {listing}", self.name);
         }
         self.check_same_everywhere(cluster).await
     }

@@ -74,9 +74,11 @@ impl Purpose {
 
 impl Filter {
     fn wants_value(&self, key: &mut dyn Key) -> Option<bool> {
-        let kind = kind_of(key)?.name().as_bytes();
+        // A key that was deleted can still have conflicts.
+        let lost = if self.has_conflicts { conflicts(key) } else { Vec::new() };
+        let kind = kind_of(key).or(lost.first().map(|conflict| conflict.kind))?.name().as_bytes();
         let is_of_kind = self.kind.as_ref().is_none_or(|wanted| wanted.eq_ignore_ascii_case(kind));
-        Some(is_of_kind && !(self.has_conflicts && conflicts(key).is_empty()))
+        Some(is_of_kind && !(self.has_conflicts && lost.is_empty()))
     }
 }
 

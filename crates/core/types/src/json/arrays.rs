@@ -1,13 +1,11 @@
 //! The commands on arrays: `JSON.ARRAPPEND`, `ARRINSERT`, `ARRPOP`, `ARRTRIM`, `ARRLEN` and `ARRINDEX`.
 
-use std::cmp::Ordering;
-
 use cellmesh_resp::Reply;
 
 use super::canonical::Canonical;
 use super::optional_path;
 use super::path::Path;
-use super::select::{clamp_index, compare};
+use super::select::{clamp_index, is_same};
 use super::text::Shape;
 use super::visit::{parse_path, parse_value, read_each, write_each};
 use crate::arguments::{Args, integer};
@@ -88,7 +86,7 @@ pub fn index(entry: &mut Entry, args: Args) -> Outcome {
     read_each(entry, args[0], Shape::Array, |array| {
         let elements = array.children();
         let stop = if stop == 0 { elements.len() } else { clamp_index(stop, elements.len()) };
-        let is_wanted = |&index: &usize| compare(&elements[index].json(), &wanted.text).is_some_and(Ordering::is_eq);
+        let is_wanted = |&index: &usize| is_same(&elements[index].json(), &wanted.text);
         (clamp_index(start, elements.len())..stop).find(is_wanted).map_or(Reply::Integer(-1), Reply::count)
     })
 }

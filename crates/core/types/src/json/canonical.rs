@@ -3,11 +3,14 @@
 //! Stored text has no spaces, no repeated keys, and one spelling for each number and string. So a read can return it
 //! as it is, and a key can be found by comparing bytes.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::Serialize;
 use serde::de::{DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use serde_json::ser::{CompactFormatter, Formatter, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::payload::Buffer;
 
 /// The most arrays and objects that may lie inside one another. `serde_json` reads no more.
 pub const DEPTH_MAX: usize = 127;
@@ -30,15 +33,28 @@ impl Canonical {
         reader.end()?;
         if writer.may_repeat_keys {
             // The last value of a repeated key takes the place of the first, which a single pass has already written.
-            writer.text = serde_json::to_vec(&serde_json::from_str::<serde_json::Value>(input)?)?;
+            writer.text = spell(&serde_json::from_str::<serde_json::Value>(input)?);
         }
         Ok(Self { text: writer.text, depth: writer.depth_max })
     }
 }
 
-/// The stored spelling of a string or a number.
-pub fn spell(scalar: &(impl Serialize + ?Sized)) -> Vec<u8> {
-    serde_json::to_vec(scalar).expect("a scalar can be written to memory")
+/// The stored spelling of a value.
+pub fn spell(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    let mut text = Vec::new();
+    value.serialize(&mut Serializer::with_formatter(&mut text, Spelling)).expect("JSON can be written to memory");
+    text
+}
+
+/// Compact JSON whose exponents have no plus sign, as RedisJSON writes it.
+struct Spelling;
+
+impl Formatter for Spelling {
+    fn write_f64<W: io::Write + ?Sized>(&mut self, writer: &mut W, value: f64) -> io::Result<()> {
+        let mut text = Buffer::new();
+        CompactFormatter.write_f64(&mut text, value)?;
+        text.split(|byte| *byte == b'+').try_for_each(|piece| writer.write_all(piece))
+    }
 }
 
 /// The stored spelling of an object's key, without its quotes.
@@ -59,7 +75,7 @@ struct Writer {
 
 impl Writer {
     fn scalar<E: Error>(&mut self, scalar: impl Serialize) -> Result<(), E> {
-        serde_json::to_writer(&mut self.text, &scalar).map_err(E::custom)
+        scalar.serialize(&mut Serializer::with_formatter(&mut self.text, Spelling)).map_err(E::custom)
     }
 
     fn open(&mut self, bracket: u8) {

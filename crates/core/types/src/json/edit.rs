@@ -7,18 +7,18 @@ use super::counts::Counts;
 use super::node::Node;
 use super::place::{Opening, Place, Step};
 use super::stored::{Role, Value};
-use super::text::Shape;
+use super::text::{self, Shape};
 use super::{BYTES_MAX, UNIT};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::number::{self, Amount};
-use crate::payload::parts_under;
+use crate::payload::{self, parts_under};
 
 /// Planned writes, each with its place.
 #[derive(Default)]
 pub struct Edits {
     planned: Vec<(Place, Edit)>,
-    text_bytes: usize,
+    bytes: usize,
     /// Each object that gains a member, with the member's order.
     new_members: Vec<(Place, u64)>,
     /// Each array once for every element that it loses.
@@ -27,33 +27,96 @@ pub struct Edits {
 
 enum Edit {
     Assign { order: u64, text: Vec<u8> },
+    Build { has_predecessor: bool, pieces: Vec<Piece> },
     Remove { hidden_names: Vec<u8> },
     Insert { opening: Opening, texts: Vec<Vec<u8>> },
     Increment(Amount),
     Mark(Role),
 }
 
-impl Edits {
-    /// Writes a document where there is none.
-    pub fn create(&mut self, value: &Canonical) -> Outcome<()> {
-        let text = self.admit(0, value)?;
-        self.planned.push((Place::new(), Edit::Assign { order: 0, text }));
-        Ok(())
+/// One place of an object that is written member by member. It is itself such an object if it has no text.
+struct Piece {
+    place: Place,
+    order: u64,
+    text: Option<Vec<u8>>,
+}
+
+/// How a written object meets concurrent writes.
+#[derive(Clone, Copy)]
+pub enum Grain {
+    /// It is one value, which wins or loses whole.
+    Whole,
+    /// Each member, at any depth, is a write of its own.
+    Members,
+}
+
+/// Where a value is to go.
+pub struct Target {
+    place: Place,
+    depth: usize,
+    order: u64,
+    /// Whether a value shows there now.
+    is_taken: bool,
+}
+
+impl Target {
+    /// The root of a document that does not exist.
+    pub fn new_document() -> Self {
+        Self { place: Place::new(), depth: 0, order: 0, is_taken: false }
     }
 
+    /// A member that the object does not have.
+    fn new_member(object: &Node<'_>, key: &[u8], order: u64) -> Self {
+        Self { place: Step::Field(key).from(&object.place), depth: object.depth + 1, order, is_taken: false }
+    }
+
+    /// Where a value stands.
+    pub fn of(node: &Node<'_>) -> Self {
+        Self { place: node.place.clone(), depth: node.depth, order: node.order, is_taken: true }
+    }
+}
+
+impl Edits {
     /// Replaces a value where it stands.
     pub fn assign(&mut self, node: &Node<'_>, value: &Canonical) -> Outcome<()> {
-        let text = self.admit(node.depth, value)?;
-        self.planned.push((node.place.clone(), Edit::Assign { order: node.order, text }));
+        self.write(Target::of(node), value, Grain::Whole)
+    }
+
+    /// Writes a value in place of all that this cell has seen there.
+    pub fn write(&mut self, target: Target, value: &Canonical, grain: Grain) -> Outcome<()> {
+        let Target { place, depth, order, is_taken } = target;
+        let text = self.admit(depth, value)?;
+        self.count_bytes(place.len())?;
+        let edit = match (grain, Shape::of(&text)) {
+            (Grain::Members, Shape::Object) => {
+                let mut pieces = Vec::new();
+                self.take_apart(place.clone(), order, &text, &mut pieces)?;
+                Edit::Build { has_predecessor: is_taken, pieces }
+            }
+            _ => Edit::Assign { order, text },
+        };
+        self.planned.push((place, edit));
         Ok(())
     }
 
     /// Gives an object a member that it does not have.
-    pub fn add_member(&mut self, object: &Node<'_>, key: &[u8], order: u64, value: &Canonical) -> Outcome<()> {
-        let text = self.admit(object.depth + 1, value)?;
+    pub fn add_member(
+        &mut self,
+        object: &Node<'_>,
+        (key, order): (&[u8], u64),
+        value: &Canonical,
+        grain: Grain,
+    ) -> Outcome<()> {
         self.new_members.push((object.place.clone(), order));
-        self.planned.push((Step::Field(key).from(&object.place), Edit::Assign { order, text }));
-        Ok(())
+        self.write(Target::new_member(object, key, order), value, grain)
+    }
+
+    fn take_apart(&mut self, place: Place, order: u64, text: &[u8], pieces: &mut Vec<Piece>) -> Outcome<()> {
+        self.count_bytes(place.len())?;
+        let is_object = Shape::of(text) == Shape::Object;
+        pieces.push(Piece { place: place.clone(), order, text: (!is_object).then(|| text.to_vec()) });
+        let mut members = (1..).zip(text::members(if is_object { text } else { b"" }));
+        members.try_for_each(|(order, (key, text))| self.take_apart(Step::Field(key).from(&place), order, text, pieces))
     }
 
     /// Adds elements between two neighbours, either of which may be the array's end.
@@ -98,14 +161,18 @@ impl Edits {
     }
 
     fn admit(&mut self, depth: usize, value: &Canonical) -> Outcome<Vec<u8>> {
-        self.text_bytes += value.text.len();
         if depth + value.depth > DEPTH_MAX {
             return Err(Failure::from(format!("ERR a document may nest at most {DEPTH_MAX} levels deep")));
         }
-        if self.text_bytes > BYTES_MAX {
-            return Err(Failure::new("ERR the write is too large, with all the matches of its path"));
+        self.count_bytes(value.text.len()).map(|()| value.text.clone())
+    }
+
+    fn count_bytes(&mut self, bytes: usize) -> Outcome<()> {
+        self.bytes += bytes;
+        if self.bytes > BYTES_MAX {
+            return Err(Failure::new("ERR the write is too large, with all the places that it writes"));
         }
-        Ok(value.text.clone())
+        Ok(())
     }
 
     /// Makes the writes: inner places first, so that an outer write replaces what is under it.
@@ -117,12 +184,13 @@ impl Edits {
         self.planned.sort_by(|left, right| right.0.cmp(&left.0));
         for (place, edit) in self.planned {
             match &edit {
-                Edit::Assign { .. } | Edit::Remove { .. } => counts.forget(&place),
+                Edit::Assign { .. } | Edit::Build { .. } | Edit::Remove { .. } => counts.forget(&place),
                 Edit::Insert { texts, .. } => counts.change(&place, |length| length + texts.len() as u64),
                 Edit::Increment(_) | Edit::Mark(_) => {}
             }
             match edit {
                 Edit::Assign { order, text } => assign(entry, &place, order, &text),
+                Edit::Build { has_predecessor, pieces } => build(entry, has_predecessor, &pieces),
                 Edit::Remove { hidden_names } => {
                     clear(entry, &place, &[]);
                     if !hidden_names.is_empty() {
@@ -147,6 +215,23 @@ pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
     let name = Role::Assigned.at(place);
     clear(entry, place, &[&name, &Role::Added.at(place)]);
     put_value(entry, &name, order, text);
+}
+
+/// Writes an object, which is the first piece, and all that is in it.
+fn build(entry: &mut Entry, has_predecessor: bool, pieces: &[Piece]) {
+    let [object, members @ ..] = pieces else { return };
+    if has_predecessor {
+        assign(entry, &object.place, object.order, b"{}");
+    } else {
+        // What was deleted here must stay so.
+        clear(entry, &object.place, &[&Role::Absent.at(&object.place)]);
+    }
+    for Piece { place, order, text } in if has_predecessor { members } else { pieces } {
+        match text {
+            Some(text) => put_value(entry, &Role::Assigned.at(place), *order, text),
+            None => entry.put(UNIT, &Role::Kept.at(place), 0, payload::encode(order)),
+        }
+    }
 }
 
 fn put_value(entry: &mut Entry, part: &[u8], order: u64, text: &[u8]) {

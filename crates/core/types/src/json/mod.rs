@@ -1,7 +1,8 @@
 //! JSON documents: one version for the whole text, plus one part for each place that was edited since.
 //!
 //! Nothing is kept decoded. A command walks the stored text only along its path, and lays the edits over what it
-//! finds there. `docs/documents.md` has the rules.
+//! finds there. Edits are never written back into the text, because that would be a new write that beats concurrent
+//! ones. [`stored::Role`] lists the parts, and `docs/documents.md` has the rules.
 
 mod arrays;
 mod canonical;

@@ -32,7 +32,7 @@ pub struct Node<'a> {
     pub order: u64,
     /// Whether it is an object only because something was written under it.
     is_implied: bool,
-    /// Whether its parent is such an object.
+    /// Whether its parent is such an object, and so would go with its last member.
     pub is_parent_implied: bool,
     /// The name of the text that it is part of.
     origin: Name,
@@ -85,7 +85,11 @@ impl<'a> Node<'a> {
         if let Some(value) = Value::winner(own.values()) {
             (text, node.order, node.origin, node.sources) = (Some(value.text), value.order, value.name, own.values());
         }
-        node.is_implied = text.is_none() && (own.is_kept || node.has_edited_child());
+        if text.is_none() && own.is_kept() {
+            node.order = own.kept_order();
+            return Some(node);
+        }
+        node.is_implied = text.is_none() && node.has_edited_child();
         if !node.is_implied {
             // Increments that outlive their number count from zero.
             node.text = text.unwrap_or(b"0");
@@ -151,9 +155,8 @@ impl<'a> Node<'a> {
     /// The order that puts a new member after all that it has now.
     pub fn next_order(&self) -> u64 {
         self.counted(|| {
-            let assigned = |(step, mut parts): (Step, _)| Spot::take(&mut parts, &step.from(&self.place)).assigned;
-            let orders = self.edited_steps().map(assigned).filter_map(Value::winner).map(|value| value.order);
-            orders.max().unwrap_or(0).saturating_add(1)
+            let order = |(step, mut parts): (Step, _)| Spot::take(&mut parts, &step.from(&self.place)).last_order();
+            self.edited_steps().map(order).max().unwrap_or(0).saturating_add(1)
         })
     }
 
@@ -195,6 +198,18 @@ impl<'a> Node<'a> {
             Shape::Object => self.members(),
             _ => self.elements().collect(),
         }
+    }
+
+    /// Whether it has more members or elements than this. It looks at no more of them than it must.
+    pub fn has_more_than(&self, count: usize) -> bool {
+        if self.shape() != Shape::Object {
+            return self.slots().nth(count).is_some();
+        }
+        let in_text =
+            || text::members(self.text).filter_map(|(key, text)| self.looked_up(Step::Field(key), Some(text)));
+        let edited =
+            || self.edited_steps().filter_map(|(step, edits)| self.child(Step::Field(step.key()?), None, edits));
+        in_text().nth(count).is_some() || edited().nth(count).is_some() || self.members().len() > count
     }
 
     /// Its elements, in order, if it is an array.

@@ -1,13 +1,15 @@
 //! Reads paths in RedisJSON's two dialects: JSONPath, which starts with `$`, and the legacy one, which does not.
 
+use std::rc::Rc;
+
 use regex::Regex;
 
 use super::canonical::{Canonical, spell_key};
 
 /// Filters and brackets may lie this deep inside one another, which bounds the recursion over them.
 const NESTING_MAX: usize = 32;
-/// Bytes that end a key which is written without quotes.
-const KEY_ENDS: &[u8] = b".[]()*,'\"<>=!&|?";
+/// The marks that a key may have without quotes, beside letters, digits and all that is not ASCII.
+const KEY_MARKS: &[u8] = b"_-+#$%/:^`~";
 
 /// A parsed path.
 #[derive(Debug)]
@@ -48,11 +50,13 @@ pub enum Filter {
     Exists(Operand),
     Compare(Operand, Comparison, Operand),
     Matches(Operand, Regex),
+    /// The same, with a pattern that is in the document.
+    MatchesFound(Operand, Operand),
 }
 
 #[derive(Debug)]
 pub enum Operand {
-    Literal(Vec<u8>),
+    Literal(Rc<[u8]>),
     FromRoot(Vec<Segment>),
     FromCurrent(Vec<Segment>),
 }
@@ -73,6 +77,9 @@ impl<'a> Path<'a> {
 
     pub fn parse(source: &'a [u8]) -> Result<Self, String> {
         let source = str::from_utf8(source).map_err(|_| "the path is not valid UTF-8")?;
+        if source.is_empty() {
+            return Err("bad path: it is empty".into());
+        }
         let is_legacy = !matches!(source.as_bytes(), [b'$'] | [b'$', b'.' | b'[', ..]);
         let rest = if is_legacy && source != "." { source } else { &source[1..] };
         let mut parser = Parser { rest, nesting: 0 };
@@ -114,7 +121,7 @@ impl<'a> Parser<'a> {
     fn segments(&mut self) -> Parsed<Vec<Segment>> {
         let mut segments = Vec::new();
         loop {
-            let descends = self.take("..");
+            let descends = self.token("..");
             if !(descends || self.take(".") || self.rest.starts_with('[')) {
                 return Ok(segments);
             }
@@ -127,9 +134,7 @@ impl<'a> Parser<'a> {
         if self.take("*") {
             return Ok(vec![Selector::All]);
         }
-        // Only inside a filter can a space mean that the key has ended.
-        let in_filter = self.nesting > 0;
-        match self.take_while(|byte| !(KEY_ENDS.contains(&byte) || in_filter && byte.is_ascii_whitespace())) {
+        match self.take_while(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii() || KEY_MARKS.contains(&byte)) {
             "" => Err("a key"),
             key => Ok(vec![Selector::Key(spell_key(key))]),
         }
@@ -185,8 +190,13 @@ impl<'a> Parser<'a> {
         use Comparison::{AtLeast, AtMost, Equal, Greater, Less, Unequal};
         let left = self.operand()?;
         if self.token("=~") {
-            let pattern = self.string()?.and_then(|pattern| Regex::new(&pattern).ok());
-            return Ok(Filter::Matches(left, pattern.ok_or("a regular expression in quotes")?));
+            return match self.operand()? {
+                Operand::Literal(text) => {
+                    let pattern = serde_json::from_slice::<String>(&text).ok().and_then(|text| Regex::new(&text).ok());
+                    Ok(Filter::Matches(left, pattern.ok_or("a regular expression in quotes")?))
+                }
+                path => Ok(Filter::MatchesFound(left, path)),
+            };
         }
         let signs = [("==", Equal), ("!=", Unequal), ("<=", AtMost), (">=", AtLeast), ("<", Less), (">", Greater)];
         match signs.into_iter().find(|(sign, _)| self.token(sign)) {
@@ -203,10 +213,12 @@ impl<'a> Parser<'a> {
             return self.segments().map(Operand::FromRoot);
         }
         if let Some(string) = self.string()? {
-            return Ok(Operand::Literal(super::canonical::spell(&string)));
+            return Ok(Operand::Literal(super::canonical::spell(&string).into()));
         }
         let word = self.take_while(|byte| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte));
-        Canonical::parse(word.as_bytes()).map(|value| Operand::Literal(value.text)).map_err(|_| "'@', '$' or a value")
+        Canonical::parse(word.as_bytes())
+            .map(|value| Operand::Literal(value.text.into()))
+            .map_err(|_| "'@', '$' or a value")
     }
 
     /// A string in either kind of quotes, if one comes next. A backslash that starts no escape stands for itself.
@@ -234,6 +246,7 @@ impl<'a> Parser<'a> {
         self.rest = self.rest.trim_ascii_start();
         match self.take_while(|byte| byte.is_ascii_digit() || byte == b'-') {
             "" => Ok(None),
+            digits if matches!(digits.as_bytes(), [b'0', _, ..] | [b'-', b'0', _, ..]) => Err("no leading zero"),
             digits => digits.parse().map(Some).map_err(|_| "an integer"),
         }
     }

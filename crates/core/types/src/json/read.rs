@@ -23,6 +23,10 @@ pub fn get(entry: &mut Entry, args: Args) -> Outcome {
             word if word.eq_ignore_ascii_case(b"INDENT") => &mut layout.indent,
             word if word.eq_ignore_ascii_case(b"NEWLINE") => &mut layout.newline,
             word if word.eq_ignore_ascii_case(b"SPACE") => &mut layout.space,
+            word if word.eq_ignore_ascii_case(b"FORMAT") => match value_of(&mut args)? {
+                format if format.eq_ignore_ascii_case(b"STRING") => continue,
+                _ => return Err(Failure::new("ERR only FORMAT STRING is supported")),
+            },
             // Old clients still send it, and nothing is escaped without need anyway.
             word if word.eq_ignore_ascii_case(b"NOESCAPE") => continue,
             path => {

@@ -39,7 +39,8 @@ fn calculate(
         let result = if number.shape() == Shape::Integer && Shape::of(&operand) == Shape::Integer {
             let start: i128 = decode(number.own_text())?;
             // A sum that merging took past 64 bits can still be changed.
-            let fits = |result: &i128| i64::try_from(*result).is_ok() || i64::try_from(start).is_err();
+            let is_sum = number.sum.is_some();
+            let fits = |result: &i128| i64::try_from(*result).is_ok() || (is_sum && i64::try_from(start).is_err());
             scalar(
                 &on_integers(start, decode(&operand)?)
                     .filter(fits)

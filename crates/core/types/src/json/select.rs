@@ -1,8 +1,11 @@
 //! Finds the values that a path matches.
 
-use std::borrow::Cow;
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use regex::Regex;
 
 use super::node::Node;
 use super::path::{Comparison, Filter, Operand, Segment, Selector};
@@ -12,18 +15,27 @@ use crate::number::Amount;
 /// Paths such as `$..*..*..*` multiply their matches, so the values that one path may visit are bounded.
 const VISITS_MAX: usize = 2_000_000;
 
+/// What it counts for to compile a pattern that was found in the document.
+const VISITS_PER_PATTERN: usize = 1_000;
+
 /// The path would visit more than [`VISITS_MAX`] values.
 #[derive(Debug)]
 pub struct TooBroad;
 
 /// The matches of a path, in the order that its selectors give.
 pub fn select<'a>(root: &Node<'a>, segments: &[Segment]) -> Result<Vec<Node<'a>>, TooBroad> {
-    Search { root, visits_left: Cell::new(VISITS_MAX) }.follow(root, segments)
+    let (from_root, last_pattern) = Default::default();
+    Search { root, visits_left: Cell::new(VISITS_MAX), from_root, last_pattern }.follow(root, segments)
 }
+
+type Json = Rc<[u8]>;
 
 struct Search<'r, 'a> {
     root: &'r Node<'a>,
     visits_left: Cell<usize>,
+    /// The values of the operands that are the same for every child, by the operand's address.
+    from_root: RefCell<BTreeMap<*const Operand, Option<Json>>>,
+    last_pattern: RefCell<Option<(String, Option<Rc<Regex>>)>>,
 }
 
 impl<'a> Search<'_, 'a> {
@@ -83,15 +95,25 @@ impl<'a> Search<'_, 'a> {
             Filter::Any(filters) => filters.iter().try_fold(false, |any, next| Ok(any || self.passes(next, node)?))?,
             Filter::All(filters) => filters.iter().try_fold(true, |all, next| Ok(all && self.passes(next, node)?))?,
             Filter::Not(filter) => !self.passes(filter, node)?,
-            Filter::Exists(Operand::Literal(text)) => text != b"false",
+            Filter::Exists(Operand::Literal(text)) => **text != *b"false",
             Filter::Exists(operand) => self.value(operand, node)?.is_some(),
             Filter::Matches(operand, pattern) => {
-                let string = self.value(operand, node)?.and_then(|text| serde_json::from_slice::<String>(&text).ok());
-                string.is_some_and(|string| pattern.is_match(&string))
+                self.string(operand, node)?.is_some_and(|string| pattern.is_match(&string))
+            }
+            Filter::MatchesFound(operand, pattern) => {
+                match (self.string(operand, node)?, self.string(pattern, node)?) {
+                    (Some(string), Some(pattern)) => {
+                        self.compiled(pattern)?.is_some_and(|regex| regex.is_match(&string))
+                    }
+                    _ => false,
+                }
             }
             Filter::Compare(left, comparison, right) => {
-                let pair = self.value(left, node)?.zip(self.value(right, node)?);
-                let ordering = pair.and_then(|(left, right)| compare(&left, &right));
+                let ordering = match (self.value(left, node)?, self.value(right, node)?) {
+                    (Some(left), Some(right)) => compare(&left, &right),
+                    (None, None) => Some(Ordering::Equal),
+                    _ => None,
+                };
                 match comparison {
                     Comparison::Equal => ordering.is_some_and(Ordering::is_eq),
                     Comparison::Unequal => !ordering.is_some_and(Ordering::is_eq),
@@ -105,14 +127,34 @@ impl<'a> Search<'_, 'a> {
     }
 
     /// The JSON of an operand's first match.
-    fn value<'o>(&self, operand: &'o Operand, node: &Node<'a>) -> Result<Option<Cow<'o, [u8]>>, TooBroad> {
+    fn value(&self, operand: &Operand, node: &Node<'a>) -> Result<Option<Json>, TooBroad> {
         self.visit(1)?;
-        let matches = match operand {
-            Operand::Literal(text) => return Ok(Some(Cow::Borrowed(text))),
-            Operand::FromRoot(segments) => self.follow(self.root, segments)?,
-            Operand::FromCurrent(segments) => self.follow(node, segments)?,
-        };
-        Ok(matches.first().map(|first| Cow::Owned(first.json().into_owned())))
+        let first = |start, segments| Ok(self.follow(start, segments)?.first().map(|first| Json::from(first.json())));
+        match operand {
+            Operand::Literal(text) => Ok(Some(text.clone())),
+            Operand::FromCurrent(segments) => first(node, segments),
+            Operand::FromRoot(segments) => {
+                let known = self.from_root.borrow().get(&std::ptr::from_ref(operand)).cloned();
+                let value = known.map_or_else(|| first(self.root, segments), Ok)?;
+                self.from_root.borrow_mut().insert(operand, value.clone());
+                Ok(value)
+            }
+        }
+    }
+
+    fn string(&self, operand: &Operand, node: &Node<'a>) -> Result<Option<String>, TooBroad> {
+        Ok(self.value(operand, node)?.and_then(|text| serde_json::from_slice(&text).ok()))
+    }
+
+    /// A pattern that is not valid matches nothing.
+    fn compiled(&self, pattern: String) -> Result<Option<Rc<Regex>>, TooBroad> {
+        let mut last = self.last_pattern.borrow_mut();
+        if last.as_ref().is_none_or(|(source, _)| *source != pattern) {
+            self.visit(VISITS_PER_PATTERN)?;
+            let regex = Regex::new(&pattern).ok().map(Rc::new);
+            *last = Some((pattern, regex));
+        }
+        Ok(last.as_ref().and_then(|(_, regex)| regex.clone()))
     }
 }
 
@@ -122,8 +164,13 @@ pub fn clamp_index(index: i64, length: usize) -> usize {
     if index < 0 { length.saturating_sub(distance) } else { distance.min(length) }
 }
 
+/// Whether two values are equal and of one type, so that 4 is not 4.0.
+pub fn is_same(left: &[u8], right: &[u8]) -> bool {
+    Shape::of(left) == Shape::of(right) && compare(left, right).is_some_and(Ordering::is_eq)
+}
+
 /// Numbers and strings have an order. Other values are equal, or have none.
-pub fn compare(left: &[u8], right: &[u8]) -> Option<Ordering> {
+fn compare(left: &[u8], right: &[u8]) -> Option<Ordering> {
     let decoded = |text| serde_json::from_slice::<serde_json::Value>(text).ok();
     match (Shape::of(left), Shape::of(right)) {
         _ if left == right => Some(Ordering::Equal),

@@ -22,7 +22,8 @@ pub enum Role {
     Added = 1,
     /// The names of the texts whose value at this place was deleted.
     Absent = 2,
-    /// An object that exists only through writes under it stays, though one of them was deleted.
+    /// There is an object here, unless a value says otherwise. It hides nothing, so concurrent writes under it all
+    /// show. It holds the object's order, or nothing for 0.
     Kept = 3,
     /// A float was added to the integer here, so the sum is spelled as a float even when it is whole.
     Float = 4,
@@ -82,7 +83,7 @@ pub struct Spot<'a> {
     pub assigned: &'a [Version],
     pub added: &'a [Version],
     absent: &'a [Version],
-    pub is_kept: bool,
+    kept: &'a [Version],
     pub is_float: bool,
 }
 
@@ -97,7 +98,7 @@ impl<'a> Spot<'a> {
                 _ if role == Role::Assigned as u8 => spot.assigned = &part.versions,
                 _ if role == Role::Added as u8 => spot.added = &part.versions,
                 _ if role == Role::Absent as u8 => spot.absent = &part.versions,
-                _ if role == Role::Kept as u8 => spot.is_kept = true,
+                _ if role == Role::Kept as u8 => spot.kept = &part.versions,
                 _ if role == Role::Float as u8 => spot.is_float = true,
                 _ => {}
             }
@@ -109,6 +110,20 @@ impl<'a> Spot<'a> {
     /// The concurrent values that were written here.
     pub fn values(&self) -> &'a [Version] {
         if self.assigned.is_empty() { self.added } else { self.assigned }
+    }
+
+    pub fn is_kept(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
+    /// The order of the object that is kept here.
+    pub fn kept_order(&self) -> u64 {
+        self.kept.iter().filter_map(payload::decode).max().unwrap_or(0)
+    }
+
+    /// The latest turn among added members that was given to this place.
+    pub fn last_order(&self) -> u64 {
+        Value::winner(self.assigned).map_or(0, |value| value.order).max(self.kept_order())
     }
 
     /// Whether what this text has here was deleted.

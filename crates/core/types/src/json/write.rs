@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cellmesh_resp::Reply;
 
 use super::canonical::Canonical;
-use super::edit::Edits;
+use super::edit::{Edits, Grain, Target};
 use super::node::Node;
 use super::path::{Path, Segment, Selector};
 use super::text::{self, Shape};
@@ -37,7 +37,7 @@ pub fn set(entry: &mut Entry, args: Args) -> Outcome {
     with_root(entry, |root, edits| {
         let matches = root.as_ref().map(|root| find_distinct(root, &path.segments)).transpose()?.unwrap_or_default();
         if matches.is_empty() {
-            return if may_add { add(root.as_ref(), &path, &value, edits) } else { Ok(Reply::Null) };
+            return if may_add { add(root.as_ref(), &path, &value, Grain::Whole, edits) } else { Ok(Reply::Null) };
         }
         if !may_replace {
             return Ok(Reply::Null);
@@ -71,16 +71,16 @@ fn copy_of_document(entry: &mut Entry) -> Outcome<MemoryKey> {
 }
 
 /// Adds the document, or the last member, that a path without matches names.
-fn add(root: Option<&Node<'_>>, path: &Path<'_>, value: &Canonical, edits: &mut Edits) -> Outcome {
+fn add(root: Option<&Node<'_>>, path: &Path<'_>, value: &Canonical, grain: Grain, edits: &mut Edits) -> Outcome {
     let Some((last, to_parent)) = path.segments.split_last() else {
-        return edits.create(value).map(|()| Reply::OK);
+        return edits.write(Target::new_document(), value, grain).map(|()| Reply::OK);
     };
     let root = root.ok_or_else(|| Failure::new("ERR new objects must be created at the root"))?;
     let is_definite = |segment: &Segment| segment.definite().is_some();
     match last.definite().filter(|_| to_parent.iter().all(is_definite)) {
         Some(Selector::Key(key)) => match find(root, to_parent)?.first() {
             Some(parent) if parent.shape() == Shape::Object => {
-                edits.add_member(parent, key, parent.next_order(), value).map(|()| Reply::OK)
+                edits.add_member(parent, (key, parent.next_order()), value, grain).map(|()| Reply::OK)
             }
             _ => Ok(Reply::Null),
         },
@@ -95,7 +95,7 @@ pub fn merge(entry: &mut Entry, args: Args) -> Outcome {
     with_root(entry, |root, edits| {
         let matches = root.as_ref().map(|root| find_distinct(root, &path.segments)).transpose()?.unwrap_or_default();
         if matches.is_empty() {
-            return add(root.as_ref(), &path, &patch, edits);
+            return add(root.as_ref(), &path, &patch, Grain::Members, edits);
         }
         matches.iter().try_for_each(|node| merge_into(node, &patch.text, edits)).map(|()| Reply::OK)
     })
@@ -111,11 +111,11 @@ fn merge_into(node: &Node<'_>, patch: &[u8], edits: &mut Edits) -> Outcome<()> {
                 match members.get(key) {
                     Some(member) => merge_into(member, patch, edits)?,
                     None if Shape::of(patch) == Shape::Null => {}
-                    None => edits.add_member(node, key, order, &without_nulls(patch)?)?,
+                    None => edits.add_member(node, (key, order), &without_nulls(patch)?, Grain::Members)?,
                 }
             }
         }
-        _ => edits.assign(node, &without_nulls(patch)?)?,
+        _ => edits.write(Target::of(node), &without_nulls(patch)?, Grain::Members)?,
     }
     Ok(())
 }
@@ -137,12 +137,20 @@ fn without_nulls(patch: &[u8]) -> Outcome<Canonical> {
     parse_value(&out)
 }
 
-/// `JSON.DEL key [path]`
+/// `JSON.DEL key [path]`. A document that this leaves empty goes too, as in RedisJSON.
 pub fn delete(entry: &mut Entry, args: Args) -> Outcome {
     let path = parse_path(optional_path(args)?)?;
     with_root(entry, |root, edits| {
-        let matches = outermost(root, &path, |_| true)?;
-        matches.iter().for_each(|node| edits.remove(node));
+        let matches = outermost(root.clone(), &path, |_| true)?;
+        let is_emptied = |root: &Node<'_>| {
+            matches
+                .first()
+                .is_some_and(|_| matches.iter().all(|node| node.depth == 1) && !root.has_more_than(matches.len()))
+        };
+        match root.filter(is_emptied) {
+            Some(root) => edits.remove(&root),
+            None => matches.iter().for_each(|node| edits.remove(node)),
+        }
         Ok(Reply::count(matches.len()))
     })
 }
@@ -152,7 +160,7 @@ pub fn clear(entry: &mut Entry, args: Args) -> Outcome {
     let path = parse_path(optional_path(args)?)?;
     with_root(entry, |root, edits| {
         let has_content = |node: &Node<'_>| {
-            if node.shape().is_number() { node.own_text() != b"0" } else { !node.children().is_empty() }
+            if node.shape().is_number() { node.own_text() != b"0" } else { node.has_more_than(0) }
         };
         let matches = outermost(Some(root.ok_or_else(no_document)?), &path, has_content)?;
         for node in &matches {

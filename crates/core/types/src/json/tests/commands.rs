@@ -86,7 +86,42 @@ fn paths_select_slices_unions_and_filters() {
         JSON.GET d $.l[ -> ERR bad path: expected a quoted key, an index, a slice, '*' or '?' at byte 5
         JSON.DEL d $.l[?(@.n>1)] -> 2
         JSON.DEL d $..* -> 3
-        JSON.GET d -> {}"#,
+        EXISTS d -> 0"#,
+    );
+}
+
+#[test]
+fn a_path_that_is_not_valid_writes_nothing() {
+    let [mut cell] = cells();
+    check(&mut cell, r#"JSON.SET d $ {"a":[1,2]}"#);
+    for path in ["", " ", "$.a + 1", "a b", "$.a;", "$.{a}", "$.@a", r"$.a\b", "$.a[01]", "$.a[-01:]", "$.", "$.."] {
+        let reply = show(&cell.call(&[b"JSON.SET", b"d", path.as_bytes(), b"null"]));
+        assert!(reply.starts_with("ERR bad path"), "{path:?}: {reply}");
+    }
+    assert_eq!(show(&cell.call(&[b"JSON.GET", b"d", b"$.a [ 0 ] "])), "[1]");
+    check(&mut cell, r#"JSON.GET d -> {"a":[1,2]}"#);
+}
+
+#[test]
+fn the_corners_are_those_of_redis_json() {
+    on_one_cell(
+        r#"JSON.SET d $ {"p":"^x","l":["xa","b"],"o":[{"x":1},{"z":1}],"n":[7,4.0,4,1.5e300,18446744073709551615]}
+        JSON.ARRINDEX d .n 4 -> 2
+        JSON.ARRINDEX d .n 4.0 -> 1
+        JSON.GET d .n[3] -> 1.5e300
+        JSON.NUMINCRBY d .n[4] 1 -> ERR numeric overflow
+        JSON.GET d $.l[?(@=~$.p)] -> ["xa"]
+        JSON.GET d $.o[?@.x==@.y] -> [{"z":1}]
+        JSON.GET d $.o[?@.x!=@.y] -> [{"x":1}]
+        JSON.GET d FORMAT STRING .p -> "^x"
+        JSON.GET d FORMAT EXPAND .p -> ERR only FORMAT STRING is supported
+        JSON.DEL d $['l','o','n'] -> 3
+        JSON.DEL d .none -> 0
+        JSON.DEL d .p -> 1
+        EXISTS d -> 0
+        JSON.SET d $ {}
+        JSON.DEL d $.* -> 0
+        EXISTS d -> 1"#,
     );
 }
 

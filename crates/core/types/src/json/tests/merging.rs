@@ -87,6 +87,25 @@ fn writes_to_different_paths_all_stay() {
 }
 
 #[test]
+fn merges_under_a_new_object_keep_all_members() {
+    let (one, other) = (r#"JSON.MERGE d $ {"o":{"p":{"a":1}}}"#, r#"JSON.MERGE d $.o {"p":{"b":2},"q":{}}"#);
+    let all = r#"{"p":{"a":1,"b":2},"q":{}}"#;
+    either_way(one, other, "o", all, &[]);
+    for first in ["DEL d\nJSON.MERGE d $ {}", "JSON.SET d $.o 0\nJSON.DEL d $.o"] {
+        either_way(&format!("{first}\n{one}"), &format!("{first}\n{other}"), "o", all, &[]);
+    }
+    either_way(r#"JSON.MERGE d $.n {"a":1}"#, r#"JSON.MERGE d $ {"n":{"b":2}}"#, "n", r#"{"a":1,"b":2}"#, &[]);
+    expect(&mut meet(one, r#"JSON.MERGE d $.o {"p":{"a":2}}"#), "o", r#"{"p":{"a":2}}"#, &["$.o.p.a=1"]);
+}
+
+#[test]
+fn a_merge_lies_on_top_of_a_concurrent_object_and_of_none_that_was_deleted() {
+    either_way(r#"JSON.MERGE d $.o {"a":1}"#, r#"JSON.SET d $.o {"b":2}"#, "o", r#"{"b":2,"a":1}"#, &[]);
+    either_way(r#"JSON.MERGE d $.o {"a":1}"#, "JSON.SET d $.o 5", "o", "5", &["$.o.a=1"]);
+    either_way("JSON.DEL d $.to\nJSON.MERGE d $.to {\"a\":1}", "", "to", r#"{"a":1}"#, &[]);
+}
+
+#[test]
 fn only_a_concurrent_write_outlives_a_delete_of_the_key() {
     either_way("DEL d", "JSON.SET d $.to.dock 2", ".", r#"{"to":{"dock":2}}"#, &[]);
     either_way("JSON.DEL d $", "JSON.SET d $.x [1]", ".", r#"{"x":[1]}"#, &[]);

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use crate::json::canonical::Canonical;
+use crate::json::canonical::{Canonical, spell};
 use crate::json::path::Path;
 use crate::testing::{Cell, cells, merge_all};
 
@@ -98,11 +98,15 @@ fn write_and_compare(random: &mut StdRng, cell: &mut Cell, seed: u64) {
     let shown = cell.run("JSON.GET d");
     let Ok(mut tree) = serde_json::from_str::<Value>(&shown) else {
         assert_eq!((shown, cell.run("EXISTS d")), ("nil".into(), "0".into()), "seed {seed}");
-        return assert_eq!(cell.run(r#"JSON.SET d $ {"a":[1,{"b":2}],"b":{"a":3}}"#), "OK");
+        let (verb, text) = (["SET", "MERGE"].choose(random).unwrap(), r#"{"b":{"a":3},"a":[1,{"b":2}]}"#);
+        cell.run(&format!("JSON.{verb} d $ {text}"));
+        return assert_eq!(cell.run("JSON.GET d"), text, "seed {seed}");
     };
     let command = change(random, &mut tree, "$");
     let reply = cell.run(&command);
-    assert_eq!(cell.run("JSON.GET d"), tree.to_string(), "seed {seed}: {command} on {shown} gave {reply}");
+    let is_gone = command.starts_with("JSON.DEL") && tree == json!({});
+    let expected = if is_gone { "nil".into() } else { tree.to_string() };
+    assert_eq!(cell.run("JSON.GET d"), expected, "seed {seed}: {command} on {shown} gave {reply}");
 }
 
 #[test]
@@ -191,7 +195,7 @@ proptest! {
 
     #[test]
     fn one_pass_spells_as_a_tree_would(json in r#"([\[\]{}:, 1e.-]|"a"|"\\u0061"|\{"a":1,|"a":|null){0,9}"#) {
-        let by_tree = serde_json::from_str::<Value>(&json).ok().map(|tree| tree.to_string().into_bytes());
+        let by_tree = serde_json::from_str::<Value>(&json).ok().map(|tree| spell(&tree));
         prop_assert_eq!(Canonical::parse(json.as_bytes()).ok().map(|value| value.text), by_tree);
     }
 }
