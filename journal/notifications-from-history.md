@@ -18,5 +18,4 @@ store whose links coalesce.
 
 A subscriber that history outruns is closed. Dropping events silently would leave a screen wrong with no way to know.
 
-Subscriptions are not forwarded: a cell announces only what it holds. Following other ranges would need the gaps at each
-change of home to be found and reported, and a hold already does that job.
+Until 0.3.0 a cell announced only what it held. [Listening to other cells](notifications-at-any-cell.md) replaced that.

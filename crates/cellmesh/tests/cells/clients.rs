@@ -51,21 +51,6 @@ async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_subscriber_hears_of_a_write_from_another_cell() -> Result<()> {
-    for (field_count, writer) in [(0, "core-1"), (1, "field-1")] {
-        let cluster = start(1, field_count).await?;
-        let mut listener = cluster.connect("core-1").await?;
-        listener.run("PSUBSCRIBE __keyspace@0__:stock:*").await?;
-        cluster.run(writer, "SET other 1").await?;
-        cluster.run(writer, "INCRBY stock:rice 5").await?;
-        let (_requests, mut replies) = listener.split();
-        let message = render(&timeout(PATIENCE, replies.next()).await??);
-        assert!(message.contains("__keyspace@0__:stock:rice") && message.contains("incrby"), "{message}");
-    }
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_never_reads_holds_up_nobody_and_an_oversized_request_is_told_its_limit() -> Result<()> {
     let cluster = start(1, 0).await?;
     cluster.run("core-1", Command::from("SET big").with("x".repeat(1 << 20))).await?;

@@ -12,6 +12,7 @@ mod growth;
 mod links;
 mod merge_table;
 mod moves;
+mod notifications;
 mod operations;
 mod page;
 mod read_modes;

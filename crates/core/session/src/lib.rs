@@ -25,4 +25,5 @@ pub use config::Config;
 pub use connection::Connection;
 pub use forward::{Direction, Home, LinkFacts, STREAMS, Transmits, WireError};
 pub use host::{Host, Pending};
+pub use notify::{Notifier, NotifierOutput};
 pub use service::{Service, Setup};

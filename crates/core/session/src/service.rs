@@ -8,7 +8,7 @@ use cellmesh_crdt::{CellId, Now, Spans, Tier};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Refusal, Replica};
 use cellmesh_sync::ReadAhead;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
 
 use crate::forward::{Answers, Letter, LockedRouter, Queue, Router};
@@ -40,7 +40,7 @@ pub struct Service {
     pub(crate) executor: Arc<Executor>,
     router: Mutex<Router>,
     pub(crate) letters: Queue<Letter>,
-    pub(crate) notifier: Mutex<Notifier>,
+    notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
 }
 
@@ -62,10 +62,10 @@ impl Service {
         let router = Mutex::new(Router::new(config, executor.clone()));
         Ok(Arc::new(Self {
             config,
+            notifier: Mutex::new(Notifier::new(executor.clone())),
             executor,
             router,
             letters: Queue::default(),
-            notifier: Mutex::default(),
             counts: Counts::default(),
         }))
     }
@@ -120,9 +120,9 @@ impl Service {
         router.poll(waker, now)
     }
 
-    /// Tells subscribers of new history. While it returns true, call it again whenever the replica has published.
-    pub fn poll_notifications(&self, waker: &Waker, now: Now) -> bool {
-        self.notifier.lock().poll(&self.executor, waker, now)
+    /// Its keyspace notifications.
+    pub fn notifier(&self) -> MutexGuard<'_, Notifier> {
+        self.notifier.lock()
     }
 
     /// Ages and deletes `MESH ONCE` tokens. Call it about once a minute. It reads the disk.

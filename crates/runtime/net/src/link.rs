@@ -23,6 +23,8 @@ pub enum Lane {
     Forward,
     /// The sync protocol's small messages.
     SyncControl,
+    /// Keyspace notifications for another cell's subscribers.
+    Notify,
     /// Keys that are read ahead of a backlog. They are paced like frames, and go before them.
     Fetch,
     /// Frames. They are paced to the link's measured rate, so that they fill no buffer on the way.
@@ -31,8 +33,8 @@ pub enum Lane {
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 6] =
-        [Self::Control, Self::Raft, Self::Forward, Self::SyncControl, Self::Fetch, Self::SyncBulk];
+    pub const ALL: [Self; 7] =
+        [Self::Control, Self::Raft, Self::Forward, Self::SyncControl, Self::Notify, Self::Fetch, Self::SyncBulk];
 }
 
 /// Names one connection. Ids rise, and are never reused within a process.

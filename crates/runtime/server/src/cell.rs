@@ -15,7 +15,7 @@ use crate::listen::listen_if_set;
 use crate::scheduling::Work;
 use crate::status::CellHost;
 use crate::workers::Workers;
-use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, read_ahead};
+use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, notify, read_ahead};
 
 const THREADS_PER_LINK_THREAD: usize = 8;
 
@@ -84,13 +84,14 @@ impl Cell {
         })?;
         let workers = Arc::new(Workers::new(storage.clone(), clock, options.threads));
         forward::start(&service, &network, &link_runtime, workers.clone(), &mesh, clock);
+        notify::start(&service, &network, &storage, mesh.view(), clock);
 
         network.start(peer_listener);
         if let Some(listener) = http_listener {
             let (service, storage, has_users) = (service.clone(), storage.clone(), !settings.users.is_empty());
             tokio::spawn(Site { service, storage, view: mesh.view(), clock, has_users }.serve(listener));
         }
-        let client_tls = client_ports.serve(service, storage.clone(), clock, workers);
+        let client_tls = client_ports.serve(service, workers);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");
         Ok(Self { folder: options.folder.clone(), network, storage, client_tls, _lock: lock })
     }

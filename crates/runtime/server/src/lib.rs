@@ -12,6 +12,7 @@ mod http;
 mod huge_pages;
 mod listen;
 mod mesh;
+mod notify;
 mod read_ahead;
 mod scheduling;
 mod spec;

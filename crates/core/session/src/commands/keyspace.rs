@@ -104,7 +104,7 @@ impl Walk {
 
 /// Where the keys that match can lie. A pattern that spells out a hash tag needs only that tag's range, so a dark cell
 /// can list what it holds.
-fn stretch_of_pattern(pattern: &[u8]) -> Stretch {
+pub(crate) fn stretch_of_pattern(pattern: &[u8]) -> Stretch {
     let literal_length = pattern.iter().take_while(|byte| !b"*?[\\".contains(byte)).count();
     hash_tag(&pattern[..literal_length]).map_or(Stretch::RING, |tag| Position::of_tag(tag).into())
 }

@@ -15,6 +15,7 @@ use cellmesh_crdt::Now;
 use cellmesh_resp::{Reply, parse_integer};
 use cellmesh_types::Command;
 use itertools::Itertools;
+pub(crate) use keyspace::stretch_of_pattern;
 pub(crate) use mesh::{MapCommand, propose};
 pub(crate) use once::Batch;
 pub(crate) use subscribe::Subscriptions;

@@ -1,23 +1,31 @@
 //! `SUBSCRIBE` and its siblings. The only channels that carry anything are those of keyspace notifications.
 
-use std::collections::BTreeSet;
-use std::task::Waker;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Poll, Waker};
 
 use cellmesh_resp::{Protocol, Reply};
 use itertools::Itertools;
 
 use super::error;
-use crate::connection::{Next, Session};
+use crate::connection::{Ending, Next, Session};
 use crate::notify::Topic;
 
 /// All that a RESP2 connection may send while it has subscriptions, since it cannot tell replies from messages.
 pub(super) const ALLOWED: [&str; 7] =
     ["subscribe", "psubscribe", "unsubscribe", "punsubscribe", "ping", "quit", "reset"];
 
+/// Other subscribers wait for the lock while these are written.
+const MESSAGE_BYTES_PER_TURN: usize = 16 << 10;
+
 /// What one session has subscribed to.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions {
-    topics: BTreeSet<Topic>,
+    /// Each with the user who subscribed to it.
+    topics: BTreeMap<Topic, u16>,
+    /// Whether a `SUBSCRIBE` has yet to be answered, which no message may overtake.
+    is_confirming: bool,
     name_bytes: usize,
 }
 
@@ -31,44 +39,57 @@ impl Subscriptions {
     }
 }
 
+/// Answers once replicas have begun to announce the topics, so that no later write goes unheard.
 pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool) -> Result<Next, Reply> {
-    if !session.user.as_ref().is_some_and(|user| names.iter().all(|name| user.may_subscribe(name, is_pattern))) {
-        return Err(error("NOPERM No permissions to access a channel"));
-    }
+    let user = session.user.clone().filter(|user| names.iter().all(|name| user.may_subscribe(name, is_pattern)));
+    let user = user.ok_or(error("NOPERM No permissions to access a channel"))?;
     let count_max = session.service.config.subscriptions_max;
     if session.subscriptions.topics.len() + names.len() > count_max {
         return Err(Reply::error(format!("ERR a connection may have {count_max} subscriptions at most")));
     }
+    let (word, mut replies, mut awaited) = (if is_pattern { "psubscribe" } else { "subscribe" }, vec![], vec![]);
     for &name in names {
         let topic = Topic { is_pattern, name: name.into() };
-        session.service.notifier.lock().subscribe(session.id, topic.clone());
-        if session.subscriptions.topics.insert(topic) {
+        if !session.subscriptions.topics.contains_key(&topic) {
+            session.service.notifier().subscribe(session.id, &user, &topic);
+            session.subscriptions.topics.insert(topic.clone(), user.index);
             session.subscriptions.name_bytes += name.len();
+            awaited.push((user.index, topic));
         }
-        confirm(session, if is_pattern { "psubscribe" } else { "subscribe" }, Reply::bulk(name));
+        confirmation(session, word, Reply::bulk(name)).write(session.protocol, &mut replies);
     }
-    Ok(Next::Queued)
+    session.subscriptions.is_confirming = true;
+    let id = session.id;
+    Ok(session.task(async move |port| {
+        let mut timeout = pin!(port.sleep(port.service.config.route_wait));
+        poll_fn(|context| {
+            let (is_late, mut notifier) = (timeout.as_mut().poll(context).is_ready(), port.service.notifier());
+            awaited.retain(|key| !notifier.confirm(id, key, is_late, context.waker()));
+            if awaited.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        Ok(Ending::Encoded(replies.into(), Default::default()))
+    }))
 }
 
 pub(super) fn unsubscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool) -> Result<Next, Reply> {
     let word = if is_pattern { "punsubscribe" } else { "unsubscribe" };
     let topics = match names {
-        [] => session.subscriptions.topics.iter().filter(|topic| topic.is_pattern == is_pattern).cloned().collect_vec(),
+        [] => session.subscriptions.topics.keys().filter(|topic| topic.is_pattern == is_pattern).cloned().collect_vec(),
         _ => names.iter().map(|&name| Topic { is_pattern, name: name.into() }).collect(),
     };
     if topics.is_empty() {
-        confirm(session, word, Reply::Null);
+        session.replies.push(&confirmation(session, word, Reply::Null), session.protocol);
     }
     for topic in topics {
         session.drop_subscription(&topic);
-        confirm(session, word, topic.name.into());
+        session.replies.push(&confirmation(session, word, topic.name.into()), session.protocol);
     }
     Ok(Next::Queued)
 }
 
-fn confirm(session: &mut Session, word: &str, name: Reply) {
-    let message = Reply::Push(vec![Reply::bulk(word), name, Reply::count(session.subscriptions.topics.len())]);
-    session.replies.push(&message, session.protocol);
+fn confirmation(session: &Session, word: &str, name: Reply) -> Reply {
+    Reply::Push(vec![Reply::bulk(word), name, Reply::count(session.subscriptions.topics.len())])
 }
 
 impl Session {
@@ -78,31 +99,30 @@ impl Session {
         !self.subscriptions.is_empty() && self.protocol == Protocol::Resp2
     }
 
-    /// Moves its messages to its output. One that has fallen too far behind is closed.
+    /// Moves some of its messages to its output, if that has room. One that has missed any is closed.
     pub fn collect_messages(&mut self, waker: &Waker) {
-        let Some(user) = self.user.as_ref().filter(|_| !self.subscriptions.is_empty()) else { return };
-        let messages =
-            self.service.notifier.lock().collect((self.id, user, self.protocol), &self.service.executor, waker);
-        match messages.filter(|_| self.replies.buffered_bytes() <= self.service.config.notification_bytes_max) {
+        self.subscriptions.is_confirming &= self.has_task();
+        if self.subscriptions.is_empty() || self.subscriptions.is_confirming {
+            return;
+        }
+        let bytes_max = if self.replies.is_full() { 0 } else { MESSAGE_BYTES_PER_TURN };
+        let messages = self.service.notifier().collect(self.id, self.protocol, bytes_max, waker);
+        match messages {
             Some(messages) => self.replies.append(|out| out.extend_from_slice(&messages)),
-            None => self.close_with(&error("ERR this subscriber has fallen behind, and has missed notifications")),
+            None => self.close_with(&error("ERR this subscriber has missed notifications")),
         }
     }
 
     pub fn drop_subscriptions(&mut self) {
-        while let Some(topic) = self.subscriptions.topics.first().cloned() {
+        while let Some(topic) = self.subscriptions.topics.keys().next().cloned() {
             self.drop_subscription(&topic);
         }
     }
 
     fn drop_subscription(&mut self, topic: &Topic) {
-        if self.subscriptions.topics.remove(topic) {
+        if let Some((topic, user)) = self.subscriptions.topics.remove_entry(topic) {
             self.subscriptions.name_bytes -= topic.name.len();
-            let mut notifier = self.service.notifier.lock();
-            notifier.unsubscribe(self.id, topic);
-            if self.subscriptions.is_empty() {
-                notifier.close(self.id, &self.service.executor);
-            }
+            self.service.notifier().unsubscribe(self.id, user, topic);
         }
     }
 }

@@ -6,7 +6,7 @@ use cellmesh_map::Change;
 use cellmesh_mesh::View;
 use cellmesh_session::Config;
 
-use crate::world::{FIELD, STEP, World, core_besides};
+use crate::world::{Client, FIELD, STEP, World, core_besides};
 
 #[test]
 fn each_kind_of_change_has_its_event() {
@@ -55,7 +55,7 @@ fn a_write_that_merges_before_a_restarted_cell_serves_is_announced() {
     let ([home, _], listener) = (world.homes("{own}k"), world.connect(FIELD));
     let (cell, map) = (&world.cells[FIELD], Some(Arc::new(world.map.clone())));
     cell.replica.set_served(Vec::new());
-    cell.service.handle_view(Arc::new(View { map, ..View::empty(FIELD.into()) }), world.now);
+    world.tell_view(FIELD, View { map, ..View::empty(FIELD.into()) });
     world.run(listener, "SUBSCRIBE __keyspace@0__:{own}k");
     world.run_at(home, "SADD {own}k a b; SREM {own}k a");
     world.replicate(home, FIELD);
@@ -77,19 +77,76 @@ fn a_deletion_that_a_concurrent_write_outlives_is_announced() {
     assert_eq!(world.take(listener), "[message __keyspace@0__:{own}k set]");
 }
 
+const WATCH: &str = "SUBSCRIBE __keyspace@0__:k";
+
+fn heard(world: &mut World, listener: Client) -> String {
+    world.pass(STEP * 100);
+    world.take(listener).replace("[message __keyspace@0__:k ", "").replace([']', ';'], "")
+}
+
+fn move_slot(world: &mut World, from: &'static str, to: &'static str) {
+    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: from.into(), to: to.into() }).unwrap();
+    world.tell_map(to);
+    world.replicate(from, to);
+    world.activate_all();
+}
+
 #[test]
-fn a_slot_that_moves_in_is_not_announced() {
+fn each_change_is_heard_once_while_its_slot_moves_in_or_away() {
     let mut world = World::new();
     let homes = world.homes("k");
     let heir = core_besides(homes);
-    let listener = world.connect(heir);
-    world.run(listener, "PSUBSCRIBE *");
+    let listeners = [heir, homes[0], homes[1], FIELD].map(|cell| world.connect(cell));
+    listeners.iter().for_each(|listener| drop(world.run(*listener, WATCH)));
     world.run_at(homes[0], "SET k 1");
-    world.map.apply(&Change::Move { slot: world.slot_of("k"), from: homes[1].into(), to: heir.into() }).unwrap();
-    world.tell_map(heir);
-    world.replicate(homes[0], heir);
-    world.step();
-    assert_eq!(world.take(listener), "");
+    world.replicate(homes[0], homes[1]);
+    assert_eq!(listeners.map(|listener| heard(&mut world, listener)), ["set"; 4]);
+
+    move_slot(&mut world, homes[0], heir);
+    world.tell_map(homes[1]);
+    world.run_at(homes[1], "INCR k");
+    world.replicate(homes[1], heir);
+    // The old home stops before it has the increment, and the others hear of the move later.
+    world.tell_map(homes[0]);
+    world.pass(STEP * 10);
+    [heir, FIELD].into_iter().for_each(|cell| world.tell_map(cell));
+    assert_eq!(listeners.map(|listener| heard(&mut world, listener)), ["incrby"; 4]);
+
+    world.run_at(heir, "DEL k");
+    world.replicate(heir, homes[1]);
+    assert_eq!(listeners.map(|listener| heard(&mut world, listener)), ["del"; 4]);
+}
+
+#[test]
+fn a_subscriber_whose_home_is_lost_is_closed() {
+    let mut world = World::new();
+    let (homes, listener) = (world.homes("k"), world.connect(FIELD));
+    world.run(listener, WATCH);
+    world.isolate(homes[0]);
+    assert_eq!((&*heard(&mut world, listener), world.is_closed(listener)), ("-ERR", true));
+}
+
+#[test]
+fn a_dark_cell_announces_what_it_holds_and_closes_only_those_who_missed_more() {
+    let mut world = World::new();
+    world.isolate(FIELD);
+    let listeners = ["*", "__keyspace@0__:{own}*"].map(|pattern| (world.connect(FIELD), pattern));
+    for (listener, pattern) in listeners {
+        world.run(listener, &format!("PSUBSCRIBE {pattern}"));
+    }
+    world.run_at(FIELD, "SET {own}k 1");
+    listeners.iter().for_each(|(listener, _)| assert!(heard(&mut world, *listener).contains("{own}k set")));
+    world.rejoin(FIELD);
+    assert_eq!(listeners.map(|(listener, _)| heard(&mut world, listener)), ["-ERR", ""]);
+}
+
+#[test]
+fn another_cell_announces_only_what_the_user_may_read() {
+    let mut world = World::with(Config::default(), &[("default", "x", "~* &* +@all"), ("clerk", "x", "~k &* +@all")]);
+    let ([home, _], listener) = (world.homes("k"), world.connect(FIELD));
+    world.run(listener, "AUTH clerk x; SUBSCRIBE __keyevent@0__:set");
+    world.run_at(home, "AUTH x; SET {k}secret 1; SET k 1");
+    assert_eq!(heard(&mut world, listener), "[message __keyevent@0__:set k");
 }
 
 #[test]
@@ -97,7 +154,7 @@ fn a_subscriber_that_falls_behind_is_closed() {
     let mut world = World::with(Config { notification_bytes_max: 200, ..Config::default() }, &[]);
     let listener = world.connect(FIELD);
     world.run(listener, "PSUBSCRIBE *");
-    world.run_at(FIELD, "MSET {own}a 1 {own}b 2 {own}c 3");
+    world.run_at(FIELD, "MSET {own}a 1 {own}b 2 {own}c 3 {own}d 4 {own}e 5");
     world.pass(STEP * 2);
     assert_eq!((&*world.take(listener), world.is_closed(listener)), ("-ERR", true));
 }

@@ -60,6 +60,7 @@ pub struct Cell {
     pub users: Vec<UserPlan>,
     /// Whether its log is kept from syncing.
     pub is_disk_stuck: bool,
+    view: Arc<View>,
     homes: BTreeMap<&'static str, Home>,
 }
 
@@ -132,7 +133,16 @@ impl World {
             host: Arc::new(NoHost),
         };
         let service = Service::new(setup).unwrap();
-        let cell = Cell { disk, replica, ahead, service, users, is_disk_stuck: false, homes: BTreeMap::new() };
+        let cell = Cell {
+            disk,
+            replica,
+            ahead,
+            service,
+            users,
+            is_disk_stuck: false,
+            view: Arc::new(View::empty(name.into())),
+            homes: BTreeMap::new(),
+        };
         self.cells.insert(name, cell);
         self.tell_map(name);
         self.rejoin(name);
@@ -161,7 +171,13 @@ impl World {
         let (map, served) =
             (Some(Arc::new(self.map.clone())), stretches.iter().map(|stretch| stretch.span()).collect());
         let linked = self.cells.keys().filter(|other| **other != name).map(|other| (*other).into()).collect();
-        cell.service.handle_view(Arc::new(View { map, served, linked, attached: true, ..View::empty(id) }), self.now);
+        self.tell_view(name, View { map, served, linked, attached: true, ..View::empty(id) });
+    }
+
+    pub fn tell_view(&mut self, name: &'static str, view: View) {
+        let cell = self.cells.get_mut(name).unwrap();
+        cell.view = Arc::new(view);
+        cell.service.handle_view(cell.view.clone(), self.now);
     }
 
     /// The homes of a key, in the order in which the field cell tries them.
@@ -185,6 +201,7 @@ impl World {
             for (near, far) in [(left, right), (right, left)] {
                 let cell = self.cells.get_mut(near).unwrap();
                 cell.homes.remove(far);
+                cell.service.notifier().handle_link_down(&far.into());
                 cell.service.handle_link_down(&far.into(), self.now);
             }
         }
@@ -200,6 +217,7 @@ impl World {
                 cell.homes.insert(far, Home::new(cell.service.clone(), far.into(), tier));
                 let facts = LinkFacts { id: self.counter, peer: far.into(), tier, round_trip: self.handshake };
                 cell.service.handle_link_up(facts, self.now);
+                cell.service.notifier().handle_link_up(&far.into(), tier);
             }
         }
     }
@@ -227,9 +245,14 @@ impl World {
             if !cell.is_disk_stuck {
                 cell.replica.settle().unwrap();
             }
-            cell.service.poll_notifications(waker, now);
             for (&peer, home) in &mut cell.homes {
                 messages.extend(std::iter::from_fn(|| home.poll_transmit()).map(|message| (name, peer, message)));
+            }
+        }
+        for (&name, cell) in &self.cells {
+            let output = cell.service.notifier().poll(&cell.view, waker, now);
+            for (to, message) in output.messages.iter().filter(|_| !self.muted.contains(name)) {
+                self.cells[to.as_str()].service.notifier().handle_message(&name.into(), message).unwrap();
             }
         }
         self.message_count += messages.len();

@@ -18,10 +18,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use socket::Socket;
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::forward::notifying_waker;
 use crate::listen::listen;
 use crate::workers::Workers;
-use crate::{Clock, Storage};
 
 /// The certificate chain and key for `client_tls`, in the cell's folder.
 const CERTIFICATE_FILE: &str = "client-tls.pem";
@@ -84,30 +82,12 @@ impl ClientPorts {
         Ok(Self { plain: listen(&settings.cell().client, "clients").await?, secure })
     }
 
-    pub fn serve(
-        self,
-        service: Arc<Service>,
-        storage: Storage,
-        clock: Clock,
-        workers: Arc<Workers>,
-    ) -> Option<Arc<ClientTls>> {
-        tokio::spawn(notify_subscribers(service.clone(), storage, clock));
+    pub fn serve(self, service: Arc<Service>, workers: Arc<Workers>) -> Option<Arc<ClientTls>> {
         let reception = Reception { service, workers };
         tokio::spawn(reception.clone().accept(self.plain, None));
         let (listener, tls) = self.secure?;
         tokio::spawn(reception.accept(listener, Some(tls.clone())));
         Some(tls)
-    }
-}
-
-async fn notify_subscribers(service: Arc<Service>, storage: Storage, clock: Clock) {
-    let ((woken, waker), mut published) = (notifying_waker(), storage.watch_published());
-    loop {
-        let has_subscribers = service.poll_notifications(&waker, clock.now());
-        tokio::select! {
-            _ = published.changed(), if has_subscribers => {}
-            () = woken.notified() => tokio::task::yield_now().await,
-        }
     }
 }
 

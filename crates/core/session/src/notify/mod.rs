@@ -1,0 +1,319 @@
+//! Keyspace notifications, at any cell and for any key.
+//!
+//! They come from a replica's history, not from commands. So merged writes are announced like local ones, nothing is
+//! announced before it is on disk, and a cell with no listener pays nothing.
+//!
+//! A cell listens to one replica for each part of a topic: its own where it has one, and otherwise a home. A replica
+//! that stops, as in a move, says what knowledge it has announced, and the next one starts from there. When that cannot
+//! be done, as after a broken link, the topic's subscribers are closed as soon as another replica begins.
+
+mod announcer;
+mod interest;
+mod subscribers;
+mod topic;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use announcer::{Announcer, Feed, FeedId, own_spans};
+use cellmesh_crdt::{CellId, Now, Spans, Tier};
+use cellmesh_mesh::View;
+use cellmesh_resp::Protocol;
+use interest::Interest;
+use subscribers::Subscribers;
+pub(crate) use topic::Topic;
+use wire::{Ask, InterestId, Message, Outbox, Tell};
+
+use crate::access::User;
+use crate::forward::SessionId;
+use crate::work::Executor;
+
+/// A home that the map lists may not have heard that map yet, and nothing says when it has.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+
+/// What [`Notifier::poll`] wants from its driver.
+#[derive(Debug, Default)]
+pub struct NotifierOutput {
+    /// Messages for the notifiers of linked cells.
+    pub messages: Vec<(CellId, Vec<u8>)>,
+    /// The cells to keep links to, if they may have changed.
+    pub wanted: Option<BTreeSet<CellId>>,
+    /// The uptime at which to poll again.
+    pub wake_at: Option<Duration>,
+    /// Whether to poll again whenever the replica has published.
+    pub follows_history: bool,
+}
+
+/// The messages on their way to linked cells, and to this cell itself.
+struct Post {
+    cell: CellId,
+    tier: Tier,
+    links: BTreeMap<CellId, (Tier, Outbox)>,
+    /// Asks wait for a place in history where feeds can change.
+    asks: VecDeque<(FeedId, Ask)>,
+    tells: VecDeque<(CellId, InterestId, Tell)>,
+}
+
+impl Post {
+    fn ask(&mut self, source: &CellId, id: InterestId, ask: Ask) {
+        match self.links.get_mut(source) {
+            Some((_, outbox)) => outbox.push(&Message::Ask(id, ask)),
+            None => self.asks.push_back(((source.clone(), id), ask)),
+        }
+    }
+
+    fn tell(&mut self, (listener, id): &FeedId, tell: Tell) {
+        match self.links.get_mut(listener) {
+            Some((_, outbox)) => outbox.push(&Message::Tell(*id, tell)),
+            None => self.tells.push_back((listener.clone(), *id, tell)),
+        }
+    }
+
+    fn is_linked(&self, cell: &CellId) -> bool {
+        self.links.contains_key(cell)
+    }
+
+    fn has_room(&self, listener: &CellId) -> bool {
+        self.links.get(listener).is_none_or(|(_, outbox)| !outbox.is_full())
+    }
+
+    /// Other cells trust a field cell only as far as its users' passwords go.
+    fn needs_login(&self, source: &CellId) -> bool {
+        self.tier == Tier::Field && *source != self.cell
+    }
+}
+
+/// One cell's subscriptions, and what it announces to other cells' subscribers.
+pub struct Notifier {
+    executor: Arc<Executor>,
+    view: Arc<View>,
+    announcer: Announcer,
+    interests: BTreeMap<InterestId, Interest>,
+    ids: BTreeMap<(u16, Topic), InterestId>,
+    next_id: InterestId,
+    /// The interests that may have a part with no replica.
+    unsettled: BTreeSet<InterestId>,
+    wanted: BTreeMap<InterestId, BTreeSet<CellId>>,
+    retry_at: Option<Duration>,
+    subscribers: Subscribers,
+    post: Post,
+    driver: Option<Waker>,
+}
+
+impl Notifier {
+    pub(crate) fn new(executor: Arc<Executor>) -> Self {
+        let (announcer, interests, ids, next_id, unsettled, wanted, retry_at, subscribers, driver) = Default::default();
+        let (links, asks, tells) = Default::default();
+        let post = Post { cell: executor.cell.clone(), tier: executor.tier, links, asks, tells };
+        let view = executor.view.load_full();
+        Self {
+            executor,
+            view,
+            announcer,
+            interests,
+            ids,
+            next_id,
+            unsettled,
+            wanted,
+            retry_at,
+            subscribers,
+            post,
+            driver,
+        }
+    }
+
+    fn wake(&self) {
+        self.driver.as_ref().inspect(|driver| driver.wake_by_ref());
+    }
+
+    pub(crate) fn subscribe(&mut self, session: SessionId, user: &Arc<User>, topic: &Topic) {
+        let id = *self.ids.entry((user.index, topic.clone())).or_insert_with(|| {
+            self.next_id += 1;
+            self.interests.insert(self.next_id, Interest::new(topic.clone(), user.clone()));
+            self.unsettled.insert(self.next_id);
+            self.next_id
+        });
+        self.subscribers.add(session, id, topic.clone());
+        self.wake();
+    }
+
+    pub(crate) fn unsubscribe(&mut self, session: SessionId, user: u16, topic: Topic) {
+        let key = (user, topic);
+        let Some(id) = self.ids.get(&key).copied().filter(|id| self.subscribers.remove(session, *id)) else { return };
+        self.ids.remove(&key);
+        self.interests.remove(&id).into_iter().for_each(|interest| interest.end(id, &mut self.post));
+        self.unsettled.insert(id);
+        self.wake();
+    }
+
+    /// Counts the session as subscribed, if every later change will be announced or it has waited long enough.
+    ///
+    /// A field cell in the dark does not wait for what it does not hold.
+    pub(crate) fn confirm(&mut self, session: SessionId, key: &(u16, Topic), is_late: bool, waker: &Waker) -> bool {
+        let Some(&id) = self.ids.get(key) else { return true };
+        let reaches_core =
+            self.post.tier == Tier::Core || self.post.links.values().any(|(tier, _)| *tier == Tier::Core);
+        let in_reach = (!reaches_core && self.view.map.is_some()).then(|| own_spans(&self.view));
+        let is_ready = is_late || self.interests[&id].has_begun(in_reach.as_ref());
+        if is_ready {
+            self.subscribers.confirm(session, id);
+        }
+        self.subscribers.set_waker(session, waker);
+        is_ready
+    }
+
+    /// Takes up to about this many bytes of a session's messages. There are none if it has missed any.
+    pub(crate) fn collect(
+        &mut self,
+        session: SessionId,
+        protocol: Protocol,
+        bytes_max: usize,
+        waker: &Waker,
+    ) -> Option<Vec<u8>> {
+        let mut messages = Vec::new();
+        self.subscribers.set_waker(session, waker);
+        self.subscribers.take(session, protocol, &mut messages, bytes_max).then_some(messages)
+    }
+
+    /// A link to a cell of this tier came up.
+    pub fn handle_link_up(&mut self, peer: &CellId, tier: Tier) {
+        self.post.links.insert(peer.clone(), (tier, Outbox::new([tier, self.post.tier])));
+        self.unsettled.extend(self.interests.keys());
+    }
+
+    /// The link to this cell ended.
+    pub fn handle_link_down(&mut self, peer: &CellId) {
+        // What it said before still counts.
+        self.take_tells();
+        self.post.links.remove(peer);
+        self.post.asks.retain(|((listener, _), _)| listener != peer);
+        self.announcer.handle_link_down(peer);
+        self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
+        self.unsettled.extend(self.interests.keys());
+    }
+
+    /// Takes a message from a linked cell's notifier. After an error the link must be closed.
+    pub fn handle_message(&mut self, peer: &CellId, batch: &[u8]) -> Result<(), postcard::Error> {
+        let Some((_, outbox)) = self.post.links.get_mut(peer) else { return Ok(()) };
+        for message in outbox.receive(batch)? {
+            match message {
+                Message::Ask(id, ask) => self.post.asks.push_back(((peer.clone(), id), ask)),
+                Message::Tell(id, tell) => self.post.tells.push_back((peer.clone(), id, tell)),
+                Message::Taken(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Announces some of the new history, and finds replicas for what has none. It may read the disk.
+    ///
+    /// Call it again after each new view and each other call.
+    pub fn poll(&mut self, view: &Arc<View>, waker: &Waker, now: Now) -> NotifierOutput {
+        self.driver = Some(waker.clone());
+        let was_needed = !self.announcer.is_idle() || !self.post.asks.is_empty();
+        let replica = self.executor.replica.clone();
+        if self.announcer.is_idle() && !self.post.asks.is_empty() {
+            replica.follow_history(true);
+        }
+        if self.announcer.advance(&replica, &mut self.post, now) {
+            if !Arc::ptr_eq(view, &self.view) {
+                self.announcer.follow_view(view, &mut self.post);
+                self.unsettled.extend(self.interests.keys());
+                self.view = view.clone();
+            }
+            self.take_asks(now);
+        }
+        self.take_tells();
+        let wanted = self.cover(now);
+        if was_needed && self.announcer.is_idle() {
+            replica.follow_history(false);
+        }
+        if !self.post.asks.is_empty() || self.announcer.is_behind(&replica) {
+            waker.wake_by_ref();
+        }
+        let links = self.post.links.iter_mut();
+        let messages = links.filter_map(|(peer, (_, outbox))| Some((peer.clone(), outbox.poll_transmit()?))).collect();
+        NotifierOutput { messages, wanted, wake_at: self.retry_at, follows_history: !self.announcer.is_idle() }
+    }
+
+    fn take_asks(&mut self, now: Now) {
+        let own = if self.post.asks.is_empty() { return } else { own_spans(&self.view) };
+        while let Some((id, ask)) = self.post.asks.pop_front() {
+            let (topic, login, asked, since) = match ask {
+                Ask::Listen { topic, login, spans, since } => (topic, login, spans, since),
+                Ask::Stop(spans) => {
+                    self.announcer.stop(&id, &spans, &mut self.post);
+                    continue;
+                }
+            };
+            let is_trusted = self.post.links.get(&id.0).is_none_or(|(tier, _)| *tier == Tier::Core);
+            let user = login.and_then(|login| self.executor.users.authenticate(&login.name, &login.password));
+            let user = user.filter(|user| user.may_subscribe(&topic.name, topic.is_pattern));
+            let is_full = self.announcer.bytes() > self.executor.config.notification_bytes_max;
+            if id.0 != self.post.cell && (is_full || !is_trusted && user.is_none()) {
+                self.post.tell(&id, Tell::Denied);
+                continue;
+            }
+            let spans = &asked & if id.0 == self.post.cell { &own } else { &self.view.served };
+            if spans != asked {
+                self.post.tell(&id, Tell::NotServed(without(&asked, &spans)));
+            }
+            if !spans.is_empty() {
+                let at = (&*self.executor.replica, now);
+                self.announcer.listen(id, Feed { topic, user, spans }, since, at, &mut self.post);
+            }
+        }
+    }
+
+    fn take_tells(&mut self) {
+        while let Some((source, id, tell)) = self.post.tells.pop_front() {
+            let Some(interest) = self.interests.get_mut(&id).filter(|it| it.listens_to(&source)) else { continue };
+            match tell {
+                // Both channels name the key, so only those who may read it hear of it.
+                Tell::Event(event) if interest.user.check_key(&event.key, true, false).is_err() => {}
+                Tell::Event(event) => self.subscribers.push(id, event, self.executor.config.notification_bytes_max),
+                Tell::Begun { spans, is_gapless } => {
+                    interest.handle_begun(&source, &spans);
+                    self.subscribers.handle_begun(id, is_gapless);
+                }
+                Tell::Ended { spans, told } => {
+                    interest.handle_ended(&source, Some(&spans), told.as_ref());
+                    self.unsettled.insert(id);
+                }
+                Tell::NotServed(spans) => {
+                    interest.handle_ended(&source, Some(&spans), None);
+                    interest.refusing.insert(source);
+                    self.unsettled.insert(id);
+                }
+                Tell::Denied => self.subscribers.close(id),
+            }
+        }
+    }
+
+    /// Finds replicas for the unsettled interests. Returns the cells to keep links to, unless there were none.
+    fn cover(&mut self, now: Now) -> Option<BTreeSet<CellId>> {
+        if self.retry_at.take_if(|at| *at <= now.uptime).is_some() {
+            self.interests.values_mut().for_each(|interest| interest.refusing.clear());
+            self.unsettled.extend(self.interests.keys());
+        }
+        let own = if self.unsettled.is_empty() { return None } else { own_spans(&self.view) };
+        for id in std::mem::take(&mut self.unsettled) {
+            let Some(interest) = self.interests.get_mut(&id) else {
+                self.wanted.remove(&id);
+                continue;
+            };
+            self.wanted.insert(id, interest.cover(id, &self.view, &own, &mut self.post));
+            if !interest.refusing.is_empty() {
+                self.retry_at.get_or_insert(now.uptime + REFUSAL_PAUSE);
+            }
+        }
+        Some(self.wanted.values().flatten().cloned().collect())
+    }
+}
+
+fn without(spans: &Spans, unwanted: &Spans) -> Spans {
+    spans.iter().flat_map(|span| unwanted.gaps(span)).collect()
+}

@@ -1,0 +1,70 @@
+//! What can be subscribed to, and where on the ring its keys lie.
+
+use cellmesh_crdt::{Blob, Position, Spans};
+use cellmesh_map::Stretch;
+use cellmesh_resp::Reply;
+use cellmesh_types::glob_matches;
+use serde::{Deserialize, Serialize};
+
+use crate::commands::stretch_of_pattern;
+
+const KEYSPACE_PREFIX: &[u8] = b"__keyspace@0__:";
+const KEYEVENT_PREFIX: &[u8] = b"__keyevent@0__:";
+
+/// A channel, or a pattern of channels.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Topic {
+    pub is_pattern: bool,
+    pub name: Blob,
+}
+
+/// One change to a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Event {
+    pub key: Blob,
+    pub name: Blob,
+}
+
+impl Event {
+    /// The two channels that it is published on, each with its message.
+    pub fn publications(&self) -> [(Blob, &Blob); 2] {
+        [(Blob::fused(KEYSPACE_PREFIX, &self.key), &self.name), (Blob::fused(KEYEVENT_PREFIX, &self.name), &self.key)]
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.key.len()
+    }
+}
+
+impl Topic {
+    /// Where the keys lie whose changes it can match.
+    pub(super) fn spans(&self) -> Spans {
+        let is_literal = |byte: &&u8| !self.is_pattern || !b"*?[\\".contains(byte);
+        let literal = &self.name[..self.name.iter().take_while(is_literal).count()];
+        let stretch = match literal.strip_prefix(KEYSPACE_PREFIX) {
+            Some(key) if literal.len() == self.name.len() => (Position::of(key)..=Position::of(key)).into(),
+            Some(_) => stretch_of_pattern(&self.name[KEYSPACE_PREFIX.len()..]),
+            None if literal.starts_with(KEYEVENT_PREFIX) => Stretch::RING,
+            None if self.is_pattern && [KEYSPACE_PREFIX, KEYEVENT_PREFIX].iter().any(|it| it.starts_with(literal)) => {
+                Stretch::RING
+            }
+            None => return Spans::new(),
+        };
+        Spans::from_iter([stretch.span()])
+    }
+
+    pub(super) fn matches(&self, channel: &[u8]) -> bool {
+        if self.is_pattern { glob_matches(&self.name, channel) } else { *self.name == *channel }
+    }
+
+    /// What a subscriber is sent for the event.
+    pub(super) fn messages<'a>(&'a self, event: &'a Event) -> impl Iterator<Item = Reply> + 'a {
+        event.publications().into_iter().filter(|(channel, _)| self.matches(channel)).map(|(channel, text)| {
+            let head = match self.is_pattern {
+                true => vec![Reply::bulk("pmessage"), self.name.clone().into()],
+                false => vec![Reply::bulk("message")],
+            };
+            Reply::Push(head.into_iter().chain([channel.into(), text.clone().into()]).collect())
+        })
+    }
+}

@@ -1,0 +1,118 @@
+//! What a cell with subscribers and a replica of their keys say to each other, and the queue that paces it.
+
+use std::collections::VecDeque;
+
+use cellmesh_crdt::{Knowledge, Spans, Tier};
+use serde::{Deserialize, Serialize};
+
+use super::topic::{Event, Topic};
+use crate::access::Credentials;
+
+/// Names one user's topic at the cell that has its subscribers. It is never reused there.
+pub(super) type InterestId = u64;
+
+/// From the cell with the subscribers.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Ask {
+    /// Announce the topic's changes in these spans too, starting with those that `since` does not cover.
+    Listen { topic: Topic, login: Option<Credentials>, spans: Spans, since: Option<Knowledge> },
+    /// Answered by [`Tell::Ended`] for the part that was being announced.
+    Stop(Spans),
+}
+
+/// From the replica.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Tell {
+    /// Changes in the spans are announced from here on. If `is_gapless`, so were all after `since`.
+    Begun {
+        spans: Spans,
+        is_gapless: bool,
+    },
+    Event(Event),
+    /// No more is announced there. All that `told` covers was, and without it some changes were left out.
+    Ended {
+        spans: Spans,
+        told: Option<Knowledge>,
+    },
+    /// The replica does not serve these spans.
+    NotServed(Spans),
+    /// The replica does not take the login, or no more topics from this cell.
+    Denied,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Message {
+    Ask(InterestId, Ask),
+    Tell(InterestId, Tell),
+    /// This many bytes of batches have been taken in.
+    Taken(usize),
+}
+
+/// Messages overtake a backlog, so only this much may be under way. It leaves a backlog most of a satellite link.
+fn window_bytes(tiers: [Tier; 2]) -> usize {
+    if tiers.contains(&Tier::Field) { 32 << 10 } else { 256 << 10 }
+}
+
+/// The windows' worth of events that may wait, before their subscribers count as having fallen behind.
+const QUEUED_WINDOWS_MAX: usize = 32;
+
+/// The messages for one link.
+pub(super) struct Outbox {
+    window_bytes: usize,
+    queue: VecDeque<Vec<u8>>,
+    queued_bytes: usize,
+    in_flight_bytes: usize,
+    taken_bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(tiers: [Tier; 2]) -> Self {
+        let (queue, queued_bytes, in_flight_bytes, taken_bytes) = Default::default();
+        Self { window_bytes: window_bytes(tiers), queue, queued_bytes, in_flight_bytes, taken_bytes }
+    }
+
+    pub fn push(&mut self, message: &Message) {
+        let encoded = encode(message);
+        self.queued_bytes += encoded.len();
+        self.queue.push_back(encoded);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queued_bytes > self.window_bytes * QUEUED_WINDOWS_MAX
+    }
+
+    /// Decodes a batch from the peer, and keeps the accounts of both directions.
+    pub fn receive(&mut self, mut batch: &[u8]) -> Result<Vec<Message>, postcard::Error> {
+        let mut messages = Vec::new();
+        while !batch.is_empty() {
+            let (message, rest) = postcard::take_from_bytes(batch)?;
+            if let Message::Taken(bytes) = message {
+                self.in_flight_bytes = self.in_flight_bytes.saturating_sub(bytes);
+            } else {
+                self.taken_bytes += batch.len() - rest.len();
+                messages.push(message);
+            }
+            batch = rest;
+        }
+        Ok(messages)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
+        let mut batch = Vec::new();
+        if self.taken_bytes >= self.window_bytes / 4 {
+            batch = encode(&Message::Taken(std::mem::take(&mut self.taken_bytes)));
+        }
+        while self.in_flight_bytes < self.window_bytes
+            && let Some(message) = self.queue.pop_front()
+        {
+            self.queued_bytes -= message.len();
+            self.in_flight_bytes += message.len();
+            batch.extend(message);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
+    }
+}
+
+fn encode(message: &Message) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("a vector takes any message")
+}
