@@ -74,10 +74,12 @@ fn carry(common: &Common, request: &Request, file: &File) -> Result<String> {
                 let to = if writer == field_cell { "the core".into() } else { field_cell.to_string() };
                 let mut summary =
                     format!("{units} items from {writer} for {to} ({})", ByteSize(file.metadata()?.len()));
-                if !other_homes.is_empty() {
+                let homes = other_homes.iter().join(", ");
+                if matches!(request, Request::Unpack) && !homes.is_empty() {
+                    summary += &format!("\nWhat {name} does not keep was passed on to: {homes}");
+                } else if !homes.is_empty() {
                     summary += &format!(
-                        "\n{name} keeps only a part of what {field_cell} holds. The rest needs the same step, if not done yet, at: {}",
-                        other_homes.iter().join(", ")
+                        "\n{name} keeps only a part of what {field_cell} holds. The rest needs the same step, if not done yet, at: {homes}"
                     );
                 }
                 return Ok(summary);

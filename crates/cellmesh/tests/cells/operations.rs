@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use cellmesh_harness::{CellPlan, Cluster, Cut};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::data::{Crates, placement, run_when_ready, start_unbalanced};
 use crate::{complaint_of, output_of, plan, start};
 
 fn text(path: impl AsRef<Path>) -> String {
@@ -141,6 +142,29 @@ async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_a
     assert!(after.sent_bytes - before.sent_bytes + after.received_bytes - before.received_bytes < 40_000);
     assert_eq!(cluster.run("ship", "GET {east}stock").await?, "7");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depot_that_is_no_home_passes_a_courier_file_on_or_fails() -> Result<()> {
+    let (cluster, drive) = (start_unbalanced(2, 1, 1).await?, tempfile::tempdir()?);
+    let (file, crates) = (text(drive.path().join("home")), Crates { count: 30, size_bytes: 100_000 });
+    let (_, homes, others) = placement(&cluster, &Crates::key(0)).await?;
+    let (home, depot) = (&homes[0], &others[0]);
+    cluster.relay.isolate("field-1", Cut::Reset);
+    crates.write(&cluster, "field-1").await?;
+    cluster.run("field-1", "MESH ONCE order-1 INCR {crates}:stock").await?;
+    courier(&cluster, "field-1", &["pack", &file]).await?;
+
+    cluster.kill(home).await?;
+    let complaint = format!("{:#}", courier(&cluster, depot, &["unpack", &file]).await.err().context("no error")?);
+    assert!(complaint.contains(home), "{complaint}");
+    cluster.serve(home).await?;
+    run_when_ready(&cluster, depot, "GET {crates}:stock").await?;
+    let summary = courier(&cluster, depot, &["unpack", &file]).await?;
+    assert!(summary.starts_with("merged 31 items") && summary.contains(home), "{summary}");
+    crates.check(&cluster, home, |_| true).await?;
+    assert!(courier(&cluster, depot, &["unpack", &file]).await?.starts_with("merged 0 items"));
+    cluster.wait_for_reply(depot, "GET {crates}:stock", "1").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,7 +5,7 @@
 
 use std::io::{Read, Write};
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{Border, CellId, Spans};
 use cellmesh_replica::Receipt;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Salt};
@@ -69,6 +69,22 @@ pub enum Record<C = Chunk> {
     Chunk(C),
     /// Those of writes in the chunks that follow.
     Receipts(Vec<Receipt>),
+}
+
+impl Record {
+    /// The record, unless no cell would have written it.
+    pub fn checked(self) -> Result<Self, Error> {
+        if matches!(&self, Self::Chunk(chunk) if !chunk.is_well_formed()) { Err(Error::Malformed) } else { Ok(self) }
+    }
+
+    /// The places that it speaks of.
+    pub fn spans(&self) -> Spans {
+        match self {
+            Self::End => Spans::new(),
+            Self::Chunk(chunk) => Spans::from_iter([chunk.span.clone()]),
+            Self::Receipts(receipts) => receipts.iter().map(|it| Border::around(it.position..=it.position)).collect(),
+        }
+    }
 }
 
 struct Seal {
@@ -151,10 +167,7 @@ impl<R: Read> Reader<R> {
         let packed = self.seal.key.open_in_place(nonce, Aad::empty(), &mut record).map_err(|_| Error::Damaged)?;
         let mut plain = Vec::new();
         let unpacked = zstd::Decoder::with_buffer(&*packed)?.take(RECORD_BYTES_MAX.into()).read_to_end(&mut plain);
-        match unpacked.ok().and_then(|_| postcard::from_bytes::<Record>(&plain).ok()) {
-            Some(Record::Chunk(chunk)) if !chunk.is_well_formed() => Err(Error::Malformed),
-            record => record.ok_or(Error::Malformed),
-        }
+        unpacked.ok().and_then(|_| postcard::from_bytes::<Record>(&plain).ok()).ok_or(Error::Malformed)?.checked()
     }
 }
 

@@ -29,12 +29,22 @@ pub enum Lane {
     Fetch,
     /// Frames. They are paced to the link's measured rate, so that they fill no buffer on the way.
     SyncBulk,
+    /// Records of a courier file, on their way from one core cell to a home.
+    Courier,
 }
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 7] =
-        [Self::Control, Self::Raft, Self::Forward, Self::SyncControl, Self::Notify, Self::Fetch, Self::SyncBulk];
+    pub const ALL: [Self; 8] = [
+        Self::Control,
+        Self::Raft,
+        Self::Forward,
+        Self::SyncControl,
+        Self::Notify,
+        Self::Fetch,
+        Self::SyncBulk,
+        Self::Courier,
+    ];
 }
 
 /// Names one connection. Ids rise, and are never reused within a process.

@@ -62,7 +62,7 @@ impl Cell {
         let clock = Clock::start();
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
         let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
-        Control::start(&options.folder, &storage, mesh.view(), clock)?;
+        Control::start(&options.folder, &network, &storage, mesh.view(), clock)?;
         let ahead = read_ahead::start(&network, &storage, &syncer, clock, options);
         let service = Service::new(Setup {
             cell: entry.name.clone(),

@@ -14,12 +14,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use cellmesh_mesh::View;
+use cellmesh_net::Network;
 use cellmesh_settings::CellFolder;
 use parking_lot::Mutex;
 pub use protocol::{Channel, Report, Request};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use self::courier::{Intake, Passing};
 use crate::{Clock, Storage};
 
 /// Within `data/`, so that it is on the same file system and shares the files of the store by hard links.
@@ -28,9 +30,8 @@ const CHECKPOINT_FOLDER: &str = "checkpoint";
 pub(crate) struct Control {
     folder: CellFolder,
     storage: Storage,
-    view: watch::Receiver<Arc<View>>,
-    clock: Clock,
-    runtime: Handle,
+    intake: Intake,
+    passing: Passing,
     /// Held for the whole of a request. They are heavy, and share one checkpoint folder.
     turn: Mutex<()>,
 }
@@ -38,6 +39,7 @@ pub(crate) struct Control {
 impl Control {
     pub(crate) fn start(
         folder: &CellFolder,
+        network: &Network,
         storage: &Storage,
         view: watch::Receiver<Arc<View>>,
         clock: Clock,
@@ -48,8 +50,9 @@ impl Control {
             UnixListener::bind_addr(&protocol::address(folder)?).context("cannot open the control socket")?;
         listener.set_nonblocking(true)?;
         let (folder, storage) = (folder.clone(), storage.clone());
-        let control =
-            Arc::new(Self { folder, storage, view, clock, runtime: Handle::current(), turn: Mutex::default() });
+        let intake = Intake { storage: storage.clone(), view, clock, runtime: Handle::current() };
+        let passing = Passing::start(network, intake.clone());
+        let control = Arc::new(Self { folder, storage, intake, passing, turn: Mutex::default() });
         tokio::spawn(control.accept_all(listener.try_into()?));
         Ok(())
     }

@@ -57,7 +57,7 @@ pub enum Report {
         writer: CellId,
         /// The fields, members, edges and documents that were written, or that were news.
         units: u64,
-        /// Homes of the ranges that this cell lacks, where the same should be done.
+        /// Homes of the ranges that this cell lacks: where more must be packed, or where the data was passed on to.
         other_homes: Vec<CellId>,
     },
     /// The request failed, for this reason.

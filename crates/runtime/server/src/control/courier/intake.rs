@@ -1,0 +1,105 @@
+//! Merges the records of courier files into this cell's replica.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_courier::{Chunk, Limits, Record, frames};
+use cellmesh_crdt::{Border, CellId, Frame, Span, Spans};
+use cellmesh_map::Map;
+use cellmesh_mesh::View;
+use cellmesh_replica::{Refusal, Source, Verdict};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+use crate::{Clock, Storage};
+
+/// The part of a record that one cell is to merge, and whose file it comes from.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Share {
+    pub field_cell: CellId,
+    pub writer: CellId,
+    pub spans: Spans,
+}
+
+/// What became of a share.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Merged {
+    /// How many were news.
+    pub units: u64,
+    /// What the cell does not keep.
+    pub left_out: Spans,
+}
+
+#[derive(Clone)]
+pub(crate) struct Intake {
+    pub storage: Storage,
+    pub view: watch::Receiver<Arc<View>>,
+    pub clock: Clock,
+    pub runtime: Handle,
+}
+
+impl Intake {
+    /// The map, and where it lets a field cell's files count. Whoever has that cell's disk can write them, so that is
+    /// only where its link would.
+    pub(super) fn grant(&self, name: &CellId) -> Result<(Arc<Map>, Spans)> {
+        let map =
+            self.view.borrow().map.clone().context("this cell has no map yet; it must reach another cell once")?;
+        let cell = map.cell(name).with_context(|| format!("there is no cell {name} on the map"))?;
+        ensure!(!cell.is_core(), "{name} is a core cell; a courier goes between a field cell and the core");
+        ensure!(!cell.is_retired(), "{name} is retired");
+        let granted = cell.granted.clone();
+        Ok((map, granted))
+    }
+
+    /// Merges what this cell keeps of a share, and waits until that is on its disk.
+    pub(super) fn merge(&self, share: &Share, record: &Record) -> Result<Merged> {
+        let ((map, granted), replica) = (self.grant(&share.field_cell)?, self.storage.replica());
+        let kept = &(&share.spans & &granted) & &replica.accepted();
+        let mut merged = Merged { units: 0, left_out: share.spans.iter().flat_map(|span| kept.gaps(span)).collect() };
+        match record {
+            Record::End => {}
+            Record::Receipts(receipts) => {
+                let receipts = receipts.iter().filter(|receipt| kept.contains(&Border::before(receipt.position)));
+                replica.add_receipts(&Vec::from_iter(receipts.cloned()))?;
+            }
+            Record::Chunk(chunk) => {
+                // The link to the writer then knows not to send these changes back.
+                let source = cellmesh_sync::source_of(&share.writer);
+                for range in map.ranges_over(&kept) {
+                    for span in kept.intersection(&Spans::from_iter([range.span()])) {
+                        self.merge_chunk(chunk, span, source, &mut merged)?;
+                    }
+                }
+            }
+        }
+        self.runtime.block_on(self.storage.synced(replica.appended()))?;
+        Ok(merged)
+    }
+
+    fn merge_chunk(&self, chunk: &Chunk, span: Span, source: Source, merged: &mut Merged) -> Result<()> {
+        let replica = self.storage.replica();
+        replica.add_closings(&chunk.closings(&span))?;
+        for frame in frames(&replica.snapshot(&span)?, chunk, &span, Limits::default()) {
+            let frame = frame?;
+            if !self.accept(&frame, source)? {
+                merged.left_out.insert(span);
+                break;
+            }
+            merged.units += frame.keys.iter().map(|delta| delta.units.len() as u64).sum::<u64>();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the cell still keeps the frame's range.
+    fn accept(&self, frame: &Frame, source: Source) -> Result<bool> {
+        loop {
+            match self.storage.replica().accept(frame, source, self.clock.now()) {
+                Ok(Verdict::Accepted(_)) => return Ok(true),
+                Ok(Verdict::Rejected { .. }) | Err(Refusal::NotAccepted) => return Ok(false),
+                Err(Refusal::Busy) => self.runtime.block_on(self.storage.relieved()),
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Drives the courier: decides from the map what a file may hold, and moves its records to and from the replicas.
+
+mod intake;
+mod passing;
+
+use std::fs::File;
+use std::io::Seek;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
+use cellmesh_crdt::{CellId, RING, Spans, Tier};
+use cellmesh_map::Map;
+use itertools::Itertools;
+
+pub(super) use self::intake::Intake;
+use self::intake::Share;
+pub(super) use self::passing::Passing;
+use super::{Channel, Control, Report};
+
+impl Control {
+    pub(super) fn pack(&self, field_cell: Option<CellId>, mut file: &File, channel: &mut Channel) -> Result<()> {
+        let me = self.folder.settings()?.cell().clone();
+        let field_cell = field_cell.or_else(|| (me.tier == Tier::Field).then(|| me.name.clone()));
+        let field_cell = field_cell.context("a core cell must be told which field cell the file is for, with --for")?;
+        let (map, _) = self.intake.grant(&field_cell)?;
+        let (held, kept) = (map.held_by(&field_cell), map.held_by(&me.name));
+        let other_homes = few_homes(&map, &held.iter().flat_map(|span| kept.gaps(span)).collect());
+        ensure!(
+            held.is_empty() || held.intersection(&kept).next().is_some(),
+            "{} keeps nothing of what {field_cell} holds; pack the file at: {}",
+            me.name,
+            other_homes.iter().join(", ")
+        );
+        // A field cell also hands over what it is leaving.
+        let spans = if me.tier == Tier::Field { Spans::from_iter([RING.clone()]) } else { held };
+        let (replica, label) = (self.storage.replica(), Label::new(field_cell, me.name, rand::random()));
+        let mut writer = Writer::new(file, &self.folder.courier_key(&label.field_cell)?, &label)?;
+        let (snapshot, mut units) = (replica.snapshot(&RING)?, 0);
+        for receipts in replica.receipts_in(&snapshot.knowledge().over(spans.iter())) {
+            writer.write_receipts(receipts?)?;
+        }
+        for chunk in chunks(replica, &snapshot, &spans, Limits::default()) {
+            let chunk = chunk?;
+            writer.write(&chunk)?;
+            units += chunk.units() as u64;
+            channel.report(&Report::Progress { bytes: file.stream_position()? })?;
+        }
+        writer.finish()?.sync_all()?;
+        channel.report(&Report::Carried { field_cell: label.field_cell, writer: label.writer, units, other_homes })
+    }
+
+    pub(super) fn unpack(&self, mut file: &File, channel: &mut Channel) -> Result<()> {
+        let label = Label::read(&mut file)?;
+        let (map, granted) = self.intake.grant(&label.field_cell)?;
+        let mut reader = Reader::new(file, &self.folder.courier_key(&label.field_cell)?, &label);
+        let mut unpacking = Unpacking { control: self, label, map, granted, units: 0, missed: Spans::new() };
+        let mut homes = self.passing.homes();
+        let mut merge_all = || loop {
+            match reader.read()? {
+                Record::End => return anyhow::Ok(()),
+                record => unpacking.merge(&record, &mut homes)?,
+            }
+            channel.report(&Report::Progress { bytes: file.stream_position()? })?;
+        };
+        let merged = merge_all();
+        let Unpacking { label: Label { field_cell, writer, .. }, map, units, missed, .. } = unpacking;
+        if let Err(error) = merged {
+            bail!("{error:#}; the {units} changes before that point are merged");
+        }
+        ensure!(
+            missed.is_empty(),
+            "{units} changes are merged, but a part of the file belongs to homes that are out of reach; \
+             unpack it again when they are back, or at: {}",
+            few_homes(&map, &missed).iter().join(", ")
+        );
+        channel.report(&Report::Carried { field_cell, writer, units, other_homes: homes.used() })
+    }
+}
+
+/// One file on its way into the cells that keep its ranges.
+struct Unpacking<'a> {
+    control: &'a Control,
+    label: Label,
+    map: Arc<Map>,
+    /// Where the file counts.
+    granted: Spans,
+    /// How many were news.
+    units: u64,
+    /// Where no home took it.
+    missed: Spans,
+}
+
+impl Unpacking<'_> {
+    /// Merges what this cell keeps of a record. A core cell passes the rest on to its homes.
+    fn merge(&mut self, record: &Record, homes: &mut passing::Homes) -> Result<()> {
+        let Label { field_cell, writer, .. } = &self.label;
+        let share = |spans| Share { field_cell: field_cell.clone(), writer: writer.clone(), spans };
+        let here = self.control.intake.merge(&share(&self.granted & &record.spans()), record)?;
+        self.units += here.units;
+        // What a field cell does not keep is safe at the core, where the file comes from.
+        if self.control.passing.is_core() {
+            let (shares, unreached) = homes.share_out(&self.map, &here.left_out);
+            self.missed.extend(unreached);
+            for (link, spans) in shares {
+                let there = self.control.passing.pass(&link, &share(spans), record)?;
+                ensure!(there.left_out.is_empty(), "a slot is moving away from {}; unpack the file again", link.peer());
+                self.units += there.units;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Few homes that between them keep the spans.
+fn few_homes(map: &Map, spans: &Spans) -> Vec<CellId> {
+    let mut homes: Vec<CellId> = Vec::new();
+    for range in map.ranges_over(spans) {
+        if !range.active_homes().any(|home| homes.contains(home)) {
+            homes.extend(range.active_homes().next().cloned());
+        }
+    }
+    homes
+}
