@@ -14,11 +14,13 @@ pub struct Arguments<Options: clap::Args> {
 }
 
 pub fn import(Arguments { options, target }: &Arguments<ImportOptions>) -> Result<()> {
-    println!("imported {} rows", cellmesh_transfer::import(options, &mut target.connect()?)?);
+    println!("{}", cellmesh_transfer::import(options, &mut target.connect()?)?);
     Ok(())
 }
 
 pub fn export(Arguments { options, target }: &Arguments<ExportOptions>) -> Result<()> {
-    println!("exported {} rows", cellmesh_transfer::export(options, &mut target.connect()?)?);
+    let exported = cellmesh_transfer::export(options, &mut target.connect()?)?;
+    println!("exported {} rows", exported.rows);
+    eprint!("{}", exported.warnings());
     Ok(())
 }

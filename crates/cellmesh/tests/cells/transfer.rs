@@ -2,22 +2,27 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Output;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command};
+use cellmesh_harness::{Cluster, Command, Cut, Shape};
 use itertools::Itertools;
+use rand::distr::{Alphanumeric, SampleString};
 
 use crate::{cellmesh, start};
 
 const CELL: &str = "core-1";
 
-/// What the program prints. If it fails, its message is the error.
-async fn transfer(cluster: &Cluster, verb: &str, file: &Path, options: &[&str]) -> Result<String> {
-    let address = cluster.address(CELL)?;
+async fn run(cluster: &Cluster, cell: &str, verb: &str, file: &Path, options: &[&str]) -> Result<Output> {
+    let address = cluster.address(cell)?;
     let mut command = cellmesh();
     command.arg(verb).arg(file).args(options);
-    let output =
-        command.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]).output().await?;
+    Ok(command.args(["--host", &address.ip().to_string(), "--port", &address.port().to_string()]).output().await?)
+}
+
+/// What the program prints. If it fails, its message is the error.
+async fn transfer(cluster: &Cluster, verb: &str, file: &Path, options: &[&str]) -> Result<String> {
+    let output = run(cluster, CELL, verb, file, options).await?;
     ensure!(output.status.success(), "{}", String::from_utf8(output.stderr)?);
     Ok(String::from_utf8(output.stdout)?)
 }
@@ -92,7 +97,10 @@ async fn a_table_imports_the_same_however_a_spreadsheet_saved_it() -> Result<()>
 async fn a_bad_file_is_refused_with_its_cause_before_anything_is_written() -> Result<()> {
     let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
     let file = folder.path().join("stock.csv");
-    let cases: [(&[u8], &str); 10] = [
+    let cases: [(&[u8], &str); 13] = [
+        (b"id,kg\na,1\nb,2\n a,3\n", r#"line 4: line 2 has the same key "a""#),
+        (b"id,kg\na,1\na,1\n", r#"line 3: line 2 has the same key "a""#),
+        (b"id,kg\na,1\n8.71235E+12,2\n", "a long number that a spreadsheet has rounded"),
         (b"id;kg\na;1\nb;1.234\n", r#"line 3: the number "1.234" can be read in two ways"#),
         (b"id,kg\na,1\nC\xF4te,2\n", "line 3: the text is not UTF-8"),
         (b"id,kg\na,1\nb,2,5\n", r#"line 3: "5" is in column 3, which has no name"#),
@@ -110,6 +118,67 @@ async fn a_bad_file_is_refused_with_its_cause_before_anything_is_written() -> Re
             transfer(&cluster, "import", &file, &["--key-column", "id", "--numbers", "kg"]).await.unwrap_err();
         assert!(refusal.to_string().contains(cause), "{refusal}");
     }
+    for (rows, cause) in [
+        ("a,hash,f,1\na,hash,g,1\na,hash,f,2", r#"line 4: line 2 has the same member of the key "a""#),
+        ("a,hash,f,1\na,string,,2", r#"line 3: line 2 gives the key "a" another type"#),
+    ] {
+        fs::write(&file, format!("key,type,member,value\n{rows}"))?;
+        let refusal = transfer(&cluster, "import", &file, &[]).await.unwrap_err();
+        assert!(refusal.to_string().contains(cause), "{refusal}");
+    }
     assert_eq!(cluster.run(CELL, "EXISTS a").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_of_counts_becomes_counters() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let file = folder.path().join("stock.csv");
+    fs::write(&file, "item;note;count\nrice;old;7\nrice;new;1.200,00\noil;;2,50\n")?;
+    let options = "--key-column item --as counter --numbers count --decimal-mark comma --keep-last";
+    let said = transfer(&cluster, "import", &file, &options.split(' ').collect_vec()).await?;
+    assert_eq!(said, "imported 2 rows; 1 more were replaced by a later row\n");
+    fs::write(&file, "key,type,value\ntents,counter,40.0\n")?;
+    transfer(&cluster, "import", &file, &[]).await?;
+    for (write, sum) in [("DECRBY rice 200", "1000"), ("INCRBYFLOAT oil 1", "3.5"), ("INCR tents", "41")] {
+        assert_eq!(cluster.run(CELL, write).await?, sum);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
+    const KEYS: usize = 400;
+    let (cluster, folder) = (start(1, 1).await?, tempfile::tempdir()?);
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let noise = || Alphanumeric.sample_string(&mut rand::rng(), 5_000);
+    let writes = (0..KEYS).map(|key| Command::from("SET").with(key.to_string()).with(noise())).collect_vec();
+    cluster.connect("field-1").await?.pipeline(&writes).await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(250_000.0), ..Shape::default() });
+    cluster.relay.heal();
+    let has_begun = || async {
+        ensure!(cluster.connect_local(CELL).await?.show("DBSIZE").await? != "0");
+        Ok(())
+    };
+    cluster.wait_for("the first keys", has_begun).await?;
+    let said = transfer(&cluster, "export", &folder.path().join("all.jsonl"), &[]).await?;
+    assert_eq!(said, format!("exported {KEYS} rows\n"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_names_the_dark_cells() -> Result<()> {
+    let (cluster, folder) = (start(1, 2).await?, tempfile::tempdir()?);
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let cases = vec![("field-1", "core-1")];
+    for (cell, dark) in cases {
+        let named = || async {
+            let output = run(&cluster, cell, "export", &folder.path().join("all.csv"), &[]).await?;
+            let warnings = String::from_utf8(output.stderr)?;
+            ensure!(output.status.success() && warnings.contains(&format!("dark cells: {dark}")), "{warnings}");
+            Ok(())
+        };
+        cluster.wait_for("the dark cell's name", named).await?;
+    }
     Ok(())
 }

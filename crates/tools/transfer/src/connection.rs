@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cellmesh_resp::Reply;
+use serde_json::Value;
 
 /// A command's name and arguments.
 pub type Request = Vec<Vec<u8>>;
@@ -21,16 +22,30 @@ pub(crate) fn request(words: &[&[u8]]) -> Request {
     words.iter().map(|word| word.to_vec()).collect()
 }
 
-/// Rides out a move or a restart. All requests from the first that failed go again, so that their order holds.
+/// Rides out a move, a restart, and a backlog for as long as it shrinks. All requests from the first that failed go
+/// again, so that their order holds.
 pub(crate) fn send(connection: &mut dyn Connection, requests: &[Request]) -> Result<Vec<Reply>> {
     let mut replies = connection.pipeline(requests)?;
-    for _ in 0..RETRIES_MAX {
-        let Some(first_failed) = replies.iter().position(may_pass) else { break };
+    let (mut retries_left, mut least_backlog) = (RETRIES_MAX, u64::MAX);
+    while let Some(first_failed) = replies.iter().position(may_pass).filter(|_| retries_left > 0) {
         std::thread::sleep(RETRY_PAUSE);
+        let backlog = ask_mesh(connection, "STATUS")?.ok().and_then(|status| status["backlog_bytes"].as_u64());
+        match backlog.filter(|bytes| *bytes < least_backlog) {
+            Some(bytes) => (retries_left, least_backlog) = (RETRIES_MAX, bytes),
+            None => retries_left -= 1,
+        }
         replies.truncate(first_failed);
         replies.extend(connection.pipeline(&requests[first_failed..])?);
     }
     Ok(replies)
+}
+
+/// The JSON that a `MESH` subcommand replies, or why the cell refused it.
+pub(crate) fn ask_mesh(connection: &mut dyn Connection, subcommand: &str) -> Result<Result<Value, String>> {
+    Ok(match connection.pipeline(&[request(&[b"MESH", subcommand.as_bytes()])])?.remove(0) {
+        Reply::Error(text) => Err(text.into()),
+        reply => Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?),
+    })
 }
 
 fn may_pass(reply: &Reply) -> bool {

@@ -1,5 +1,6 @@
 //! `cellmesh export`: walks the keys, and each collection a page at a time.
 
+use std::fmt::Display;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
@@ -11,6 +12,7 @@ use tempfile::NamedTempFile;
 
 use crate::Format;
 use crate::connection::{self, Connection, Request, request};
+use crate::darkness::Darkness;
 use crate::row::{COLUMNS, Kind, Row};
 
 const KEYS_PER_PAGE: &[u8] = b"200";
@@ -33,8 +35,22 @@ pub struct ExportOptions {
     pattern: String,
 }
 
-/// Writes the keys to a file, and returns how many rows that took.
-pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Result<u64> {
+/// What an export wrote.
+pub struct Exported {
+    /// The number of rows.
+    pub rows: u64,
+    darkness: Darkness,
+}
+
+impl Exported {
+    /// Lines that name the cells whose writes the file may lack. It is empty if none is dark.
+    pub fn warnings(&self) -> impl Display {
+        &self.darkness
+    }
+}
+
+/// Writes the keys to a file, with every write that is in the cell's reach, or fails.
+pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Result<Exported> {
     let (path, format) = (&options.file, Format::choose(options.format, &options.file)?);
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         bail!("{} is not a regular file", path.display());
@@ -44,6 +60,9 @@ pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Resul
     let style = ProgressStyle::with_template("{spinner} exported {human_pos} rows in {elapsed}")?;
     let progress = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
 
+    ask(connection, &[request(&[b"MESH", b"READS", b"STRICT"])])?;
+    let mut darkness = Darkness::default();
+    darkness.look(connection)?;
     let mut output = BufWriter::new(file.as_file());
     match format {
         Format::Jsonl => walk(connection, &options.pattern, &progress, &mut |row| {
@@ -59,9 +78,10 @@ pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Resul
             table.flush()?;
         }
     }
+    darkness.look(connection)?;
     output.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(progress.position())
+    Ok(Exported { rows: progress.position(), darkness })
 }
 
 type Output<'a> = &'a mut dyn FnMut(Row) -> Result<()>;

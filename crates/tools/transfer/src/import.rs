@@ -1,5 +1,6 @@
 //! `cellmesh import`: checks the whole file, and only then writes it.
 
+use std::fmt;
 use std::fs::File;
 use std::path::PathBuf;
 
@@ -10,6 +11,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::connection::{self, Connection, Request};
+use crate::repeats::Repeats;
 use crate::table::{Numbers, TableOptions};
 use crate::{Format, records, row};
 
@@ -30,6 +32,9 @@ pub struct ImportOptions {
     /// Put this before every key, such as "{east}:shipment:"
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
+    /// Let the later of two rows with one key win. Without this, such a file is refused
+    #[arg(long)]
+    keep_last: bool,
     #[command(flatten)]
     table: TableOptions,
     #[command(flatten)]
@@ -40,22 +45,49 @@ fn encoding_by_label(label: &str) -> Result<&'static Encoding, &'static str> {
     Encoding::for_label_no_replacement(label.as_bytes()).ok_or("no encoding has this name")
 }
 
-/// Writes a file's rows, and returns how many there were.
-pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<u64> {
+/// What an import did.
+pub struct Imported {
+    rows: u64,
+    /// The rows that a later one replaced.
+    replaced: u64,
+}
+
+impl fmt::Display for Imported {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "imported {} rows", self.rows)?;
+        if self.replaced > 0 { write!(out, "; {} more were replaced by a later row", self.replaced) } else { Ok(()) }
+    }
+}
+
+/// Writes a file's rows.
+pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Result<Imported> {
     let name = options.file.display();
-    options.read("checking", |_, _| Ok(())).with_context(|| format!("nothing of {name} was imported"))?;
+    let replaced = options.check().with_context(|| format!("nothing of {name} was imported"))?;
     let mut batch = Batch::default();
-    let written = options.read("importing", |line, request| {
-        batch.add(line, request);
+    let written = options.read("importing", |line, requests| {
+        requests.into_iter().for_each(|request| batch.add(line, request));
         if batch.is_full() { batch.send(connection) } else { Ok(()) }
     });
-    let written = written.and_then(|row_count| batch.send(connection).map(|()| row_count));
+    let written = written.and_then(|row_count| {
+        batch.send(connection).map(|()| Imported { rows: row_count.saturating_sub(replaced), replaced })
+    });
     written.with_context(|| format!("only a part of {name} was imported, and it is safe to import it again"))
 }
 
 impl ImportOptions {
-    /// Gives `take` each command with its line, and returns the number of rows.
-    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Request) -> Result<()>) -> Result<u64> {
+    /// Returns how many rows a later one will replace.
+    fn check(&self) -> Result<u64> {
+        self.table.check()?;
+        let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
+        let mut repeats = Repeats::new(self.keep_last);
+        self.read("checking", |line, requests| {
+            add(&mut repeats, line, &requests[0]).with_context(|| format!("line {line}"))
+        })?;
+        Ok(repeats.count)
+    }
+
+    /// Gives `take` each row's line and commands, of which the first writes its value, and returns the number of rows.
+    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Vec<Request>) -> Result<()>) -> Result<u64> {
         let format = Format::choose(self.format, &self.file)?;
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
@@ -79,8 +111,7 @@ impl ImportOptions {
                 Some(column) => self.table.request(&record, column, &self.prefix, self.numbers).map(|one| vec![one]),
                 None => row::requests(&record, &self.prefix, self.numbers),
             };
-            let requests = requests.with_context(|| format!("line {}", record.line))?;
-            requests.into_iter().try_for_each(|request| take(record.line, request))
+            take(record.line, requests.with_context(|| format!("line {}", record.line))?)
         })?;
         Ok(row_count)
     }

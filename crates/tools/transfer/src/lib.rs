@@ -3,9 +3,11 @@
 //! An import only assigns, so running it again, or sending a command twice, doubles nothing.
 
 mod connection;
+mod darkness;
 mod export;
 mod import;
 mod records;
+mod repeats;
 mod row;
 mod spreadsheet;
 mod table;
@@ -15,8 +17,8 @@ use std::path::Path;
 use anyhow::{Result, bail};
 
 pub use connection::{Connection, Request};
-pub use export::{ExportOptions, export};
-pub use import::{ImportOptions, import};
+pub use export::{ExportOptions, Exported, export};
+pub use import::{ImportOptions, Imported, import};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 enum Format {

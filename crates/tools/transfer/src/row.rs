@@ -112,8 +112,10 @@ impl Row<'_> {
 /// The commands that put a row on its way in into the store.
 pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Vec<Request>> {
     let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
-    let kind = Kind::parse(&type_name)
-        .with_context(|| format!("the type {type_name:?} is none of string, json, hash, set, zset and graph"))?;
+    let is_counter = is_named(&type_name, "counter");
+    let kind = Kind::parse(&type_name).or(is_counter.then_some(Kind::String)).with_context(|| {
+        format!("the type {type_name:?} is none of string, counter, json, hash, set, zset and graph")
+    })?;
     let used = || kind.columns().iter().chain(&["key", "type", "expires_at_ms", "encoding"]);
     if let Some(name) =
         record.cells.keys().find(|name| record.get(name).is_some() && !used().any(|used| is_named(name, used)))
@@ -145,6 +147,7 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
     let (key, member, value) = ([key_prefix.as_bytes(), &bytes("key")?].concat(), bytes("member")?, bytes("value")?);
     ensure!(record.get("key").is_some(), "it has no key");
     let write = match (kind, record.cells.get("value")) {
+        (Kind::String, _) if is_counter => request(&[b"SET", &key, numbers.count("value", record)?.as_bytes()]),
         (Kind::String, _) => request(&[b"SET", &key, &value]),
         (Kind::Json, Some(Cell::Json(json))) if !is_encoded => {
             request(&[b"JSON.SET", &key, b"$", json.get().as_bytes()])

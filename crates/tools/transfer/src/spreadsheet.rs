@@ -30,6 +30,11 @@ pub(crate) fn is_total_label(cell: &str) -> bool {
     ["total", "totals", "subtotal", "grand total", "sum"].contains(&cell.trim_end_matches(':').to_lowercase().as_str())
 }
 
+/// Such as `8.71235E+12`, which is how a spreadsheet saves a barcode.
+pub(crate) fn is_rounded_number(cell: &str) -> bool {
+    cell.contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok()
+}
+
 fn is_truth_value(cell: &str) -> bool {
     cell.eq_ignore_ascii_case("true") || cell.eq_ignore_ascii_case("false")
 }

@@ -1,4 +1,4 @@
-//! A table of the user's own, whose rows each become one document or hash.
+//! A table of the user's own, whose rows each become one document, hash or counter.
 
 use anyhow::{Context, Result, bail, ensure};
 use indexmap::IndexMap;
@@ -25,14 +25,27 @@ pub(crate) struct TableOptions {
 enum Shape {
     Json,
     Hash,
+    /// The number in the one column that --numbers names
+    Counter,
 }
 
 impl TableOptions {
+    pub(crate) fn check(&self) -> Result<()> {
+        let has_amount = !matches!(self.shape, Shape::Counter) || self.numbers.len() == 1;
+        ensure!(has_amount, "--as counter needs --numbers with one column, which holds the counts");
+        Ok(())
+    }
+
     pub(crate) fn request(&self, record: &Record, column: &str, key_prefix: &str, numbers: Numbers) -> Result<Request> {
         if let Some(Cell::Text(name)) = record.get(column) {
             ensure!(
                 !spreadsheet::is_total_label(name),
                 "it looks like a row of totals; remove it, or write '{name} if it is a key"
+            );
+            ensure!(
+                !spreadsheet::is_rounded_number(name),
+                "the key {name:?} looks like a long number that a spreadsheet has rounded; \
+                 save that column as text, or write '{name} if it is a key"
             );
         }
         let name = record.text(column)?.filter(|name| !name.is_empty());
@@ -51,6 +64,9 @@ impl TableOptions {
         }
         match self.shape {
             Shape::Json => Ok(request(&[b"JSON.SET", key.as_bytes(), b"$", &serde_json::to_vec(&cells)?])),
+            Shape::Counter => {
+                Ok(request(&[b"SET", key.as_bytes(), numbers.count(&self.numbers[0], record)?.as_bytes()]))
+            }
             Shape::Hash => cells.into_iter().try_fold(request(&[b"HSET", key.as_bytes()]), |mut set, (name, json)| {
                 set.extend([name.clone().into_bytes(), Cell::Json(json).text()?.into_bytes()]);
                 Ok(set)
@@ -74,6 +90,15 @@ enum Mark {
 }
 
 impl Numbers {
+    /// The number in a column, spelled so that `INCRBY` takes it if it is whole.
+    pub(crate) fn count(self, column: &str, record: &Record) -> Result<String> {
+        let cell = record.text(column)?.with_context(|| format!("it has no count in the column {column:?}"))?;
+        let number = self.read(&cell, record)?;
+        ensure!(!number.contains(['e', 'E']), "the count {cell:?} may have been rounded; write out all its digits");
+        let short = if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { &number };
+        Ok(if short == "-0" { "0" } else { short }.to_owned())
+    }
+
     /// The number in JSON's spelling. One that could be read in two ways is refused.
     pub(crate) fn read(self, cell: &str, record: &Record) -> Result<String> {
         const ADVICE: &str = "give --decimal-mark point or --decimal-mark comma";
