@@ -7,6 +7,7 @@ mod clients;
 mod clocks;
 mod collection;
 mod data;
+mod deadlines;
 mod disks;
 mod growth;
 mod links;

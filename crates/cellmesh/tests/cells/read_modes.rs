@@ -92,9 +92,14 @@ async fn a_walk_waits_for_a_span_that_the_link_can_bring() -> Result<()> {
     let cluster = behind_a_backlog(&["SET {crew}:gone 1", "SET {crew}:old 1"], &dark).await?;
     for cell in ["core-1", "core-2"] {
         let mut client = strict(&cluster, cell).await?;
-        let listed = client.show("KEYS {crew}:*").await?;
+        // A span that needs longer than the deadline goes on crossing, and the next try finds it.
+        let mut list = async |request: &str| match client.show(request).await? {
+            refusal if refusal.contains("BEHIND") => client.show(request).await,
+            listed => Ok(listed),
+        };
+        let listed = list("KEYS {crew}:*").await?;
         assert!(["[{crew}:new, {crew}:old]", "[{crew}:old, {crew}:new]"].contains(&&*listed), "{listed}");
-        assert_eq!(client.show("SCAN 0 MATCH {tools}:*").await?, "[0, [{tools}:new]]");
+        assert_eq!(list("SCAN 0 MATCH {tools}:*").await?, "[0, [{tools}:new]]");
         assert!(client.show("DBSIZE").await?.contains("BEHIND"));
     }
     Ok(())

@@ -39,6 +39,8 @@ pub struct Config {
     pub recent_keys_max: usize,
     /// How finely answers are told apart in time when a session changes to another replica.
     pub checkpoint_interval: Duration,
+    /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s.
+    pub wait_max: Duration,
     /// How often waiting requests are looked at.
     pub tick: Duration,
     /// How long a request waits for a replica to catch up.
@@ -61,8 +63,6 @@ pub struct Config {
     pub disk_wait: Duration,
     /// How long a link is kept after the last request.
     pub link_idle_max: Duration,
-    /// How long a client that has stopped sending still gets replies.
-    pub linger: Duration,
     /// How long a `MESH ONCE` token is kept, in the cell's running time.
     pub token_life: Duration,
     /// The length of a `MESH ONCE` token.
@@ -103,6 +103,7 @@ impl Default for Config {
             scan_page_keys_max: 1000,
             recent_keys_max: 128,
             checkpoint_interval: Duration::from_millis(10),
+            wait_max: Duration::from_millis(2700),
             tick: Duration::from_millis(2),
             route_wait: Duration::from_secs(3),
             gap_wait: Duration::from_millis(100),
@@ -114,7 +115,6 @@ impl Default for Config {
             nudge_wait: Duration::from_millis(100),
             disk_wait: Duration::from_secs(10),
             link_idle_max: Duration::from_secs(60),
-            linger: Duration::from_secs(10),
             token_life: Duration::from_secs(7 * 24 * 3600),
             token_bytes_max: 256,
         }

@@ -62,7 +62,7 @@ impl Walk {
     async fn join_pages(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let (mut all, mut bytes) = (Page { next: Some(self.from.max(bounds.start)), ..Page::default() }, 0);
-        let (mut reads_ahead, mut patience) = (mode != ReadMode::Local, port.service.executor.ahead.wait_max());
+        let mut reads_ahead = mode != ReadMode::Local;
         loop {
             if self.is_held_only {
                 all.next = all.next.and_then(|next| first_served(&port.service.executor.view.load(), next));
@@ -78,17 +78,17 @@ impl Walk {
                 purpose: self.purpose,
                 reads_ahead,
             };
-            let (is_write, began_at) = (self.purpose == Purpose::Delete, port.now().uptime);
+            let is_write = self.purpose == Purpose::Delete;
             let page: Page = match port.fetch(Job { is_write, ..Job::read(Work::Scan(Box::new(scan)), start) }).await {
                 Err(_) if is_write && all.wanted_count > 0 => return Err(Failure::Uncertain),
                 page => page?,
             };
             if page.is_put_off {
                 port.sleep(RETRY).await;
-                patience = patience.saturating_sub(port.now().uptime - began_at);
-                reads_ahead = !patience.is_zero();
+                reads_ahead = port.now().uptime + port.service.config.wait_max / 8 < port.deadline();
                 continue;
             }
+            port.renew_deadline();
             // One stale step makes the whole walk so.
             reads_ahead &= !page.is_stale;
             bytes += page.keys.iter().map(|key| key.len() + size_of::<Reply>()).sum::<usize>();

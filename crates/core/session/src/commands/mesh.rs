@@ -70,7 +70,8 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("scan", [cursor, options @ ..]) => return scan_page(session, cursor, options, true),
         ("restorevoters", []) => {
             let restoring = session.service.executor.host.restore_voters();
-            return Ok(session.task(async |_| {
+            return Ok(session.task(async |port| {
+                port.lift_deadline();
                 let voters = restoring.await.map_err(|reason| format!("ERR {reason}"))?;
                 Ok(Reply::Array(voters.iter().map(|voter| Reply::bulk(voter.as_str())).collect()).into())
             }));
@@ -194,6 +195,7 @@ impl MapCommand {
 }
 
 async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Vec<Blob>) -> Result<Ending, Failure> {
+    port.lift_deadline();
     let change = match command {
         MapCommand::Change(change) => change,
         MapCommand::Halve(slot) => {

@@ -103,7 +103,7 @@ impl Session {
         let since = self.ahead.waits_since().unwrap_or(now.uptime);
         match self.fetch(keys, since, now) {
             Poll::Ready(Freshness::Current) => None,
-            Poll::Pending => {
+            Poll::Pending if !self.must_stop_waiting(now) => {
                 self.ahead.is_waiting = true;
                 Some(Next::Later)
             }

@@ -4,6 +4,7 @@ mod ahead;
 mod arrivals;
 mod cold;
 mod data;
+mod deadline;
 mod replies;
 mod session;
 mod split;
@@ -44,8 +45,8 @@ pub struct Connection {
     input_start: usize,
     /// Whether the buffered input ends in the middle of its first request.
     needs_input: bool,
-    /// When the client stopped sending.
-    ended_at: Option<Duration>,
+    /// Whether all that the client sent has been read.
+    has_ended: bool,
     /// Whether it is to be closed without sending the rest.
     is_dropped: bool,
     /// Its part of the cell's buffer budget.
@@ -70,7 +71,7 @@ impl Connection {
             input,
             input_start: 0,
             needs_input: true,
-            ended_at: None,
+            has_ended: false,
             is_dropped: false,
             charged_bytes: 0,
         }
@@ -80,7 +81,7 @@ impl Connection {
     ///
     /// Call it again when `waker` is woken, when the returned uptime has come, and when [`Self::sent`] says so.
     pub fn poll(&mut self, bytes: &[u8], waker: &Waker, now: Now) -> Option<Duration> {
-        self.session.begin_turn(waker, now);
+        self.session.begin_turn(self.input.len() - self.input_start + bytes.len(), waker, now);
         let used;
         if self.input.is_empty() {
             used = self.run(bytes, waker, now);
@@ -101,10 +102,8 @@ impl Connection {
         let received_at = self.arrivals.end_turn(bytes.len(), used, now.uptime);
         let wake_at = self.session.end_turn(received_at, waker, now);
         self.charge();
-        let gives_up_at =
-            self.ended_at.filter(|_| self.session.has_task()).map(|at| at + self.session.service.config.linger);
-        self.is_dropped |= gives_up_at.is_some_and(|at| now.uptime >= at);
-        wake_at.into_iter().chain(gives_up_at).min()
+        let has_input = !self.needs_input && self.input.len() > self.input_start;
+        wake_at.into_iter().chain(self.session.keep_time(used, has_input, now)).min()
     }
 
     /// Runs requests from the start of `input`, and returns how many bytes they took.
@@ -124,6 +123,7 @@ impl Connection {
             }
             self.parser.limits = self.session.request_limits();
             self.session.ahead.move_to(used);
+            self.session.command_offset = used;
             match self.parser.parse(&input[used..]) {
                 Ok(Some(_)) if is_disk_bound && self.cold.must_wait(&self.session, input, used, waker) => break,
                 Ok(Some(request)) if self.session.run(&request.args, waker, now) => used += request.length,
@@ -145,9 +145,15 @@ impl Connection {
         if self.session.is_closing() { input.len() } else { used }
     }
 
-    /// The client has stopped sending. What it sent is still answered.
-    pub fn handle_end(&mut self, now: Now) {
-        self.ended_at.get_or_insert(now.uptime);
+    /// The client has closed its side, perhaps with bytes still to be read. What it sent runs only if it need not wait.
+    pub fn handle_hang_up(&mut self) {
+        self.session.deadline.note_hang_up();
+    }
+
+    /// The client's last byte has been read.
+    pub fn handle_end(&mut self) {
+        self.handle_hang_up();
+        self.has_ended = true;
     }
 
     /// Whether the driver should read from the client.
@@ -156,7 +162,7 @@ impl Connection {
     pub fn wants_input(&self) -> bool {
         let has_room = self.input.len() - self.input_start
             < self.read_bytes_max().min(self.session.service.config.buffered_bytes_free);
-        self.ended_at.is_none() && (has_room || self.needs_input || self.session.replies.is_backed_up())
+        !self.has_ended && (has_room || self.needs_input || self.session.replies.is_backed_up())
     }
 
     /// How much the driver should read at once. Requests that would only wait for the disk are left in the socket.
@@ -192,7 +198,7 @@ impl Connection {
 
     /// Whether the driver should close the connection.
     pub fn is_finished(&self) -> bool {
-        let is_ending = self.session.is_closing() || (self.ended_at.is_some() && self.needs_input);
+        let is_ending = self.session.is_closing() || (self.has_ended && self.needs_input);
         self.is_dropped || (is_ending && !self.session.has_task() && self.session.replies.is_empty())
     }
 

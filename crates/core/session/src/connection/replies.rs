@@ -30,6 +30,8 @@ pub(crate) struct Replies {
     /// Replies that other cells still owe, from number `first_awaited` on.
     awaited: VecDeque<Awaited>,
     first_awaited: u64,
+    /// How many replies have been put in order, ready to go.
+    count: u64,
     /// The bytes inside `awaited`.
     held_bytes: usize,
     /// How many replies may be awaited when a read is forwarded. A reply cannot be refused once it is asked for, so this
@@ -60,6 +62,7 @@ impl Replies {
             lsn,
             awaited,
             first_awaited: 0,
+            count: 0,
             held_bytes: 0,
             read_window: FIRST_READ_WINDOW,
         }
@@ -77,7 +80,10 @@ impl Replies {
 
     #[inline]
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        let Some(last) = self.awaited.back_mut() else { return write(self.buffer()) };
+        let Some(last) = self.awaited.back_mut() else {
+            self.count += 1;
+            return write(self.buffer());
+        };
         let before = last.following.len();
         write(&mut last.following);
         last.held_bytes += last.following.len() - before;
@@ -119,6 +125,7 @@ impl Replies {
         self.held_bytes += part_bytes;
         while let Some(ready) = self.awaited.pop_front_if(|first| first.missing_count == 0) {
             self.first_awaited += 1;
+            self.count += 1;
             self.held_bytes -= ready.held_bytes;
             ready.join.write(ready.parts.into_iter().flatten(), ready.protocol, self.buffer());
             self.bytes.extend_from_slice(&ready.following);
@@ -163,6 +170,15 @@ impl Replies {
 
     pub fn has_room_for_read(&self) -> bool {
         self.awaited.len() < self.read_window
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// The number of the next reply, if other cells owe it.
+    pub fn first_awaited(&self) -> Option<u64> {
+        (!self.awaited.is_empty()).then_some(self.first_awaited)
     }
 
     pub fn awaited_count(&self) -> usize {

@@ -9,10 +9,12 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
+use cellmesh_replica::Refusal;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
 use super::ahead::Ahead;
+use super::deadline::Deadline;
 use super::replies::Replies;
 use super::split::Join;
 use super::streak::Streak;
@@ -60,6 +62,14 @@ pub(crate) struct Session {
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
     pub(super) is_diverted: bool,
     pub(super) streak: Streak,
+    pub(super) deadline: Deadline,
+    /// How long the turn's input is, and where in it the command at hand starts.
+    pub(super) input_bytes: usize,
+    pub(super) command_offset: usize,
+    /// Whether the present task's time is up, so that it gets nothing more from other cells.
+    is_task_overdue: bool,
+    /// Whether the client has given up on a reply, so that no write may start any more.
+    is_abandoned: bool,
     pub(super) wake_at: Option<Duration>,
     task: Option<Task>,
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
@@ -92,6 +102,11 @@ impl Session {
             is_table_stale: false,
             is_diverted: false,
             streak: Streak::default(),
+            deadline: Deadline::new(service.config.wait_max),
+            input_bytes: 0,
+            command_offset: 0,
+            is_task_overdue: false,
+            is_abandoned: false,
             wake_at: None,
             task: None,
             task_step: 0,
@@ -108,6 +123,7 @@ impl Session {
     pub fn reset(&mut self) {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);
+        std::mem::swap(&mut fresh.deadline, &mut self.deadline);
         *self = fresh;
     }
 
@@ -147,14 +163,66 @@ impl Session {
         !(self.is_closing || self.task.is_some() || self.is_table_stale || is_full)
     }
 
-    pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
-        self.wake_at = None;
+    fn due_at(&self, now: Now) -> Duration {
+        self.deadline.due_at(self.replies.count(), now.uptime)
+    }
+
+    /// Whether the command at hand, which cannot run yet, is to be refused.
+    pub(super) fn must_stop_waiting(&mut self, now: Now) -> bool {
+        let has_run_out = self.replies.first_awaited().is_none() && now.uptime >= self.due_at(now);
+        if has_run_out {
+            self.deadline.note_run_out(self.input_bytes);
+        }
+        has_run_out || !self.deadline.may_wait(self.command_offset)
+    }
+
+    /// Has the router end the jobs that the next reply waits for, if that is overdue.
+    fn expire(&mut self, now: Now) {
+        let head = self.replies.first_awaited();
+        let has_deadline = |task: &Task| task.has_deadline() || self.deadline.has_hung_up();
+        if now.uptime < self.due_at(now) || (head.is_none() && !self.task.as_ref().is_some_and(has_deadline)) {
+            return;
+        }
+        self.deadline.renew(now.uptime);
+        if self.is_diverted && self.service.executor.replica.check_writable() == Err(Refusal::Busy) {
+            // It waits for this cell's own disk, and for no other cell.
+            return;
+        }
+        self.deadline.note_run_out(self.input_bytes);
+        self.is_task_overdue = head.is_none();
+        self.task.take_if(|task| head.is_none() && !task.has_deadline());
+        let made_by = now.uptime.saturating_sub(self.service.config.wait_max / 2);
+        self.service.letters.deliver(vec![Letter::Expire { session: self.id, head, made_by }]);
+    }
+
+    /// The client has given up and may send everything again elsewhere, so what has not started never does.
+    fn abandon(&mut self) {
+        (self.is_abandoned, self.is_closing) = (true, true);
+        self.service.letters.deliver(vec![Letter::Withdraw(self.id)]);
+    }
+
+    /// Runs the connection's clock at the end of a turn, and returns when it needs the next.
+    pub(super) fn keep_time(&mut self, used: usize, has_input: bool, now: Now) -> Option<Duration> {
+        let is_at_work = !self.is_settled() || self.has_task();
+        let owes_reply = is_at_work || (has_input && !self.replies.is_full());
+        self.deadline.end_turn(used, self.replies.count(), owes_reply, now.uptime);
+        let given_up_at = self.deadline.given_up_at().filter(|_| !self.is_abandoned);
+        let due_at = owes_reply.then(|| self.due_at(now)).filter(|at| *at > now.uptime);
+        due_at.into_iter().chain(given_up_at).min()
+    }
+
+    pub(super) fn begin_turn(&mut self, input_bytes: usize, waker: &Waker, now: Now) {
+        (self.wake_at, self.input_bytes, self.command_offset) = (None, input_bytes, 0);
+        if !self.is_abandoned && self.deadline.given_up_at().is_some_and(|at| now.uptime >= at) {
+            self.abandon();
+        }
         self.ahead.waker = self.service.executor.ahead.is_active().then(|| waker.clone());
         if let Some(mailbox) = self.mailbox.as_ref().filter(|_| !self.is_settled()) {
             let outcomes = mailbox.collect(waker);
             self.outstanding_count -= outcomes.len();
             outcomes.into_iter().for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
         }
+        self.expire(now);
         let latest = self.service.executor.table.load();
         self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
         if self.is_settled() {
@@ -216,6 +284,9 @@ impl Session {
             Next::Reply(reply) => self.replies.push(&reply, self.protocol),
             Next::Queued => {}
             Next::Task(task) => {
+                if name.eq_ignore_ascii_case(b"wait") {
+                    task.lift_deadline();
+                }
                 self.task = Some(task);
                 self.poll_task(waker, now);
             }
@@ -238,8 +309,15 @@ impl Session {
     }
 
     fn poll_task(&mut self, waker: &Waker, now: Now) {
+        let may_wait = !self.is_task_overdue && self.deadline.may_wait(self.command_offset);
+        let deadline = if may_wait { self.due_at(now) } else { now.uptime };
         let Some(task) = &mut self.task else { return };
-        let ending = match task.poll(waker, now) {
+        let progress = task.poll(deadline, waker, now);
+        if task.take_renewal() {
+            self.deadline.renew(now.uptime);
+            self.is_task_overdue = false;
+        }
+        let ending = match progress {
             Progress::Ended(ending) => ending,
             Progress::Waiting { jobs, wake_at } => {
                 self.wake_at = wake_at;
@@ -269,6 +347,7 @@ impl Session {
                 self.replies.push(&Reply::count(copies), self.protocol);
             }
         }
+        self.is_task_overdue = false;
     }
 
     /// Starts the jobs that make up one reply.
@@ -290,6 +369,9 @@ impl Session {
         let is_local = self.is_local(&job.positions);
         self.ahead.is_seen = true;
         match &job.goal {
+            _ if (self.is_abandoned && job.is_write) || (self.is_task_overdue && !is_local) => {
+                return self.deliver(ticket, Outcome::Failed(Failure::late()));
+            }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
             Goal::Run if is_local => match executor.run_own(&job, self.protocol, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),

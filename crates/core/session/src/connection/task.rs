@@ -46,6 +46,9 @@ pub(crate) struct Port {
 #[derive(Default)]
 struct Exchange {
     now: Now,
+    deadline: Duration,
+    is_renewed: bool,
+    is_lifted: bool,
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
@@ -72,8 +75,10 @@ impl Task {
         Self { future: Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) })), exchange }
     }
 
-    pub(super) fn poll(&mut self, waker: &Waker, now: Now) -> Progress {
-        self.exchange.lock().now = now;
+    pub(super) fn poll(&mut self, deadline: Duration, waker: &Waker, now: Now) -> Progress {
+        let mut exchange = self.exchange.lock();
+        (exchange.now, exchange.deadline) = (now, deadline);
+        drop(exchange);
         match self.future.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(ending) => Progress::Ended(ending.unwrap_or_else(|failure| Ending::Reply(failure.into()))),
             Poll::Pending => {
@@ -81,6 +86,18 @@ impl Task {
                 Progress::Waiting { jobs: std::mem::take(&mut exchange.jobs), wake_at: exchange.wake_at.take() }
             }
         }
+    }
+
+    pub(super) fn lift_deadline(&self) {
+        self.exchange.lock().is_lifted = true;
+    }
+
+    pub(super) fn has_deadline(&self) -> bool {
+        !self.exchange.lock().is_lifted
+    }
+
+    pub(super) fn take_renewal(&self) -> bool {
+        std::mem::take(&mut self.exchange.lock().is_renewed)
     }
 
     pub(super) fn take_written(&self) -> Vec<Written> {
@@ -97,6 +114,21 @@ impl Task {
 impl Port {
     pub fn now(&self) -> Now {
         self.exchange.lock().now
+    }
+
+    /// The uptime at which the task must stop waiting. Its jobs see to that themselves.
+    pub fn deadline(&self) -> Duration {
+        self.exchange.lock().deadline
+    }
+
+    /// Starts the wait again, for a task that is long only because it has much to do.
+    pub fn renew_deadline(&self) {
+        self.exchange.lock().is_renewed = true;
+    }
+
+    /// Lets the task wait for as long as it likes, while its client is there.
+    pub fn lift_deadline(&self) {
+        self.exchange.lock().is_lifted = true;
     }
 
     /// Counts a write that no job reports as the session's own.

@@ -46,6 +46,10 @@ impl Deferral {
         std::mem::take(&mut self.asks)
     }
 
+    pub fn asks_mut(&mut self) -> impl Iterator<Item = &mut Ask<'static>> {
+        self.asks.iter_mut()
+    }
+
     /// Keeps a request for which [`Self::poll`] was pending.
     pub fn push(&mut self, ask: Ask<'static>) {
         self.asks.push(ask);

@@ -12,6 +12,7 @@ use cellmesh_resp::{Protocol, Reply};
 use itertools::Itertools;
 
 use super::deferral::{Deferral, Lookahead};
+use super::job::Failure;
 use super::preload::Preload;
 use super::wire::{self, Answer, Ask, Item, Sight, WireError};
 use crate::access::User;
@@ -111,7 +112,20 @@ impl Home {
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8]) -> Result<(), WireError> {
-        wire::read_asks(message, &mut self.asks)
+        let mut asks = Vec::new();
+        wire::read_asks(message, &mut asks)?;
+        for ask in asks {
+            let Ask::Withdraw(withdrawn) = ask else {
+                self.asks.push_back(ask);
+                continue;
+            };
+            for ask in self.asks.iter_mut().chain(self.deferral.asks_mut()) {
+                if matches!(ask, Ask::Run { number, .. } if *number == withdrawn) {
+                    *ask = Ask::Withdraw(withdrawn);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether it has run all that it was given.
@@ -193,6 +207,7 @@ impl Home {
                 self.logins.insert(*login, executor.users.authenticate(&credentials.name, &credentials.password));
                 return true;
             }
+            Ask::Withdraw(number) => (number, Some(Answer::Failed(Failure::late().to_string()))),
             Ask::Probe { number, stretch } => {
                 // Requests wait until the replicas agree.
                 executor.host.hurry();

@@ -227,7 +227,7 @@ impl Router {
     }
 
     /// Counts a request as no longer in flight.
-    fn land(&mut self, request: &Request) {
+    pub(super) fn land(&mut self, request: &Request) {
         for index in self.routes_of(&request.job) {
             self.routes[index].in_flight -= 1;
         }

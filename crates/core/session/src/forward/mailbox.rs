@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use cellmesh_resp::Protocol;
 use parking_lot::{Mutex, MutexGuard};
@@ -13,6 +14,14 @@ use crate::access::User;
 /// What a connection tells the router.
 pub(crate) enum Letter {
     Jobs(Submission),
+    /// The session's next reply is overdue: that with this number, or else its task's.
+    Expire {
+        session: SessionId,
+        head: Option<u64>,
+        made_by: Duration,
+    },
+    /// Its client has given up.
+    Withdraw(SessionId),
     /// The session has ended. Its requests that have not been sent never run.
     Close(SessionId),
 }

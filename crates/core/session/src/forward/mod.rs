@@ -4,6 +4,7 @@
 //! guarantees cost nothing until that replica changes. [`settle`] holds the rules for a change.
 
 mod deferral;
+mod expiry;
 mod home;
 mod job;
 mod ledger;

@@ -192,6 +192,27 @@ impl Link {
         })
     }
 
+    /// Asks the peer not to start these requests.
+    pub fn withdraw(&mut self, is_chosen: impl Fn(&Request) -> bool) {
+        for (number, stream) in (self.chosen(is_chosen).into_iter()).cartesian_product(0..STREAMS) {
+            self.push(stream, &Ask::Withdraw(number as u64));
+        }
+    }
+
+    /// The same, and expects no answer to them.
+    pub fn give_up_on(&mut self, is_chosen: impl Fn(&Request) -> bool) -> Vec<Request> {
+        self.withdraw(&is_chosen);
+        let numbers = self.chosen(is_chosen);
+        self.abandoned_count += numbers.len();
+        let requests = numbers.into_iter().map(|number| replace(&mut self.sent[number], Sent::Abandoned));
+        requests.filter_map(|sent| if let Sent::Request(request) = sent { Some(request) } else { None }).collect()
+    }
+
+    fn chosen(&self, is_chosen: impl Fn(&Request) -> bool) -> Vec<usize> {
+        let chosen = self.sent.iter().filter(|(_, sent)| matches!(sent, Sent::Request(request) if is_chosen(request)));
+        chosen.map(|(number, _)| number).collect()
+    }
+
     /// Gives up on all that is unanswered, and returns its requests in the order in which they arrived.
     pub fn abandon(&mut self) -> impl DoubleEndedIterator<Item = Request> + use<> {
         self.abandoned_count = self.sent.len();

@@ -40,6 +40,7 @@ pub(super) struct Request {
     /// Its place among all requests, which it keeps if it must be sent again.
     pub order: u64,
     pub clocks: Clocks,
+    pub made_at: Duration,
     /// Whether it has been parked behind a request of its session over several ranges, and has yet to have its turn.
     pub is_queued: bool,
     /// How often it was sent and got no answer.
@@ -122,7 +123,13 @@ impl Router {
         for letter in letters {
             match letter {
                 Letter::Jobs(submission) => self.submit(submission, now),
-                Letter::Close(session) => drop(self.sessions.remove(&session)),
+                Letter::Expire { session, head, made_by } => self.expire(session, head, made_by, now),
+                Letter::Withdraw(session) => self.withdraw(session, now),
+                Letter::Close(session) => {
+                    if self.sessions.remove(&session).is_some_and(|session| session.unfinished_count > 0) {
+                        self.withdraw(session, now);
+                    }
+                }
             }
         }
     }
@@ -152,7 +159,17 @@ impl Router {
             let (order, clocks) =
                 (self.next_number(), vain_waits.start_clocks(arrival, || self.ranges_of(&job), now.uptime));
             self.place(
-                Request { job, session: id, ticket, protocol, order, clocks, is_queued: false, loss_count: 0 },
+                Request {
+                    job,
+                    session: id,
+                    ticket,
+                    protocol,
+                    order,
+                    clocks,
+                    made_at: now.uptime,
+                    is_queued: false,
+                    loss_count: 0,
+                },
                 now,
             );
         }
@@ -338,7 +355,10 @@ impl Router {
         })
     }
 
-    pub(super) fn send(&mut self, request: Request, peer: PeerIndex, now: Now) {
+    pub(super) fn send(&mut self, mut request: Request, peer: PeerIndex, now: Now) {
+        if now.uptime >= request.clocks.for_server + self.config.wait_max {
+            request.clocks.for_fetch = now.uptime.saturating_sub(self.executor.ahead.wait_max());
+        }
         self.want(peer, now);
         let Some(session) = self.sessions.get(&request.session) else { return };
         let mut epochs = Epochs::new();

@@ -84,6 +84,8 @@ pub(super) enum Ask<'a> {
         resp3: bool,
         work: Cow<'a, Work>,
     },
+    /// The ask with this number is refused if it is still waiting. It goes on every stream, and gets no answer.
+    Withdraw(u64),
     Probe {
         number: u64,
         stretch: Stretch,

@@ -55,11 +55,11 @@ fn a_read_that_waited_for_a_fetch_at_its_own_cell_waits_only_the_rest_at_a_home(
     assert_eq!(world.run(reader, "MESH READS STRICT"), "OK");
     await_backlog(&world, FIELD);
     world.send(reader, "GET {own}k; GET {own}j");
-    world.pass(Duration::from_secs(3));
+    world.pass(Duration::from_secs(1));
 
     world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
-    stall_fetches(&mut world, home, Duration::from_secs(6));
+    stall_fetches(&mut world, home, Duration::from_millis(1500));
     assert_eq!(world.take(reader), "");
     stall_fetches(&mut world, home, Duration::from_secs(1));
     assert_eq!(world.take(reader), "-BEHIND; -BEHIND");
@@ -71,7 +71,7 @@ fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
     let ([home, _], reader) = (world.homes("k"), world.connect(FIELD));
     assert_eq!(world.run(reader, "MESH READS STRICT"), "OK");
     world.send(reader, &["GET k"; 100].join(";"));
-    stall_fetches(&mut world, home, Duration::from_secs(9));
+    stall_fetches(&mut world, home, Duration::from_millis(2500));
     assert_eq!(world.take(reader), "");
     stall_fetches(&mut world, home, Duration::from_secs(1));
     assert_eq!(world.take(reader), ["-BEHIND"; 100].join("; "));
@@ -79,7 +79,7 @@ fn a_forwarded_pipeline_waits_once_for_fetches_that_do_not_come() {
 
 #[test]
 fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
-    for (mode, expected, stale_reads) in [("MERGED", "1", 1), ("STRICT", "-BEHIND", 0), ("LOCAL", "1", 0)] {
+    for (mode, expected, stale_reads) in [("MERGED", "-BEHIND", 0), ("STRICT", "-BEHIND", 0), ("LOCAL", "1", 0)] {
         let mut world = World::new();
         let [first, second] = world.homes("k");
         let third = core_besides([first, second]);
@@ -119,15 +119,15 @@ fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
     world.map.apply(&Change::Move { slot: world.slot_of("k"), from: other.into(), to: heir.into() }).unwrap();
     world.activate_all();
     world.tell_map(heir);
-    for count in 2..14 {
+    for count in 2..6 {
         world.send(writer, "INCR k");
         stall_fetches(&mut world, server, Duration::from_millis(500));
         assert_eq!([world.take(writer), world.take(reader)], [count.to_string(), String::new()]);
     }
 
-    assert_eq!(world.receive(reader, 1), "nil");
+    assert_eq!(world.receive(reader, 1), "-BEHIND");
     world.replicate(server, heir);
     world.pass(Duration::from_secs(20));
-    assert_eq!([world.run(writer, "GET k"), world.run(writer, "INCR k")], ["13", "14"]);
-    assert_eq!(world.run_at(server, "MESH READS LOCAL; GET k"), "OK; 13");
+    assert_eq!([world.run(writer, "GET k"), world.run(writer, "INCR k")], ["5", "6"]);
+    assert_eq!(world.run_at(server, "MESH READS LOCAL; GET k"), "OK; 5");
 }

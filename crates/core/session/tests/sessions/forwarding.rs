@@ -211,11 +211,12 @@ fn a_home_gives_up_on_a_disk_that_takes_nothing() {
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
     world.cells.get_mut(first).unwrap().is_disk_stuck = true;
     assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
+    world.pass(world.config.disk_wait);
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
 }
 
 #[test]
-fn a_home_whose_disk_stays_behind_refuses_a_write_in_the_end() {
+fn a_write_that_waited_for_its_homes_disk_until_the_deadline_never_starts() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
     world.cells.get_mut(home).unwrap().is_disk_stuck = true;
@@ -224,7 +225,8 @@ fn a_home_whose_disk_stays_behind_refuses_a_write_in_the_end() {
     while world.cells[home].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
-    assert_eq!(world.run_at(FIELD, "INCR k"), "-BEHIND");
+    assert_eq!(world.run_at(FIELD, "INCR k"), "-UNCERTAIN");
+    world.pass(STEP * 2);
     world.cells.get_mut(home).unwrap().is_disk_stuck = false;
     world.cells[home].replica.write_back().unwrap();
     assert_eq!(world.run_at(FIELD, "INCR k"), "1");

@@ -58,7 +58,7 @@ fn a_long_pipeline_that_is_read_only_at_its_end_is_answered_in_full() {
         }
         connection.poll(piece, Waker::noop(), world.now);
     }
-    connection.handle_end(world.now);
+    connection.handle_end();
     let mut received = Vec::new();
     while !connection.is_finished() {
         world.step();
@@ -128,10 +128,12 @@ fn a_client_that_closes_during_an_endless_wait_is_let_go() {
     let mut world = World::new();
     let mut connection = world.connection(FIELD);
     connection.poll(b"SET {own}k 1\nWAIT 9 0\n", Waker::noop(), world.now);
-    connection.handle_end(world.now);
-    for (time, is_finished) in [(world.config.linger / 2, false), (world.config.linger / 2, true)] {
+    connection.handle_end();
+    for (time, is_finished) in [(world.config.wait_max / 2, false), (world.config.wait_max / 2, true)] {
         world.pass(time);
         connection.poll(&[], Waker::noop(), world.now);
+        let length = connection.output().len();
+        connection.sent(length);
         assert_eq!(connection.is_finished(), is_finished);
     }
 }

@@ -43,11 +43,14 @@ impl Duty for Client {
     /// Reads once, and runs what has come.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let mut count = 0;
+        if self.has_hung_up {
+            self.connection.handle_hang_up();
+        }
         if self.is_readable && self.connection.wants_input() {
             let bytes_max = buffer.len().min(self.connection.read_bytes_max());
             match unless_blocked(self.socket.read(&mut buffer[..bytes_max]))? {
                 None => self.is_readable = false,
-                Some(0) => self.connection.handle_end(now),
+                Some(0) => self.connection.handle_end(),
                 Some(read) => {
                     self.is_readable = read == bytes_max || self.has_hung_up || !self.socket.short_read_drains();
                     count = read;
