@@ -29,7 +29,7 @@ async fn check_folder(release: &str, more_content: &[(&str, &str)]) -> Result<()
     ensure!(unpacked.success(), "tar ended with {unpacked}");
     cluster.serve_all().await?;
     for &(command, reply) in CONTENT.iter().chain(more_content) {
-        assert_eq!(cluster.run("core-1", command).await?, reply, "{command}");
+        assert_eq!(cluster.connect("core-1").await?.show(command).await?, reply, "{command}");
     }
     Ok(())
 }
@@ -44,6 +44,7 @@ async fn a_folder_of_the_second_release_opens_with_its_receipts_and_a_large_keys
     let content = [
         ("DBSIZE", "10"),
         ("MESH ONCE order-2 DECRBY stock 5", "37"),
+        ("MESH ONCE order-2 INCR other", "ERR this token was used for another command"),
         ("ZCARD queue", "32999"),
         ("ZRANK queue 20000", "19999"),
         ("ZRANGE queue 6 7", "[00006, 00008]"),

@@ -54,7 +54,7 @@ pub use history::{Origin, Published, Record, Source};
 pub use loading::{Loading, Readers, Wanted};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};
-pub use receipts::{Receipt, ReceiptCursor, Taker, Token, UnreadReceipts};
+pub use receipts::{Receipt, ReceiptCursor, Taker, TokenId, UnreadReceipts};
 pub use replica::Replica;
 pub use snapshot::{Snapshot, StoredUnit};
 pub use store::{Batch, Change, RowVisitor, Rows, Store, Table};

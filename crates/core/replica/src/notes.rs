@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::log::entry::Head;
 use crate::store::{Batch, Table, put};
-use crate::{Lsn, Refusal, Replica, StorageError, Token};
+use crate::{Lsn, Refusal, Replica, StorageError, TokenId};
 
 /// Starts the row key of every note.
 const ROW_PREFIX: u8 = b'n';
@@ -92,9 +92,9 @@ pub(crate) fn row_key(name: &[u8]) -> Vec<u8> {
 
 /// The notes as one command sees them. What it puts is saved in the command's own record.
 pub struct Notes<'a> {
-    replica: &'a Replica,
+    pub(crate) replica: &'a Replica,
     pub(crate) written: Vec<Note>,
-    pub(crate) receipt: Option<Token>,
+    pub(crate) receipt: Option<TokenId>,
     /// The record that what was read depends on.
     pub(crate) read_lsn: Cell<Lsn>,
 }

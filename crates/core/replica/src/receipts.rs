@@ -37,17 +37,17 @@ impl Taker {
 
 /// Stands for a token that a client gave to one cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Token {
+pub struct TokenId {
     taker: Taker,
     #[serde(with = "postcard::fixint::le")]
     fingerprint: u64,
 }
 
-impl Token {
-    /// The one for these bytes at this cell.
-    pub fn new(cell: &CellId, bytes: &[u8]) -> Self {
-        let taker = Taker::of(cell);
-        Self { taker, fingerprint: xxh3_64_with_seed(bytes, xxh3_64(cell.as_str().as_bytes())) }
+impl TokenId {
+    /// The one for this text at this cell. The default user has no name here.
+    pub fn new(cell: &CellId, user: Option<&[u8]>, text: &[u8]) -> Self {
+        let seed = user.into_iter().fold(xxh3_64(cell.as_str().as_bytes()), |seed, user| xxh3_64_with_seed(user, seed));
+        Self { taker: Taker::of(cell), fingerprint: xxh3_64_with_seed(text, seed) }
     }
 
     fn note_name(self, position: Position) -> Blob {
@@ -63,7 +63,7 @@ pub struct Receipt {
     /// Where one of the keys that it changed lies.
     pub position: Position,
     /// Its token.
-    pub token: Token,
+    pub token: TokenId,
 }
 
 /// A place in the order of all receipts, which is by dot and then by position. The default is the start.
@@ -104,7 +104,7 @@ pub struct UnreadReceipts {
 struct Saved {
     /// The cell's running time.
     seconds: u64,
-    token: Token,
+    token: TokenId,
 }
 
 /// Tells where there are no receipts, so that links seldom read the store.
@@ -148,19 +148,24 @@ fn decode<T: DeserializeOwned>(value: &[u8]) -> Result<T, StorageError> {
 
 impl Notes<'_> {
     /// Gives the command's write a receipt at each key that it changes.
-    pub fn put_receipt(&mut self, token: Token) {
+    pub fn put_receipt(&mut self, token: TokenId) {
         self.receipt = Some(token);
     }
 
     /// The dot of the token's write to these keys, wherever it ran.
-    pub fn receipt(&self, token: Token, positions: &[Position]) -> Option<Dot> {
+    pub fn receipt(&self, token: TokenId, positions: &[Position]) -> Option<Dot> {
         positions.iter().find_map(|position| decode(&self.get(&token.note_name(*position))?).ok())
+    }
+
+    /// Whether the token has a receipt at any key.
+    pub fn has_receipt_anywhere(&self, token: TokenId) -> bool {
+        self.replica.notes(&name_under(BY_TOKEN, [token.fingerprint]), b"", 1).is_ok_and(|found| !found.is_empty())
     }
 }
 
 impl Replica {
     /// The note for one key in the record of a write.
-    pub(crate) fn receipt_note(&self, token: Token, position: Position) -> Note {
+    pub(crate) fn receipt_note(&self, token: TokenId, position: Position) -> Note {
         Note::encoding(
             &name_under(OF_THIS_WRITE, [position.0]),
             &Saved { seconds: self.receipts.read().seconds, token },
@@ -261,7 +266,7 @@ impl Replica {
     }
 
     /// Whether the token's write to these keys has run anywhere. They need not be served here.
-    pub fn has_receipt(&self, token: Token, positions: &[Position]) -> Result<bool, Refusal> {
+    pub fn has_receipt(&self, token: TokenId, positions: &[Position]) -> Result<bool, Refusal> {
         let has_receipt = Notes::new(self).receipt(token, positions).is_some();
         self.health.check_readable().map(|()| has_receipt)
     }

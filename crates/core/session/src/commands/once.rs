@@ -8,18 +8,24 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Now, probe};
-use cellmesh_replica::{Executed, Lsn, Token};
+use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use itertools::Itertools;
 
 use super::transaction::{self, Transaction};
-use super::{Builtin, error, wrong_arity};
+use super::{Builtin, NOT_AUTHENTICATED, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Binding, Executor, Recalled, Tokens, Work, encode_reply};
+use crate::work::{Attempt, Binding, Executor, Recalled, Token, Work, encode_reply};
 
 const DOUBTED: &str = "BEHIND this cell has lost a disk, and a replica that may know this token is out of reach";
+
+/// Whether this cell may have taken a token for these keys on a disk that it has lost.
+fn is_doubted(executor: &Executor, job: &Job) -> bool {
+    let view = executor.view.load();
+    job.positions.iter().any(|position| view.doubted.contains(&Border::before(*position)))
+}
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -34,34 +40,30 @@ pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     if !command.is_write {
         return Ok(session.run_data(command, call, now));
     }
-    let (token, job) = prepare(session, token, command, call)?;
-    Ok(start(session, token, job, now))
+    Ok(start(session, prepare(session, token, command, call)?, now))
 }
 
-fn admit_token(session: &Session, token: &[u8]) -> Result<Blob, Reply> {
+fn admit_token(session: &Session, text: &[u8]) -> Result<Token, Reply> {
     let bytes_max = session.service.config.token_bytes_max;
-    let too_long = || Reply::error(format!("ERR a token is longer than the limit of {bytes_max} bytes"));
-    (token.len() <= bytes_max).then(|| token.into()).ok_or_else(too_long)
+    if text.len() > bytes_max {
+        return Err(Reply::error(format!("ERR a token is longer than the limit of {bytes_max} bytes")));
+    }
+    let user = session.user.as_ref().ok_or(NOT_AUTHENTICATED)?;
+    Ok(Token { user: user.account.name.as_bytes().into(), text: text.into() })
 }
 
-fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -> Result<(Blob, Job), Reply> {
+fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -> Result<(Attempt, Job), Reply> {
     let (token, mut script) = (admit_token(session, token)?, Transaction::default());
     script.add_command(command, call, &session.admit(command, call)?);
-    Ok((token.clone(), script.into_job(false, Some(token))))
+    Ok(script.into_attempt(false, token))
 }
 
-/// Whether this cell may have taken a token for these keys on a disk that it has lost.
-fn is_doubted(executor: &Executor, job: &Job) -> bool {
-    let view = executor.view.load();
-    job.positions.iter().any(|position| view.doubted.contains(&Border::before(*position)))
-}
-
-pub(super) fn start(session: &mut Session, token: Blob, job: Job, now: Now) -> Next {
+pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: Now) -> Next {
     let executor = session.service.executor.clone();
-    if session.is_local(&job.positions) && !is_doubted(&executor, &job) && executor.tokens.claim([&token]) {
-        let is_unbound = executor.tokens.binding(&token).is_ok_and(|binding| binding.is_none());
+    if session.is_local(&job.positions) && !is_doubted(&executor, &job) && executor.tokens.claim([&attempt.token]) {
+        let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
-        executor.tokens.release([&token]);
+        executor.tokens.release([&attempt.token]);
         if let Some(Ok(outcome)) = outcome {
             return session.reply_with(outcome);
         }
@@ -69,15 +71,15 @@ pub(super) fn start(session: &mut Session, token: Blob, job: Job, now: Now) -> N
     if !session.is_settled() {
         return Next::Later;
     }
-    session.once_batch.add(token, job);
+    session.once_batch.add(attempt, job);
     Next::Queued
 }
 
 /// Pipelined writes with distinct tokens. They share one sync here and one round trip.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
-    writes: Vec<(Blob, Job)>,
-    tokens: BTreeSet<Blob>,
+    writes: Vec<(Attempt, Job)>,
+    tokens: BTreeSet<Token>,
     request_bytes: usize,
 }
 
@@ -90,21 +92,22 @@ impl Session {
             is_once && self.user.as_ref().is_some_and(|user| user.check(Builtin::mesh_action(once)).is_ok());
         let command =
             call.first().and_then(|name| Command::find(name)).filter(|command| is_allowed && command.is_write);
-        let Some(Ok((token, job))) = command.map(|command| prepare(self, token, command, call)) else { return false };
+        let Some(Ok((attempt, job))) = command.map(|command| prepare(self, token, command, call)) else { return false };
         let batch = &self.once_batch;
         // A write over several ranges keeps its place only by running alone.
         let keeps_order = [&batch.writes[0].1, &job].iter().all(|job| self.is_one_range(&job.positions));
-        let fits =
-            keeps_order && batch.request_bytes < self.service.config.output_bytes_max && !batch.tokens.contains(&token);
+        let fits = keeps_order
+            && batch.request_bytes < self.service.config.output_bytes_max
+            && !batch.tokens.contains(&attempt.token);
         if fits {
-            self.once_batch.add(token, job);
+            self.once_batch.add(attempt, job);
         }
         fits
     }
 }
 
 /// Keeps other connections off some tokens until it is dropped.
-struct Claim<'a>(&'a Port, &'a BTreeSet<Blob>);
+struct Claim<'a>(&'a Port, &'a BTreeSet<Token>);
 
 impl Drop for Claim<'_> {
     fn drop(&mut self) {
@@ -117,10 +120,10 @@ impl Batch {
         self.writes.is_empty()
     }
 
-    fn add(&mut self, token: Blob, job: Job) {
+    fn add(&mut self, attempt: Attempt, job: Job) {
         self.request_bytes += job.work.request_bytes();
-        self.tokens.insert(token.clone());
-        self.writes.push((token, job));
+        self.tokens.insert(attempt.token.clone());
+        self.writes.push((attempt, job));
     }
 
     pub async fn forward(self, port: Port) -> Result<Ending, Failure> {
@@ -137,8 +140,8 @@ impl Batch {
         }
         let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
         let mut time_left = port.service.config.route_wait;
-        for (token, job) in &self.writes {
-            let earlier = earlier_reply(&port, token, job, &mut time_left).await;
+        for (attempt, job) in &self.writes {
+            let earlier = earlier_reply(&port, attempt, job, &mut time_left).await;
             lsn = lsn.max(earlier.as_ref().map_or(lsn, |(_, lsn)| *lsn));
             outcomes.push(earlier.map(|(reply, _)| reply).transpose());
         }
@@ -153,35 +156,37 @@ impl Batch {
 /// The reply of an earlier try, if there was one that ran, and the place in the log that it waits for.
 async fn earlier_reply(
     port: &Port,
-    token: &Blob,
+    attempt: &Attempt,
     job: &Job,
     time_left: &mut Duration,
 ) -> Result<(Option<Blob>, Lsn), Failure> {
     let executor = &port.service.executor;
     let Executed { value, lsn, dot } =
-        executor.tokens.recall(&executor.cell, token, &job.positions, port.protocol, &executor.view.load())?;
+        executor.tokens.recall(&executor.cell, attempt, &job.positions, port.protocol, &executor.view.load())?;
     if let Recalled::Reply(reply) = value {
         port.note_written(job.written(&executor.cell, dot));
         return Ok((Some(reply), lsn));
     }
-    if let Some(binding) = executor.tokens.binding(token)? {
-        if let Some(reply) = recall(port, token, job, binding, time_left).await? {
+    if let Some(binding) = executor.tokens.binding(attempt)? {
+        if let Some(reply) = recall(port, attempt, job, binding.map_err(str::to_owned)?, time_left).await? {
             return Ok((Some(reply), Lsn::default()));
         }
-        executor.tokens.unbind(token)?;
+        executor.tokens.unbind(&attempt.token)?;
     }
-    // In this order, since receipts are saved before the doubt ends.
     let (has_map, is_doubted) = (executor.view.load().map.is_some(), is_doubted(executor, job));
-    match executor.replica.has_receipt(Token::new(&executor.cell, token), &job.positions)? {
-        true => Ok((Some(Tokens::forgotten(port.protocol)), Lsn::default())),
-        false if !has_map => Err(Failure::Loading),
-        false if is_doubted => Err(Failure::Refused(DOUBTED.into())),
-        false => Ok((None, Lsn::default())),
+    let earlier = executor.replica.execute(&[], cellmesh_replica::Access::Read, port.now(), |_, notes| {
+        executor.tokens.earlier_reply(notes, &executor.cell, attempt, &job.positions, port.protocol)
+    })?;
+    match earlier.value {
+        Some((reply, _)) => Ok((Some(reply), Lsn::default())),
+        None if !has_map => Err(Failure::Loading),
+        None if is_doubted => Err(Failure::Refused(DOUBTED.into())),
+        None => Ok((None, Lsn::default())),
     }
 }
 
 /// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.
-async fn send(port: &Port, writes: Vec<&(Blob, Job)>) -> Vec<Result<Blob, Failure>> {
+async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Failure>> {
     let executor = &port.service.executor;
     let mut outcomes = port.run_all(writes.iter().map(|(_, job)| job.choice()).collect()).await;
     loop {
@@ -204,10 +209,10 @@ async fn send(port: &Port, writes: Vec<&(Blob, Job)>) -> Vec<Result<Blob, Failur
         };
         indexes.into_iter().zip(later).for_each(|(index, outcome)| outcomes[index] = outcome);
     }
-    for ((token, _), outcome) in writes.iter().zip(&outcomes) {
+    for ((attempt, _), outcome) in writes.iter().zip(&outcomes) {
         if matches!(outcome, Outcome::Failed(failure) if *failure != Failure::Uncertain) {
             // A binding that stays only makes the next try ask first.
-            drop(executor.tokens.unbind(token));
+            drop(executor.tokens.unbind(&attempt.token));
         }
     }
     outcomes.into_iter().map(Outcome::into_reply).collect()
@@ -216,7 +221,7 @@ async fn send(port: &Port, writes: Vec<&(Blob, Job)>) -> Vec<Result<Blob, Failur
 /// What the cell that a token was bound to replied, or none if the write surely did not run.
 async fn recall(
     port: &Port,
-    token: &Blob,
+    attempt: &Attempt,
     job: &Job,
     binding: Binding,
     time_left: &mut Duration,
@@ -225,7 +230,7 @@ async fn recall(
         return Ok(None);
     }
     probe!("session: a token is recalled from another cell");
-    let work = Work::Recall { token: token.clone(), positions: job.positions.to_vec() };
+    let work = Work::Recall { attempt: attempt.clone().into(), positions: job.positions.to_vec() };
     match port.fetch(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) }).await {
         Ok(Recalled::Reply(reply)) => await_write(port, job, &binding.cell, time_left).await.map(|()| Some(reply)),
         Ok(Recalled::Missing(disk)) if disk.is_some() && disk == binding.disk => Ok(None),

@@ -7,7 +7,7 @@ use cellmesh_types::Command;
 use super::{error, once};
 use crate::connection::{Next, Reads, Session};
 use crate::forward::{Goal, Job};
-use crate::work::{Script, Step, Work, encode_reply, encode_request};
+use crate::work::{Attempt, Script, Step, Token, Work, encode_reply, encode_request};
 
 pub(super) const NOT_ALLOWED: Reply = error("ERR Command not allowed inside a transaction");
 const QUEUED: Reply = Reply::status("QUEUED");
@@ -40,11 +40,21 @@ impl Transaction {
         self.steps.push(step);
     }
 
-    pub(super) fn into_job(self, is_transaction: bool, token: Option<Blob>) -> Job {
-        let is_write = self.is_write;
-        let work = Work::Script(Box::new(Script { steps: self.steps, is_transaction, token, reads: self.reads }));
-        Job { work, positions: self.positions.into(), is_write, goal: Goal::Run }
+    fn into_job(self) -> Job {
+        let script = Script { steps: self.steps, is_transaction: true, attempt: None, reads: self.reads };
+        job_of(script, self.positions, self.is_write)
     }
+
+    /// The same for a write with a token.
+    pub(super) fn into_attempt(self, is_transaction: bool, token: Token) -> (Attempt, Job) {
+        let script = Script { steps: self.steps, is_transaction, attempt: None, reads: self.reads };
+        let attempt = Attempt { token, digest: script.digest() };
+        (attempt.clone(), job_of(Script { attempt: Some(attempt), ..script }, self.positions, true))
+    }
+}
+
+fn job_of(script: Script, positions: Vec<Position>, is_write: bool) -> Job {
+    Job { work: Work::Script(Box::new(script)), positions: positions.into(), is_write, goal: Goal::Run }
 }
 
 pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
@@ -64,7 +74,7 @@ pub(super) fn exec(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next,
     exec_with(session, None, now)
 }
 
-pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) -> Result<Next, Reply> {
+pub(super) fn exec_with(session: &mut Session, token: Option<Token>, now: Now) -> Result<Next, Reply> {
     let mut transaction = session.transaction.take().ok_or(error("ERR EXEC without MULTI"))?;
     if transaction.is_spoiled {
         return Err(error("EXECABORT Transaction discarded because of previous errors."));
@@ -81,10 +91,9 @@ pub(super) fn exec_with(session: &mut Session, token: Option<Blob>, now: Now) ->
         session.transaction = matches!(next, Next::Later).then_some(transaction);
         return Ok(next);
     }
-    let job = transaction.into_job(true, token.clone());
     Ok(match token {
-        Some(token) => once::start(session, token, job, now),
-        None => session.run_job(job, now),
+        Some(token) => once::start(session, transaction.into_attempt(true, token), now),
+        None => session.run_job(transaction.into_job(), now),
     })
 }
 

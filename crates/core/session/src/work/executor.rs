@@ -183,10 +183,10 @@ impl Executor {
                 Ok(Ran { reply: encode_reply(&reply, protocol), lsn, dot, positions })
             }
             Work::Script(script) => self.run_script(script, caller, protocol, now),
-            Work::Recall { token, positions } => {
+            Work::Recall { attempt, positions } => {
                 // A field cell that holds the keys by now waits for the write.
                 self.host.hurry();
-                let recalled = self.tokens.recall(caller.cell, token, positions, protocol, &self.view.load())?;
+                let recalled = self.tokens.recall(caller.cell, attempt, positions, protocol, &self.view.load())?;
                 Ok(Ran { dot: recalled.dot, ..Ran::value(&recalled.value, recalled.lsn, positions) })
             }
             Work::Scan(scan) => self.scan(scan, caller, now),
@@ -260,13 +260,13 @@ impl Executor {
         let keys: Vec<&[u8]> =
             steps.iter().flatten().flat_map(|call| call.keys.iter().copied()).sorted().dedup().collect();
         let is_write = steps.iter().flatten().any(|call| call.command.is_write);
-        let token = script.token.as_ref().filter(|_| is_write);
+        let attempt = script.attempt.as_ref().filter(|_| is_write);
 
         let mut earlier_dot = None;
         let executed = self.ahead.execute(&keys, access(is_write), now, |locked, notes| {
             let positions = || keys.iter().map(|key| Position::of(key)).collect_vec();
             if let Some((reply, dot)) =
-                token.and_then(|token| Tokens::saved_reply(notes, caller.cell, token, &positions(), protocol))
+                attempt.and_then(|it| self.tokens.earlier_reply(notes, caller.cell, it, &positions(), protocol))
             {
                 earlier_dot = dot;
                 return reply;
@@ -287,8 +287,8 @@ impl Executor {
                 true => Reply::Array(replies),
                 false => replies.pop().into(),
             };
-            if let Some(token) = token {
-                self.tokens.save_reply(notes, caller.cell, token, &reply, now);
+            if let Some(attempt) = attempt {
+                self.tokens.save_reply(notes, caller.cell, attempt, &reply, now);
             }
             encode_reply(&reply, protocol)
         })?;

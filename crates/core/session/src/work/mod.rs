@@ -13,7 +13,8 @@ use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
-pub(crate) use tokens::{Binding, Recalled, Tokens};
+pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{ReadMode, Reads};
 
@@ -27,7 +28,7 @@ pub(crate) enum Work {
     Script(Box<Script>),
     /// Looks for the reply that was saved under a token, served here or not: a [`Recalled`].
     Recall {
-        token: Blob,
+        attempt: Box<Attempt>,
         positions: Vec<Position>,
     },
     /// A [`Page`].
@@ -51,7 +52,7 @@ pub(crate) struct Script {
     /// Whether the reply is the array of all replies, or that of the only step.
     pub is_transaction: bool,
     /// With a token, the reply is saved in the same record, and a repeat only returns it.
-    pub token: Option<Blob>,
+    pub attempt: Option<Attempt>,
     pub reads: Reads,
 }
 
@@ -72,7 +73,7 @@ pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
 
 impl Work {
     pub fn has_token(&self) -> bool {
-        matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.token.is_some())
+        matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.attempt.is_some())
     }
 
     /// The keys that it names.
@@ -94,12 +95,7 @@ impl Work {
             Self::Script(script) => (None, &script.steps[..]),
             _ => (None, &[][..]),
         };
-        let of_steps =
-            steps.iter().filter_map(|step| if let Step::Command(request) = step { Some(request) } else { None });
-        request.into_iter().chain(of_steps).filter_map(|request| {
-            let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
-            Some((Command::find(args.first()?)?, args))
-        })
+        request.into_iter().chain(steps.iter().filter_map(Step::request)).filter_map(|request| parse(request))
     }
 
     /// What it reads that a backlog may hold something newer for.
@@ -131,7 +127,31 @@ impl Work {
     }
 }
 
+impl Script {
+    /// A hash of its data commands, whatever the case of their names.
+    pub fn digest(&self) -> u64 {
+        let mut hash = Xxh3::with_seed(self.is_transaction.into());
+        for (command, args) in self.steps.iter().filter_map(Step::request).filter_map(|request| parse(request)) {
+            hash.update(&args.len().to_le_bytes());
+            for arg in [command.name.as_bytes()].iter().chain(&args[1..]) {
+                hash.update(&arg.len().to_le_bytes());
+                hash.update(arg);
+            }
+        }
+        hash.digest()
+    }
+}
+
+fn parse(request: &[u8]) -> Option<(&'static Command, Args<'_>)> {
+    let args = RequestParser::parse_first(RequestLimits::default(), request)?.args;
+    Some((Command::find(args.first()?)?, args))
+}
+
 impl Step {
+    fn request(&self) -> Option<&Blob> {
+        if let Self::Command(request) = self { Some(request) } else { None }
+    }
+
     pub fn bytes(&self) -> usize {
         let (Self::Command(bytes) | Self::Answered(bytes)) = self;
         bytes.len()

@@ -68,3 +68,17 @@ fn a_stolen_field_cell_reaches_nothing_beyond_its_holds() {
     }
     assert_eq!(world.run_at(FIELD, "AUTH mine; KEYS *; INCR {own}k"), "OK; -NOPERM; 1");
 }
+
+#[test]
+fn a_token_belongs_to_its_user() {
+    let mut world = World::with(Config::default(), &[ADMIN, CLERK]);
+    for cell in [FIELD, world.homes("stock:1")[0]] {
+        let [pay, stock] = ["pay", "stock"].map(|name| format!("{name}:{cell}"));
+        let admins = format!("AUTH secret; SET {pay} 9000; MESH ONCE t SET {pay} 9500 GET; MESH ONCE u INCR {stock}");
+        assert_eq!(world.run_at(cell, &admins), "OK; OK; 9000; 1");
+        let clerks = format!("AUTH clerk pen; MESH ONCE t INCR {stock}; MESH ONCE u INCR {stock}");
+        assert_eq!(world.run_at(cell, &clerks), "OK; 2; 3");
+        assert_eq!(world.run_at(cell, &clerks), "OK; 2; 3");
+        assert_eq!(world.run_at(cell, &admins), "OK; OK; 9000; 1");
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Position, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Token};
+use cellmesh_replica::{Access, TokenId};
 use cellmesh_sync::{AheadConfig, Freshness, Pace};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -119,8 +119,8 @@ fn a_write_replaces_what_its_cell_has_read_ahead() {
     assert_eq!(read(&mut net, SHIP, &key).1, [Blob::from("from the home")]);
 }
 
-fn token(number: usize) -> Token {
-    Token::new(&"ship".into(), &number.to_be_bytes())
+fn token(number: usize) -> TokenId {
+    TokenId::new(&"ship".into(), None, &number.to_be_bytes())
 }
 
 /// Writes a key at the ship with each of these tokens, behind the backlog and its receipts.

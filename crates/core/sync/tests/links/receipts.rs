@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::Position;
-use cellmesh_replica::{Access, Token};
+use cellmesh_replica::{Access, TokenId};
 
 use crate::net::Net;
 
@@ -12,8 +12,8 @@ const HOME: usize = 0;
 const SECOND_HOME: usize = 1;
 const HOLDER: usize = 2;
 
-fn token(taker: usize, number: usize) -> Token {
-    Token::new(&format!("cell-{taker}").as_str().into(), &number.to_be_bytes())
+fn token(taker: usize, number: usize) -> TokenId {
+    TokenId::new(&format!("cell-{taker}").as_str().into(), None, &number.to_be_bytes())
 }
 
 /// Writes the keys at the home with each of these tokens, 4,000 a second.
