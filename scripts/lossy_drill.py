@@ -7,10 +7,11 @@ field cell beside its line. Options that this script does not know go to the dri
 
 import argparse
 import contextlib
-import os
 import subprocess
 import sys
 import tempfile
+import time
+from pathlib import Path
 
 from packets import LINKS, Line, join_directly, namespace
 
@@ -28,10 +29,17 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--field", type=int, default=6, choices=range(1, FIELD_CELLS_MAX + 1), metavar="N")
     parser.add_argument("--loss", type=float, default=0.01, help="the share of packets lost each way")
     parser.add_argument("--queue", type=float, default=0.1, help="the seconds of packets that wait before the cap")
-    parser.add_argument("--serve", default="--threads 2 --memory 512MiB", help="the options of each cell")
+    parser.add_argument("--serve", default="--threads 2 --memory 512MiB --log warn", help="the options of each cell")
     parser.add_argument("--program", default="target/release/cellmesh", help="runs the drill")
     parser.add_argument("--cells", help="runs the cells, if another program should")
     return parser.parse_known_args()
+
+
+def start(commands: list[list[str]], running: contextlib.ExitStack) -> None:
+    """Starts the cells. Closing `running` stops them all, and then waits for them."""
+    cells = [running.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)) for command in commands]
+    for cell in cells:
+        running.callback(cell.terminate)
 
 
 def main() -> int:
@@ -40,11 +48,13 @@ def main() -> int:
     cells = options.cells or options.program
     with contextlib.ExitStack() as stack:
         folder, core = stack.enter_context(tempfile.TemporaryDirectory()), stack.enter_context(namespace("core"))
+        # The drill's hooks make and remove these files.
+        cut, capped, restart = (Path(folder, name) for name in ("cut", "capped", "restart"))
         places = {f"core-{number + 1}": (core, CORE_ADDRESS) for number in range(options.core)}
         for number in range(options.field):
             field = stack.enter_context(namespace(f"field{number + 1}"))
             line = Line((core, CORE_ADDRESS), (field, f"198.51.100.{number + 2}"), shape)
-            stack.enter_context(line.carried(lambda: os.path.exists(f"{folder}/cut")))
+            stack.enter_context(line.carried(cut.exists, lambda: not capped.exists()))
             places[f"field-{number + 1}"] = (field, join_directly(core, field, number))
 
         drill = [options.program, "drill", "--core", str(options.core), "--field", str(options.field)]
@@ -52,14 +62,25 @@ def main() -> int:
         with open(f"{folder}/cluster.toml", "w") as file:
             subprocess.check_call([*drill, "--print-cluster"], stdout=file)
         subprocess.check_output([cells, "provision", file.name, "--out", folder])
-        for name, (host, _) in places.items():
-            serve = ["ip", "netns", "exec", host, cells, "serve", "--dir", f"{folder}/{name}", *options.serve.split()]
-            cell = stack.enter_context(subprocess.Popen(serve, stdout=subprocess.DEVNULL))
-            stack.callback(cell.kill)
+        commands = [
+            ["ip", "netns", "exec", host, cells, "serve", "--dir", f"{folder}/{name}", *options.serve.split()]
+            for name, (host, _) in places.items()
+        ]
+        running = stack.enter_context(contextlib.ExitStack())
+        start(commands, running)
 
         drill += ["--link-mbit", str(shape.rate / 1e6), "--round-trip", f"{shape.round_trip * 1000:.0f}ms"]
-        drill += ["--cut", f"touch {folder}/cut", "--restore", f"sleep {DARK_SECONDS_MIN}; rm {folder}/cut"]
-        return subprocess.call(["ip", "netns", "exec", core, *drill, *drill_options])
+        drill += ["--cap", f"touch {capped}", "--cut", f"touch {cut}"]
+        drill += ["--restart", f"touch {restart}; while [ -e {restart} ]; do sleep 0.1; done"]
+        drill += ["--restore", f"sleep {DARK_SECONDS_MIN}; rm {cut}"]
+        process = stack.enter_context(subprocess.Popen(["ip", "netns", "exec", core, *drill, *drill_options]))
+        while process.poll() is None:
+            if restart.exists():
+                running.close()
+                start(commands, running)
+                restart.unlink()
+            time.sleep(0.1)
+        return process.returncode
 
 
 if __name__ == "__main__":

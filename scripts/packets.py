@@ -103,23 +103,28 @@ class Line:
         near, far = open_device(*one, other[1]), open_device(*other, one[1])
         self.ways = {near: Direction(far, shape), far: Direction(near, shape)}
 
-    def carry(self, is_cut: Callable[[], bool]) -> None:
-        """Moves the packets that are due, and waits a moment for more. A cut line swallows each that it is given."""
+    def carry(self, is_cut: Callable[[], bool], is_free: Callable[[], bool] = bool) -> None:
+        """Moves the packets that are due, and waits a moment for more.
+
+        A cut line swallows each that it is given, and a free one passes it on at once.
+        """
         pause = min(way.deliver(time.time()) for way in self.ways.values())
         for source in select.select(list(self.ways), [], [], pause)[0]:
             packet = os.read(source, 2048)
-            if not is_cut():
+            if is_free():
+                os.write(self.ways[source].sink, packet)
+            elif not is_cut():
                 self.ways[source].send(packet, time.time())
 
     @contextlib.contextmanager
-    def carried(self, is_cut: Callable[[], bool]) -> Iterator[None]:
+    def carried(self, is_cut: Callable[[], bool], is_free: Callable[[], bool] = bool) -> Iterator[None]:
         """Has a process of its own carry the packets meanwhile."""
 
         def carry() -> None:
             # A line that waits for a processor would count against the cells.
             os.nice(-10)
             while True:
-                self.carry(is_cut)
+                self.carry(is_cut, is_free)
 
         carrier = multiprocessing.get_context("fork").Process(target=carry)
         carrier.start()

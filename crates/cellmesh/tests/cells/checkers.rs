@@ -28,6 +28,14 @@ async fn the_drill_passes_with_every_held_slot_split_and_moved() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn the_drill_passes_with_a_light_backlog_among_many_held_keys() -> Result<()> {
+    let report = report(&DRILL.replace("--data 2MB", "--shape light --held 50000"), "").await?;
+    assert!(report["passed"] == true && report["held_keys"] == 50_000, "{report:#}");
+    assert!(report["merging"]["bystander_reads"]["count"].as_u64() > Some(0), "{report:#}");
+    Ok(())
+}
+
 async fn the_drill_catches(bug: &str) -> Result<()> {
     let report = report(&format!("{DRILL} --patience 10s"), bug).await?;
     assert!(report["passed"] == false && report["wrong_answers"].as_u64() > Some(0), "{report:#}");

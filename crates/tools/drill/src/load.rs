@@ -1,17 +1,18 @@
 //! Sends operations to one cell, tells the oracle of each write, and checks and times the replies.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Client, Command, Findings, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
 use futures_util::future::try_join_all;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Latencies;
-use crate::mix::Operation;
+use crate::mix::{Operation, Tag};
 use crate::oracle::{Moment, Oracle, Reader, Write};
 
 /// Requests in flight when there is no schedule to keep.
@@ -23,14 +24,21 @@ const BATCH_MAX: usize = 128;
 /// Checking a read costs time for each write that its key has had, so reads of the hottest keys are only parsed. Those
 /// keys are checked in full at the end.
 const CHECKED_WRITES_MAX: usize = 256;
+/// The promise: this long after the links are back, a default read shows every earlier write or is refused.
+const FRESH_AFTER: Duration = Duration::from_secs(60);
 
 /// What became of some requests.
 #[derive(Default)]
 pub struct Tally {
     pub writes: Latencies,
     pub reads: Latencies,
+    /// The reads sent once [`FRESH_AFTER`] had passed since the return. They are not among `reads`.
+    pub late_reads: Latencies,
+    /// The requests on [`Load::watched_tags`], once more.
+    pub watched_writes: Latencies,
+    pub watched_reads: Latencies,
     pub reads_checked: u64,
-    /// Reads that lacked a write from before the links came back, which is legal, and when the last of them was sent.
+    /// Reads that lacked a write from before the links came back, which is legal at first, and when the last of them was sent.
     pub reads_behind: u64,
     pub last_behind_ns: u64,
     /// Requests answered with `BEHIND`, `UNCERTAIN` and the like, where that is allowed.
@@ -42,6 +50,9 @@ impl Tally {
     pub fn absorb(&mut self, other: Self) {
         self.writes.absorb(&other.writes);
         self.reads.absorb(&other.reads);
+        self.late_reads.absorb(&other.late_reads);
+        self.watched_writes.absorb(&other.watched_writes);
+        self.watched_reads.absorb(&other.watched_reads);
         self.reads_checked += other.reads_checked;
         self.reads_behind += other.reads_behind;
         self.last_behind_ns = self.last_behind_ns.max(other.last_behind_ns);
@@ -56,10 +67,14 @@ pub struct Load {
     pub oracle: Arc<Oracle>,
     pub cell: u16,
     pub name: String,
-    /// The cell holds every key that it is sent, so it has no reason to refuse a request.
+    /// The cell holds every key that it is sent, so it may refuse only a read that a backlog holds up.
     pub holds_its_keys: bool,
     /// This many of the connections take all the reads, so that a read that waits for a link holds up nothing else.
     pub read_pool_size: usize,
+    /// The tags whose latencies are also given apart.
+    pub watched_tags: BTreeSet<Tag>,
+    /// Whether its reads are held to [`FRESH_AFTER`].
+    pub must_be_fresh: bool,
 }
 
 struct Pending {
@@ -145,13 +160,24 @@ impl Load {
         while let Some(request) = pending.recv().await {
             let reply = timeout(PATIENCE, replies.next()).await;
             let reply = reply.with_context(|| format!("no reply to {:?}", request.operation.command()))??;
-            let latencies = if request.operation.effect.is_some() { &mut tally.writes } else { &mut tally.reads };
+            let (latencies, watched) = match request.operation.effect {
+                Some(_) => (&mut tally.writes, &mut tally.watched_writes),
+                None if self.is_late(request.moment) => (&mut tally.late_reads, &mut tally.watched_reads),
+                None => (&mut tally.reads, &mut tally.watched_reads),
+            };
             latencies.record(request.due.elapsed());
+            if self.watched_tags.contains(&request.operation.key.tag) {
+                watched.record(request.due.elapsed());
+            }
             if let Err(fault) = self.judge(&request, &reply, &mut tally) {
                 tally.wrong.add(format_args!("{:?} at {}: {fault:#}", request.operation.command(), self.name));
             }
         }
         Ok(tally)
+    }
+
+    fn is_late(&self, request: Moment) -> bool {
+        self.oracle.return_ns().is_some_and(|return_ns| request.sent_ns >= return_ns + FRESH_AFTER.as_nanos() as u64)
     }
 
     fn judge(&self, request: &Pending, reply: &Reply, tally: &mut Tally) -> Result<()> {
@@ -164,12 +190,15 @@ impl Load {
         let is_pooled = self.read_pool_size > 0 && operation.effect.is_none();
         let read = if is_pooled { Reader::Pool(moment) } else { Reader::Session(moment) };
         let is_cheap_to_check = || self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
+        let may_be_behind = operation.effect.is_none() && self.oracle.return_ns().is_some();
         match reply.error_code() {
             _ if found_nothing && is_cheap_to_check() => {
                 self.oracle.expect(operation.key, operation.item, read).check(&Default::default())?;
             }
             _ if found_nothing => {}
-            Some("BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN") if !self.holds_its_keys => {
+            Some(code @ ("BEHIND" | "NOTREADY" | "NOREPLICA" | "UNCERTAIN"))
+                if !self.holds_its_keys || (code == "BEHIND" && may_be_behind) =>
+            {
                 tally.refusals.add(format_args!("{:?} at {}: {}", operation.command(), self.name, render(reply)));
             }
             Some(_) => anyhow::bail!(render(reply)),
@@ -182,6 +211,7 @@ impl Load {
                     if self.oracle.is_behind_the_return(operation.key, operation.item, &contents) {
                         tally.reads_behind += 1;
                         tally.last_behind_ns = moment.sent_ns;
+                        ensure!(!self.must_be_fresh || !self.is_late(moment), "it lacks a write from the blackout");
                     }
                 }
             }

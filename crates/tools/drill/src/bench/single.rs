@@ -58,7 +58,7 @@ async fn on_own_thread<T: Send + 'static>(work: impl Future<Output = Result<T>> 
 
 impl Single {
     pub fn new(test: Test, options: &Options) -> Result<Arc<Self>> {
-        let document = |number| document::text(Key { tag: Tag::Stock, run: 0, model: Model::Document, number });
+        let document = |number| document::text(Key { tag: Tag::Stock, run: 0, model: Model::Document, number }, 0);
         let pool_bytes = POOL_PLACES + options.value_size.as_u64() as usize;
         Ok(Arc::new(Self {
             test,

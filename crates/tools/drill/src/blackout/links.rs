@@ -1,10 +1,11 @@
-//! Cuts, restores and counts the dark cells' links: through the relay, or on other hosts through the user's commands.
+//! Acts on the links and the cells: through the relay and the harness, or on other hosts through the user's commands.
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cut, Traffic};
+use cellmesh_harness::{Command, Cut, Tier, Traffic};
 use futures_util::future::try_join_all;
 
 use super::Drill;
+use crate::mix::Tag;
 
 async fn run_hook(command: &str) -> Result<()> {
     let status = tokio::process::Command::new("sh").args(["-c", command]).stdout(std::io::stderr()).status().await;
@@ -14,6 +15,37 @@ async fn run_hook(command: &str) -> Result<()> {
 }
 
 impl Drill {
+    pub(super) async fn cap_links(&self) -> Result<()> {
+        self.cluster.names_in(Tier::Field).iter().for_each(|cell| self.cluster.relay.shape(cell, self.options.link()));
+        if let Some(command) = &self.options.cap {
+            run_hook(command).await?;
+        }
+        Ok(())
+    }
+
+    /// Restarts every cell, since after days no memory has the changes. Waits until all serve, and the linked ones agree.
+    pub(super) async fn restart_cells(&self) -> Result<()> {
+        match &self.options.restart {
+            Some(command) => run_hook(command).await?,
+            None if self.options.hosts.is_empty() => {
+                try_join_all(self.names.iter().map(|cell| self.cluster.stop(cell))).await?;
+                self.names.iter().try_for_each(|cell| self.cluster.spawn(cell))?;
+            }
+            None => {}
+        }
+        let is_ready = async |cell: u16| {
+            let mut client = self.cluster.connect_local(&self.names[usize::from(cell)]).await?;
+            if self.options.dark_cells().contains(&cell) {
+                let keys = Tag::held_by(cell - self.options.core).map(|tag| tag.to_string());
+                return client.run(keys.iter().fold(Command::from("EXISTS"), Command::with)).await.map(drop);
+            }
+            let status = client.status().await?;
+            ensure!(status.caught_up, "{status:?}");
+            Ok(())
+        };
+        self.cluster.wait_for("the cells to serve again", || try_join_all(self.cells().map(is_ready))).await.map(drop)
+    }
+
     pub(super) async fn cut_links(&self) -> Result<()> {
         match &self.options.cut {
             Some(command) => run_hook(command).await?,

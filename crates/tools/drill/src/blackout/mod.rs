@@ -2,6 +2,7 @@
 
 mod clocks;
 mod floor;
+mod held;
 mod links;
 mod merge;
 mod options;
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use cellmesh_harness::{Cluster, Status, Tier, Traffic};
+use cellmesh_harness::{Cluster, Status, Traffic};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 use parking_lot::Mutex;
@@ -90,6 +91,9 @@ impl Drill {
         let linked = linked.finish().await?;
         let dark_writes = backlog[1].writes.percentiles().count;
 
+        self.announce("Restarting every cell");
+        self.restart_cells().await?;
+
         self.announce("The links are back: merging under load");
         let before = self.dark_statuses().await?;
         let merge = self.merge(dark_ns).await?;
@@ -97,7 +101,8 @@ impl Drill {
         let outcome = merge.seconds.map_or("never ended".into(), |(ended, _)| format!("took {ended:.1} s"));
         self.announce(&format!("The merge {outcome}. Checking every key at every replica"));
         let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
-        let checked = self.check_everything(patience).await?;
+        let mut checked = self.check_everything(patience).await?;
+        checked.wrong.absorb(self.check_held_keys().await?);
         let reading_ahead = self.reading_ahead(&merge, &before).await?;
 
         self.announce("Working out the floor, which needs no cell");
@@ -117,13 +122,14 @@ impl Drill {
             refusals: total.refusals,
             dark_writes,
             dark_bytes: self.dark_bytes.load(Relaxed),
+            held_keys: self.options.held_keys(),
             splits,
             moves,
             merge_seconds: merge.seconds.map(|(ended, _)| ended),
             merge_confirmed_seconds: merge.seconds.map(|(_, confirmed)| confirmed),
             floor_seconds: self
                 .options
-                .shape()
+                .link()
                 .bytes_per_second
                 .zip(busiest_bytes)
                 .map(|(cap, bytes)| bytes as f64 / cap),
@@ -147,7 +153,11 @@ impl Drill {
     /// Starts the cells, and loads the first data into every replica.
     async fn prepare(self: &Arc<Self>) -> Result<[Tally; 2]> {
         self.announce(&format!("Starting {} core and {} field cells", self.options.core, self.options.field));
-        self.cluster.names_in(Tier::Field).iter().for_each(|cell| self.cluster.relay.shape(cell, self.options.shape()));
+        // A cell judges a link by how it began, so it is capped from the start unless much must cross it first.
+        let holds_much = self.options.held_keys() > 0;
+        if !holds_much {
+            self.cap_links().await?;
+        }
         if self.options.hosts.is_empty() {
             self.cluster.serve_all().await?;
         } else {
@@ -158,6 +168,11 @@ impl Drill {
             self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;
         }
         self.announce("Loading the first data");
+        if holds_much {
+            self.write_held_keys().await?;
+            self.cluster.wait_until_caught_up().await?;
+            self.cap_links().await?;
+        }
         let mut seeding = self.start_seeding().finish().await?;
         seeding[0].wrong.absorb(self.check_everything(self.options.patience).await?.wrong);
         self.oracle.note_settled();
@@ -170,7 +185,7 @@ impl Drill {
     async fn show_backlog(&self) -> std::convert::Infallible {
         loop {
             let written = ByteSize(self.dark_bytes.load(Relaxed)).display().si();
-            self.progress.set_message(format!("{written} of {} written", self.options.data.display().si()));
+            self.progress.set_message(format!("{written} of {} written", self.options.dark_data().display().si()));
             sleep(TICK).await;
         }
     }
@@ -182,18 +197,17 @@ impl Drill {
 
     /// What reading ahead has done at the returning cells since they gave the statuses `before`.
     async fn reading_ahead(&self, merge: &Merge, before: &[Status]) -> Result<ReadingAhead> {
-        let (after, field) = (self.dark_statuses().await?, &merge.foreground[1]);
+        let (after, [core, field]) = (self.dark_statuses().await?, &merge.foreground);
         let rise = |count: fn(&Status) -> u64| {
             after.iter().map(count).sum::<u64>().saturating_sub(before.iter().map(count).sum())
         };
+        let last_behind_ns = core.last_behind_ns.max(field.last_behind_ns);
         Ok(ReadingAhead {
             fetched_reads: rise(|status| status.fetched_reads),
-            stale_reads: rise(|status| status.stale_reads),
             fetch_bytes: rise(|status| status.fetch_bytes_sent + status.fetch_bytes_received),
-            reads_checked: field.reads_checked,
-            reads_behind: field.reads_behind,
-            last_behind_seconds: Duration::from_nanos(field.last_behind_ns.saturating_sub(merge.return_ns))
-                .as_secs_f64(),
+            reads_checked: core.reads_checked + field.reads_checked,
+            reads_behind: core.reads_behind + field.reads_behind,
+            last_behind_seconds: Duration::from_nanos(last_behind_ns.saturating_sub(merge.return_ns)).as_secs_f64(),
         })
     }
 

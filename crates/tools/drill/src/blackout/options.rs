@@ -1,5 +1,6 @@
 //! The options of the drill.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,10 +9,14 @@ use cellmesh_harness::{CellPlan, ClusterPlan, Remote, Shape};
 use clap::value_parser;
 use humantime::parse_duration;
 
-use crate::mix::{READS_PER_WRITE, Recipe, Tag};
+use crate::mix::{READS_PER_WRITE, REGION_CELLS, Recipe, Tag};
 
 /// The share of the foreground load that field cells take, and the share of a capped link that it may fill.
 const QUARTER: f64 = 0.25;
+
+/// The floor of a long return, and how many bytes of the mix make one byte of floor.
+const LONG_SECONDS: f64 = 620.0;
+const BYTES_PER_FLOOR_BYTE: f64 = 6.5;
 
 const REMOTE: &str = "On other hosts";
 
@@ -30,9 +35,15 @@ pub struct Options {
     /// Core cells that keep each slot [default: 3, or all if fewer]
     #[arg(long)]
     pub copies: Option<usize>,
+    /// The shape of the return, which sets the defaults of --data and --held
+    #[arg(long, default_value = "heavy")]
+    pub shape: Return,
     /// How much the dark cells write, all together
-    #[arg(long, default_value = "32MB")]
-    pub data: ByteSize,
+    #[arg(long)]
+    pub data: Option<ByteSize>,
+    /// Small keys that each dark cell holds, and that nobody changes
+    #[arg(long)]
+    pub held: Option<u64>,
     /// Counters under each tag; there are a tenth as many keys of each other model
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u64).range(1..))]
     pub keys: u64,
@@ -66,6 +77,9 @@ pub struct Options {
     /// Leave the balancer on
     #[arg(long)]
     pub balance: bool,
+    /// The program that runs the cells, such as another release [default: this one]
+    #[arg(long)]
+    pub program: Option<PathBuf>,
     /// Threads for each cell
     #[arg(long, default_value_t = 2)]
     pub threads: usize,
@@ -91,6 +105,12 @@ pub struct Options {
     /// A shell command that cuts the dark cells off from the others. Cap the links yourself, to --link-mbit
     #[arg(long, requires_all = ["hosts", "restore"], group = "remote_step", help_heading = REMOTE)]
     pub cut: Option<String>,
+    /// A shell command that caps the links once the first data is loaded, if they should not be capped before
+    #[arg(long, requires = "cut", help_heading = REMOTE)]
+    pub cap: Option<String>,
+    /// A shell command that restarts every cell before the return, so that no memory has the changes
+    #[arg(long, requires = "cut", help_heading = REMOTE)]
+    pub restart: Option<String>,
     /// A shell command that ends as the links come back
     #[arg(long, requires = "cut", help_heading = REMOTE)]
     pub restore: Option<String>,
@@ -102,10 +122,21 @@ pub struct Options {
     pub json: bool,
 }
 
+/// How a backlog compares with what its cell holds, and with its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Return {
+    /// The backlog is most of what a cell holds: 32 MB in all
+    Heavy,
+    /// Each cell holds 2 million keys, some 100 MB, and writes 200 kB
+    Light,
+    /// Each backlog needs its link for over ten minutes
+    Long,
+}
+
 /// How reads treat a backlog.
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Reads {
-    /// Fetch a key ahead of it
+    /// The default, which must be right from 60 s after the return
     Merged,
     /// Never wait on a link
     Local,
@@ -123,7 +154,7 @@ impl Options {
     }
 
     pub(super) fn plan(&self, program: PathBuf) -> ClusterPlan {
-        let mut plan = ClusterPlan::new(program, self.core.into(), 0);
+        let mut plan = ClusterPlan::new(self.program.clone().unwrap_or(program), self.core.into(), 0);
         plan.cells.extend((0..self.field).map(|field| {
             CellPlan::field(format!("field-{}", field + 1), Tag::held_by(field).map(|tag| tag.to_string()))
         }));
@@ -137,10 +168,40 @@ impl Options {
     }
 
     pub(super) fn recipe(&self) -> Recipe {
-        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, run: 0, seed: self.seed }
+        let regions = self.field.div_ceil(REGION_CELLS);
+        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, regions, run: 0, seed: self.seed }
     }
 
-    pub(super) fn shape(&self) -> Shape {
+    /// What the dark cells write, all together.
+    pub(super) fn dark_data(&self) -> ByteSize {
+        let cells = self.dark_cells().len() as u64;
+        self.data.unwrap_or(match self.shape {
+            Return::Heavy => ByteSize::mb(32),
+            Return::Light => ByteSize::kb(200 * cells),
+            Return::Long => {
+                let link_bytes = self.link_mbit * 1e6 / 8.0 * LONG_SECONDS;
+                // A link brings down its region's writes, which come to more than its own if the region is full.
+                ByteSize(
+                    (link_bytes * BYTES_PER_FLOOR_BYTE / self.recipe().busier_way_share(cells as u16)) as u64 * cells,
+                )
+            }
+        })
+    }
+
+    pub(super) fn copy_count(&self) -> usize {
+        self.copies.unwrap_or(3).min(self.core.into())
+    }
+
+    pub(super) fn held_keys(&self) -> u64 {
+        self.held.unwrap_or(if self.shape == Return::Light { 2_000_000 } else { 0 })
+    }
+
+    /// The tags that returning cells hold.
+    pub(super) fn dark_tags(&self) -> BTreeSet<Tag> {
+        self.dark_cells().flat_map(|cell| Tag::held_by(cell - self.core)).collect()
+    }
+
+    pub(super) fn link(&self) -> Shape {
         let bytes_per_second = (self.link_mbit > 0.0).then_some(self.link_mbit * 1e6 / 8.0);
         Shape { bytes_per_second, round_trip: self.round_trip }
     }
@@ -161,7 +222,7 @@ impl Options {
             return f64::from(self.rate) * (1.0 - QUARTER) / f64::from(self.core);
         }
         let request_bytes = self.recipe().link_bytes_per_write(self.field) / f64::from(READS_PER_WRITE + 1);
-        let link_allows = self.shape().bytes_per_second.map_or(f64::INFINITY, |cap| cap * QUARTER / request_bytes);
+        let link_allows = self.link().bytes_per_second.map_or(f64::INFINITY, |cap| cap * QUARTER / request_bytes);
         (f64::from(self.rate) * QUARTER / f64::from(self.field)).min(link_allows)
     }
 }

@@ -33,7 +33,7 @@ impl Drill {
     /// The keys that each cell keeps, by the map. The map must name the field cells that hold them, and enough homes.
     pub(super) async fn keys_by_cell(&self, client: &mut Client, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
         let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
-        let copies = self.options.copies.unwrap_or(3).min(self.options.core.into());
+        let copies = self.options.copy_count();
         for batch in keys.chunks(BATCH_KEYS) {
             for (key, location) in batch.iter().zip(client.locate_all(batch.iter().map(Key::to_string)).await?) {
                 let cells = (0..).zip(&self.names).filter(|(_, name)| location.replicas.contains(name));

@@ -6,8 +6,8 @@ use bytesize::ByteSize;
 use cellmesh_harness::{Findings, Traffic};
 use serde::Serialize;
 
-use crate::Percentiles;
 use crate::load::Tally;
+use crate::{Latencies, Percentiles};
 
 /// The result of one drill.
 #[derive(Debug, Serialize)]
@@ -20,6 +20,8 @@ pub struct Report {
     pub(super) refusals: Findings,
     pub(super) dark_writes: u64,
     pub(super) dark_bytes: u64,
+    /// At each dark cell, besides those of the mix.
+    pub(super) held_keys: u64,
     pub(super) splits: usize,
     pub(super) moves: usize,
     /// `None` if the merge never ended.
@@ -53,12 +55,11 @@ pub struct Link {
     pub carried: Traffic,
 }
 
-/// Reads at field cells during the merge.
+/// Reads during the merge.
 #[derive(Debug, Serialize)]
 pub struct ReadingAhead {
-    /// This and the next two are the returning cells' own counts.
+    /// This and the next are the returning cells' own counts.
     pub fetched_reads: u64,
-    pub stale_reads: u64,
     pub fetch_bytes: u64,
     pub reads_checked: u64,
     /// Those of them that the oracle found to lack a write from the blackout.
@@ -72,7 +73,7 @@ impl fmt::Display for ReadingAhead {
         let Self { fetched_reads, reads_checked, reads_behind, last_behind_seconds, .. } = self;
         let cost = ByteSize(self.fetch_bytes).display().si();
         write!(formatter, "{fetched_reads} fetches for {cost}; {reads_behind} of {reads_checked} reads were behind, ")?;
-        write!(formatter, "none after {last_behind_seconds:.1} s; the cells counted {} as stale", self.stale_reads)
+        write!(formatter, "none after {last_behind_seconds:.1} s")
     }
 }
 
@@ -96,13 +97,28 @@ pub struct Tiers {
     core_reads: Percentiles,
     field_writes: Percentiles,
     field_reads: Percentiles,
+    /// At cells that never go dark, on the tags of those that do.
+    bystander_writes: Percentiles,
+    bystander_reads: Percentiles,
+    /// At field cells, sent over 60 s after the return. They are not among `field_reads`.
+    late_field_reads: Percentiles,
 }
 
 impl Tiers {
     pub(super) fn of([core, field]: &[Tally; 2]) -> Self {
+        let both = |part: fn(&Tally) -> &Latencies| {
+            let mut both = part(core).clone();
+            both.absorb(part(field));
+            both.percentiles()
+        };
+        let mut core_reads = core.reads.clone();
+        core_reads.absorb(&core.late_reads);
         Self {
+            bystander_writes: both(|tally| &tally.watched_writes),
+            bystander_reads: both(|tally| &tally.watched_reads),
+            late_field_reads: field.late_reads.percentiles(),
             core_writes: core.writes.percentiles(),
-            core_reads: core.reads.percentiles(),
+            core_reads: core_reads.percentiles(),
             field_writes: field.writes.percentiles(),
             field_reads: field.reads.percentiles(),
         }
@@ -111,11 +127,18 @@ impl Tiers {
 
 impl fmt::Display for Tiers {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "core: writes {:.1} ms, reads {:.1} ms; field: writes {:.1} ms, reads {:.1} ms",
-            self.core_writes.p99_ms, self.core_reads.p99_ms, self.field_writes.p99_ms, self.field_reads.p99_ms
-        )
+        let groups = [
+            ("core", self.core_writes, self.core_reads),
+            ("; field", self.field_writes, self.field_reads),
+            ("; bystanders", self.bystander_writes, self.bystander_reads),
+        ];
+        for (name, writes, reads) in groups {
+            write!(formatter, "{name}: writes {:.1} ms, reads {:.1} ms", writes.p99_ms, reads.p99_ms)?;
+        }
+        if self.late_field_reads.count > 0 {
+            write!(formatter, "; field reads after 60 s: {:.1} ms", self.late_field_reads.p99_ms)?;
+        }
+        Ok(())
     }
 }
 
@@ -127,6 +150,7 @@ impl fmt::Display for Report {
         let wrong = Findings { count: self.wrong_answers, examples: self.wrong_examples.clone() };
         let rows = [
             ("in the dark", format!("{} writes, {}", self.dark_writes, size(self.dark_bytes))),
+            ("also held", format!("{} keys at each dark cell", self.held_keys)),
             ("meanwhile", format!("{} splits, {} moves", self.splits, self.moves)),
             ("merge time", seconds(self.merge_seconds, "it never ended")),
             ("floor", seconds(self.floor_seconds, "none, as the links have no cap")),

@@ -8,7 +8,6 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 
 use super::Drill;
-use crate::mix::Tag;
 
 /// Keys of a tag whose positions stand for all of it.
 const SAMPLE_KEYS: usize = 65;
@@ -16,8 +15,7 @@ const SAMPLE_KEYS: usize = 65;
 impl Drill {
     /// Returns the numbers of splits and of moves.
     pub(super) async fn reshape(&self) -> Result<(usize, usize)> {
-        let fields = self.options.dark_cells().filter_map(|cell| self.options.field_index(cell));
-        let tags: BTreeSet<_> = fields.flat_map(Tag::held_by).collect();
+        let tags = self.options.dark_tags();
         let sample = |tag| (0..SAMPLE_KEYS).map(move |number| format!("{tag}:{number}"));
         let operator = &self.names[0];
         let mut client = self.cluster.connect(operator).await?;

@@ -70,7 +70,7 @@ impl Drill {
     pub(super) fn start_backlog(self: &Arc<Self>) -> Running {
         let mut running = Running::default();
         let cells = self.options.dark_cells();
-        let share_bytes = self.options.data.as_u64().div_ceil(cells.len() as u64);
+        let share_bytes = self.options.dark_data().as_u64().div_ceil(cells.len() as u64);
         for cell in cells {
             let (drill, mut written_bytes) = (Arc::clone(self), 0);
             let requests = iter::from_fn(move || {
@@ -111,7 +111,11 @@ impl Drill {
         };
         let clients = try_join_all((0..read_pool_size + SESSIONS_PER_CELL).map(connect)).await?;
         let oracle = Arc::clone(&self.oracle);
-        let load = Load { oracle, cell, name: name.clone(), holds_its_keys: is_field, read_pool_size };
+        let is_bystander = !self.options.dark_cells().contains(&cell);
+        let watched_tags = if is_bystander { self.options.dark_tags() } else { Default::default() };
+        let must_be_fresh = matches!(self.options.reads, Reads::Merged);
+        let (name, holds_its_keys) = (name.clone(), is_field);
+        let load = Load { oracle, cell, name, holds_its_keys, read_pool_size, watched_tags, must_be_fresh };
         Ok((is_field, load.run(clients, requests, per_second).await?))
     }
 }

@@ -20,7 +20,7 @@ impl Operation {
             return match self.effect {
                 None => command!["JSON.GET", key],
                 Some(Remove) => command!["DEL", key],
-                Some(_) => command!["JSON.SET", key, "$"].with(document::text(key)),
+                Some(Assign(status) | Add(status)) => command!["JSON.SET", key, "$"].with(document::text(key, status)),
             };
         };
         let on_item = |name: &str| key.path(item).into_iter().fold(command![name, key], Command::with);

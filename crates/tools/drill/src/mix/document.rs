@@ -70,10 +70,17 @@ const WORDS: [&str; 48] = [
     "customs",
 ];
 
-/// A new document, with every editable field at 0.
-pub fn text(key: Key) -> String {
-    let fields: Vec<_> =
-        (0..).zip(FIELDS).map(|(item, name)| format!("\"{name}\":{}", field_text(key, item, 0))).collect();
+/// The value of a field in a document that is saved whole with this status. The other fields are as when it was new.
+pub fn saved(item: Item, status: i64) -> i64 {
+    if item == STATUS { status } else { 0 }
+}
+
+/// A whole document.
+pub fn text(key: Key, status: i64) -> String {
+    let fields: Vec<_> = (0..)
+        .zip(FIELDS)
+        .map(|(item, name)| format!("\"{name}\":{}", field_text(key, item, saved(item, status))))
+        .collect();
     format!("{{{}}}", fields.join(","))
 }
 
@@ -128,7 +135,7 @@ mod tests {
 
     #[test]
     fn a_document_reads_back_and_one_changed_word_shows() {
-        let text = text(KEY);
+        let text = text(KEY, 0);
         assert!((4900..5300).contains(&text.len()));
         assert_eq!(contents(KEY, &text).unwrap(), (0..5).map(|item| (item, 0)).collect());
         assert!(contents(KEY, &text.replacen("grams", "grammes", 1)).is_err());

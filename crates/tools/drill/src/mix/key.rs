@@ -93,7 +93,7 @@ pub enum Effect {
 #[derive(Clone, Copy, Debug)]
 pub struct Operation {
     pub key: Key,
-    /// `None` is the whole key: a new document, a `DEL`, or a read of a document.
+    /// `None` is the whole key: a document that is saved whole, a `DEL`, or a read of a document.
     pub item: Option<Item>,
     /// `None` is a read.
     pub effect: Option<Effect>,

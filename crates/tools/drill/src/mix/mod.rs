@@ -1,7 +1,8 @@
 //! The relief mix: the requests that one cell's clients send.
 //!
 //! Of the writes, 10% are new documents, 25% edit their fields, 35% go to stock counters, 10% to crew sets, 10% to ranked
-//! lists, 8% to route edges, and 2% remove or reset something. Keys are drawn by zipf 0.99.
+//! lists, 8% to route edges, and 2% remove or reset something. A fifth of the edits save the whole document
+//! again. Keys are drawn by zipf 0.99.
 
 mod commands;
 pub mod document;
@@ -22,11 +23,16 @@ pub const READS_PER_WRITE: u32 = 4;
 pub const DOCUMENT_ITEMS: Item = document::FIELDS.len() as Item;
 
 const ZIPF_EXPONENT: f64 = 0.99;
+const SMALL_WRITE_BYTES: f64 = 50.0;
 const STOCK_COUNTERS: u64 = 100;
 /// The share of a field cell's requests, other than to stock, that go to its region's tag.
 const REGION_SHARE: f64 = 0.4;
 /// The share of a field cell's counter requests that go to the stock tag.
 const STOCK_SHARE: f64 = 0.5;
+/// The shares of a core cell's reads and increments that go to the counters of the stock and region tags.
+const CORE_SHARED_READS: f64 = 0.1;
+const CORE_SHARED_INCREMENTS: f64 = 0.01;
+const WHOLE_SAVES_SHARE: f64 = 0.2;
 /// One counter in this many is ever reset. A reset among linked writers may or may not have seen their increments, so
 /// sparing the others leaves them with exactly one right total.
 const RESET_ONE_IN: u64 = 8;
@@ -40,8 +46,10 @@ const DOCUMENTS_PER_CELL: u64 = 1_000_000_000;
 pub struct Recipe {
     /// Counters in each tag. There are a tenth as many of each other model to begin with.
     pub keys_per_tag: u64,
-    /// Leaves out new documents.
+    /// Leaves out new documents, and saves none whole.
     pub small_items_only: bool,
+    /// How many regions there are whose counters core cells use too. With none they leave the stock tag alone as well.
+    pub regions: u16,
     /// See [`Key::run`].
     pub run: u32,
     pub seed: u64,
@@ -82,11 +90,19 @@ impl Recipe {
     /// The bytes, uncompressed, that cross a field cell's link in the busier direction for each write that every one of
     /// `field_count` cells takes.
     pub fn link_bytes_per_write(&self, field_count: u16) -> f64 {
-        const SMALL_WRITE_BYTES: f64 = 50.0;
-        let write_bytes = SMALL_WRITE_BYTES + if self.small_items_only { 0.0 } else { 0.1 * 5000.0 };
+        let write_bytes = self.bytes_per_write();
         let from_region = f64::from(field_count.min(REGION_CELLS) - 1) * REGION_SHARE * write_bytes;
         let from_stock = f64::from(field_count - 1) * 0.35 * STOCK_SHARE * SMALL_WRITE_BYTES;
         write_bytes.max(from_region + from_stock)
+    }
+
+    /// The same, over the bytes of a cell's own writes.
+    pub fn busier_way_share(&self, field_count: u16) -> f64 {
+        self.link_bytes_per_write(field_count) / self.bytes_per_write()
+    }
+
+    fn bytes_per_write(&self) -> f64 {
+        SMALL_WRITE_BYTES + if self.small_items_only { 0.0 } else { (0.1 + 0.25 * WHOLE_SAVES_SHARE) * 5000.0 }
     }
 }
 
@@ -111,6 +127,9 @@ impl Mix {
     }
 
     fn read(&mut self) -> Operation {
+        if let Some(key) = self.shared_counter(CORE_SHARED_READS) {
+            return Operation { key, item: Some(0), effect: None };
+        }
         let model = match self.random.random_range(0..98) {
             0..35 => return Operation { key: self.popular_key(Model::Document), item: None, effect: None },
             35..70 => Model::Counter,
@@ -132,6 +151,9 @@ impl Mix {
             90..98 => Model::Graph,
             _ => return self.removal_or_reset(),
         };
+        if model == Model::Document && !self.recipe.small_items_only && self.random.random_bool(WHOLE_SAVES_SHARE) {
+            return Operation { key: self.popular_key(model), item: None, effect: Some(self.assignment()) };
+        }
         let item = self.item(model);
         let amount = self.random.random_range(1..10);
         let effect = match model {
@@ -142,7 +164,18 @@ impl Mix {
             Model::Set => Effect::Assign(1),
             _ => self.assignment(),
         };
-        Operation { key: self.popular_key(model), item: Some(item), effect: Some(effect) }
+        let shared = self.shared_counter(if model == Model::Counter { CORE_SHARED_INCREMENTS } else { 0.0 });
+        Operation { key: shared.unwrap_or_else(|| self.popular_key(model)), item: Some(item), effect: Some(effect) }
+    }
+
+    /// At a core cell, for this share of the calls, a counter that field cells hold.
+    fn shared_counter(&mut self, share: f64) -> Option<Key> {
+        if self.field.is_some() || self.recipe.regions == 0 || !self.random.random_bool(share) {
+            return None;
+        }
+        let region = Tag::Region(self.random.random_range(0..self.recipe.regions));
+        let tag = if self.random.random_bool(STOCK_SHARE) { Tag::Stock } else { region };
+        Some(self.popular_key_in(tag, Model::Counter))
     }
 
     fn new_document(&mut self) -> Operation {
@@ -207,6 +240,10 @@ impl Mix {
 
     fn popular_key(&mut self, model: Model) -> Key {
         let tag = self.tag(model);
+        self.popular_key_in(tag, model)
+    }
+
+    fn popular_key_in(&mut self, tag: Tag, model: Model) -> Key {
         let ranks = Zipf::new(self.key_count(tag, model) as f64, ZIPF_EXPONENT).expect("every tag in use has a key");
         let index = self.random.sample(ranks) as u64 - 1;
         self.key(tag, model, index)
@@ -229,15 +266,26 @@ impl Mix {
 mod tests {
     use super::*;
 
+    /// Of 500,000 requests at a cell, how many pass a test, in this unit.
+    fn count(field: Option<u16>, unit: usize, wanted: fn(&Operation) -> bool) -> usize {
+        let recipe = Recipe { keys_per_tag: 500, small_items_only: false, regions: 2, run: 0, seed: 1 };
+        let mut mix = Mix::new(recipe, 3, field);
+        ((0..500_000).map(|_| mix.next(READS_PER_WRITE)).filter(wanted).count() + unit / 2) / unit
+    }
+
     #[test]
     fn the_shares_are_those_of_the_relief_mix() {
-        let mut mix = Mix::new(Recipe { keys_per_tag: 500, small_items_only: false, run: 0, seed: 1 }, 3, Some(0));
-        let operations: Vec<_> = (0..500_000).map(|_| mix.next(READS_PER_WRITE)).collect();
-        let thousands =
-            |wanted: fn(&Operation) -> bool| (operations.iter().filter(|op| wanted(op)).count() + 500) / 1000;
+        let thousands = |wanted| count(Some(0), 1000, wanted);
         assert_eq!(thousands(|op| op.effect.is_some()), 100);
         assert_eq!(thousands(|op| op.item.is_none() && op.effect == Some(Effect::Assign(0))), 10);
-        assert_eq!(thousands(|op| op.key.model == Model::Document && op.item.is_some()), 25);
+        assert_eq!(thousands(|op| op.item.is_none() && matches!(op.effect, Some(Effect::Assign(1..)))), 5);
+        assert_eq!(thousands(|op| op.key.model == Model::Document && op.item.is_some()), 20);
         assert_eq!(thousands(|op| op.key.model == Model::Counter && matches!(op.effect, Some(Effect::Add(_)))), 35);
+    }
+
+    #[test]
+    fn a_core_cell_uses_the_counters_that_field_cells_hold() {
+        assert_eq!(count(None, 1000, |op| op.effect.is_none() && op.key.tag != Tag::Core), 40);
+        assert_eq!(count(None, 175, |op| op.effect.is_some() && op.key.tag != Tag::Core), 2);
     }
 }

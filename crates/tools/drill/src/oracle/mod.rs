@@ -14,7 +14,7 @@ use tokio::time::Instant;
 pub use self::order::Moment;
 use self::order::{Seen, Timeline};
 use self::outcomes::Outcomes;
-use crate::mix::{Contents, DOCUMENT_ITEMS, Effect, Item, Key};
+use crate::mix::{Contents, DOCUMENT_ITEMS, Effect, Item, Key, document};
 
 const SHARDS: usize = 256;
 
@@ -137,16 +137,20 @@ impl Oracle {
         }
         for entry in writes.iter().map(|write| (*write, seen(write))).filter(|(_, seen)| *seen != Seen::No) {
             let items = entry.0.item.map_or(0..=Item::MAX, |item| item..=item);
-            by_item.range_mut(items).for_each(|(_, writes)| writes.push(entry));
+            by_item.range_mut(items).for_each(|(item, writes)| writes.push((entry.0.on(*item), entry.1)));
         }
         Expected { key, items: by_item.iter().map(|(item, writes)| (*item, Outcomes::of(writes, &timeline))).collect() }
     }
 
     /// Whether the links have come back, and `contents` lack a write that was saved before then.
     pub fn is_behind_the_return(&self, key: Key, only: Option<Item>, contents: &Contents) -> bool {
-        let before_ns = self.timeline.read().darkness_ns.end;
-        (1..Moment::NEVER).contains(&before_ns)
-            && self.expect(key, only, Reader::Merged { before_ns }).check(contents).is_err()
+        self.return_ns()
+            .is_some_and(|before_ns| self.expect(key, only, Reader::Merged { before_ns }).check(contents).is_err())
+    }
+
+    /// When the links came back, if they have.
+    pub fn return_ns(&self) -> Option<u64> {
+        Some(self.timeline.read().darkness_ns.end).filter(|time_ns| (1..Moment::NEVER).contains(time_ns))
     }
 
     fn with_writes<T>(&self, key: Key, action: impl FnOnce(&mut Vec<Write>) -> T) -> T {
@@ -155,6 +159,19 @@ impl Oracle {
 }
 
 impl Write {
+    /// What it does to one item. The value of a document that is saved whole is that of one field.
+    fn on(self, item: Item) -> Self {
+        match (self.item, self.effect) {
+            (None, Effect::Assign(value)) => Self { effect: Effect::Assign(document::saved(item, value)), ..self },
+            _ => self,
+        }
+    }
+
+    /// Whether it saves a whole document. A concurrent write to a field then stays on top, whatever its time.
+    fn saves_whole(&self) -> bool {
+        self.item.is_none() && self.effect != Effect::Remove
+    }
+
     /// The items that this write names. A `DEL` names none.
     pub fn items(&self) -> Range<Item> {
         match (self.item, self.effect) {

@@ -35,26 +35,41 @@ impl Outcomes {
         let replaced = |write: &Write| {
             resets.iter().map(|(reset, seen)| timeline.saw(reset.moment, write.moment).min(*seen)).max()
         };
-        let may_be_removed = |write: &Write| {
-            let mut removals = resets.iter().filter(|(reset, _)| reset.effect == Effect::Remove);
-            removals.any(|(removal, _)| timeline.saw(removal.moment, write.moment) != Seen::No)
+        let may_be_taken = |write: &Write, by: fn(&Write) -> bool| {
+            resets.iter().any(|(reset, _)| by(reset) && timeline.saw(reset.moment, write.moment) != Seen::No)
         };
-        // Such an assignment can only have given way to a later one, so no clearly earlier one can be the winner.
-        let lasting_ns = (writes.iter().rev())
-            .filter(|(write, seen)| matches!(write.effect, Effect::Assign(_)) && *seen == Seen::Yes)
-            .find(|(write, _)| !may_be_removed(write))
-            .map(|(write, _)| timeline.earliest_ns(write.moment));
+        let known = || {
+            writes
+                .iter()
+                .rev()
+                .filter(|(write, seen)| matches!(write.effect, Effect::Assign(_)) && *seen == Seen::Yes)
+                .map(|(write, _)| write)
+        };
+        let removes = |write: &Write| write.effect == Effect::Remove;
+        // Such an assignment can only have given way to another, so the item is there.
+        let is_lasting = known().any(|write| !may_be_taken(write, removes));
+        // And these only to a later one of their kind, so no clearly earlier one of that kind can be the winner.
+        let on_top = known().find(|write| {
+            !write.saves_whole() && !may_be_taken(write, |reset| reset.effect == Effect::Remove || reset.saves_whole())
+        });
+        let beneath = known().find(|write| write.saves_whole() && !may_be_taken(write, removes));
         let assignment_count = writes.iter().filter(|(write, _)| matches!(write.effect, Effect::Assign(_))).count();
         let slack_ns = (CLOCK_SLACK_MS + assignment_count as u64) * 1_000_000;
-        let is_clearly_earlier =
-            |write: &Write| lasting_ns > Some(timeline.latest_ns(write.moment).saturating_add(slack_ns));
+        let is_clearly_before = |write: &Write, later: Option<&Write>| {
+            later.map(|later| timeline.earliest_ns(later.moment))
+                > Some(timeline.latest_ns(write.moment).saturating_add(slack_ns))
+        };
+        let has_lost = |write: &Write| match write.saves_whole() {
+            true => on_top.is_some() || is_clearly_before(write, beneath),
+            false => is_clearly_before(write, on_top),
+        };
 
         let mut bases = BTreeSet::new();
         let mut increments = Increments::default();
         for (write, seen) in writes {
             match (write.effect, replaced(write).unwrap_or(Seen::No)) {
                 (Effect::Remove, _) | (_, Seen::Yes) => {}
-                (Effect::Assign(_), _) if is_clearly_earlier(write) => {}
+                (Effect::Assign(_), _) if has_lost(write) => {}
                 (Effect::Assign(value), _) => _ = bases.insert(value),
                 (Effect::Add(amount), Seen::No) if *seen == Seen::Yes => increments.certain.push(amount),
                 (Effect::Add(amount), _) if *seen == Seen::Yes => {
@@ -63,14 +78,10 @@ impl Outcomes {
                 (Effect::Add(amount), _) => increments.maybe_unseen.push(amount),
             }
         }
-        if lasting_ns.is_none() && increments.certain.len() + increments.doubtful().count() > 0 {
+        if !is_lasting && increments.certain.len() + increments.doubtful().count() > 0 {
             bases.insert(0);
         }
-        Self {
-            may_be_absent: lasting_ns.is_none() && increments.certain.is_empty(),
-            bases,
-            totals: increments.totals(),
-        }
+        Self { may_be_absent: !is_lasting && increments.certain.is_empty(), bases, totals: increments.totals() }
     }
 
     pub fn allows(&self, value: Option<i64>) -> bool {
@@ -111,7 +122,8 @@ fn last_resets(writes: &[(Write, Seen)]) -> Vec<(Write, Seen)> {
     let resets = writes.iter().rev().filter(|(write, _)| !matches!(write.effect, Effect::Add(_)));
     resets
         .filter(|(write, seen)| {
-            !write.moment.is_saved() || taken.insert((write.moment.cell, write.effect == Effect::Remove, *seen as u8))
+            !write.moment.is_saved()
+                || taken.insert((write.moment.cell, write.effect == Effect::Remove, write.saves_whole(), *seen as u8))
         })
         .copied()
         .collect()
@@ -196,6 +208,22 @@ mod tests {
         assert_eq!(outcomes(true, &[(0, Assign(1)), (1, Remove)]), "1");
         assert_eq!(outcomes(true, &[(0, Assign(1)), (1, Assign(2)), (1, Remove)]), "1");
         assert_eq!(outcomes(true, &[(0, Remove)]), "nothing");
+    }
+
+    #[test]
+    fn an_edit_stays_on_top_of_a_document_that_was_saved_whole_without_it() {
+        let timeline = Timeline { dark_cells: 0..2, darkness_ns: 0..Moment::NEVER, ..Timeline::default() };
+        let outcomes = |writes: &[(u16, Option<u16>, i64)]| {
+            let writes = (1..).zip(writes).map(|(second, &(cell, item, value))| {
+                let moment = Moment { cell, sent_ns: second * SECOND_NS, answered_ns: second * SECOND_NS + 1 };
+                (Write { moment, item, effect: Assign(value) }, Seen::Yes)
+            });
+            Outcomes::of(&writes.collect_vec(), &timeline).to_string()
+        };
+        assert_eq!(outcomes(&[(0, Some(1), 1), (1, None, 2)]), "1");
+        assert_eq!(outcomes(&[(0, Some(1), 1), (0, None, 2)]), "2");
+        assert_eq!(outcomes(&[(0, None, 1), (1, None, 2)]), "2");
+        assert_eq!(outcomes(&[(0, Some(1), 1), (1, Some(1), 2), (1, None, 3)]), "1");
     }
 
     #[test]
