@@ -1,10 +1,10 @@
-//! `cellmesh status`, `slots`, `split` and `move`: the `MESH` commands, with tables for people.
+//! `cellmesh status`, `slots`, `split`, `move`, `drain` and `retire`: the `MESH` commands, with tables for people.
 
 use std::io::{self, Write};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use serde_json::Value;
 
 use crate::client::{Client, Target};
@@ -39,11 +39,33 @@ pub struct MoveArguments {
     from: String,
     /// The core cell that takes it
     to: String,
-    /// Return only when the new home is current
+    /// Return only when the new home is current and the old one has handed over
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
     common: Arguments,
+}
+
+#[derive(clap::Args)]
+pub struct DrainArguments {
+    /// The core cell. It must keep running until it has handed everything over
+    cell: String,
+    /// Return only when it has, so that it can be stopped
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    common: Arguments,
+}
+
+#[derive(clap::Args)]
+pub struct RetireArguments {
+    /// The cell
+    cell: String,
+    /// Retire it even if it has writes that no other cell has. They are lost unless it is admitted again
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    target: Target,
 }
 
 impl Arguments {
@@ -86,6 +108,33 @@ pub fn move_slot(arguments: &MoveArguments) -> Result<()> {
         }
         thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Prints the slots that the cell has yet to hand over.
+pub fn drain(arguments: &DrainArguments) -> Result<()> {
+    let mut client = arguments.common.target.connect()?;
+    client.call(&["MESH", "DRAIN", &arguments.cell])?;
+    loop {
+        let mut slots = list_slots(&mut client)?;
+        slots.retain(|slot| slot["leaving"].as_array().is_some_and(|cells| cells.contains(&arguments.cell[..].into())));
+        if slots.is_empty() && !arguments.common.json {
+            println!("{} has handed everything over, and can be stopped and retired", arguments.cell);
+            return Ok(());
+        }
+        if slots.is_empty() || !arguments.wait {
+            return arguments.common.print(&slots.into());
+        }
+        thread::sleep(POLL_INTERVAL);
+    }
+}
+
+pub fn retire(arguments: &RetireArguments) -> Result<()> {
+    let command =
+        Vec::from_iter(["MESH", "RETIRE", &arguments.cell].into_iter().chain(arguments.force.then_some("FORCE")));
+    let reply = arguments.target.connect()?.call(&command);
+    reply.map_err(|refusal| anyhow!("{}", refusal.to_string().replace("add FORCE", "add --force")))?;
+    println!("{} is retired", arguments.cell);
+    Ok(())
 }
 
 fn list_slots(client: &mut Client) -> Result<Vec<Value>> {

@@ -48,6 +48,10 @@ enum Command {
     Split(admin::SplitArguments),
     /// Move a slot from one core cell to another
     Move(admin::MoveArguments),
+    /// Move all slots off a core cell
+    Drain(admin::DrainArguments),
+    /// Take a drained or lost cell off the map
+    Retire(admin::RetireArguments),
     /// Load a CSV or JSON Lines file
     Import(transfer::Arguments<cellmesh_transfer::ImportOptions>),
     /// Write keys to a CSV or JSON Lines file
@@ -82,6 +86,8 @@ fn main() -> ExitCode {
         Command::Slots(arguments) => admin::slots(&arguments),
         Command::Split(arguments) => admin::split(&arguments),
         Command::Move(arguments) => admin::move_slot(&arguments),
+        Command::Drain(arguments) => admin::drain(&arguments),
+        Command::Retire(arguments) => admin::retire(&arguments),
         Command::Import(arguments) => transfer::import(&arguments),
         Command::Export(arguments) => transfer::export(&arguments),
         Command::Backup(arguments) => backup::backup(&arguments),

@@ -63,9 +63,14 @@ async fn an_old_disk_catches_up_before_it_answers() -> Result<()> {
     Ok(())
 }
 
-/// Puts an old disk into `cell` while it can reach only `peer`, over a line of this shape, and checks its first answer.
-async fn restore_beside(cell: &str, peer: &str, shape: Shape) -> Result<()> {
+/// Puts an old disk into `cell` while it can reach only `peer`, over a line of the second shape, and checks its first answer.
+async fn restore_beside(cell: &str, peer: &str, [measured, shape]: [Shape; 2]) -> Result<()> {
     let cluster = start(3, 1).await?;
+    // The copy knows the round trip that the cell measured on its last start.
+    cluster.relay.shape(cell, measured);
+    cluster.kill(cell).await?;
+    cluster.serve(cell).await?;
+    cluster.wait_until_caught_up().await?;
     let old = cluster.back_up(cell).await?;
     cluster.wait_until_caught_up().await?;
     cluster.run(peer, "SET last new").await?;
@@ -81,8 +86,8 @@ async fn restore_beside(cell: &str, peer: &str, shape: Shape) -> Result<()> {
     Ok(())
 }
 
-async fn restore_beside_each(pairs: &[(&str, &str)], shape: Shape) -> Result<()> {
-    let results = join_all(pairs.iter().map(|(cell, peer)| restore_beside(cell, peer, shape))).await;
+async fn restore_beside_each(pairs: &[(&str, &str)], shapes: [Shape; 2]) -> Result<()> {
+    let results = join_all(pairs.iter().map(|(cell, peer)| restore_beside(cell, peer, shapes))).await;
     let failures: Vec<_> = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
@@ -93,13 +98,46 @@ async fn an_old_disk_catches_up_from_whichever_home_it_reaches() -> Result<()> {
     let cores = ["core-1", "core-2", "core-3"];
     let mut pairs: Vec<_> = cores.into_iter().chain(["field-1"]).cartesian_product(cores).collect();
     pairs.retain(|(cell, peer)| cell != peer);
-    restore_beside_each(&pairs, Shape::default()).await
+    restore_beside_each(&pairs, [Shape::default(); 2]).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_catches_up_over_the_slowest_link() -> Result<()> {
     let shape = Shape { bytes_per_second: Some(50e3), round_trip: Duration::from_millis(800) };
-    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], shape).await
+    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], [shape; 2]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_catches_up_over_a_link_that_is_far_slower_than_it_was() -> Result<()> {
+    let shapes = [Shape::default(), Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(500) }];
+    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], shapes).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ship_that_links_briefly_serves_its_keys_in_the_dark_again() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let old = cluster.back_up("field-1").await?;
+    let crates = Crates { count: 1000, size_bytes: 5000 };
+    crates.write(&cluster, "core-1").await?;
+    crates.wait_for_all(&cluster, "field-1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.restore("field-1", &old).await?;
+    run_when_ready(&cluster, "field-1", "INCR stock").await?;
+
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(20e3), round_trip: Duration::ZERO });
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "GET stock", "1").await?;
+    cluster.relay.isolate("field-1", Cut::BlackHole);
+    cluster.wait_for_reply("field-1", "GET stock", "1").await?;
+    assert_eq!(run_when_ready(&cluster, "field-1", "INCR stock").await?, "2");
+    cluster.kill("field-1").await?;
+    cluster.serve("field-1").await?;
+    assert_eq!(run_when_ready(&cluster, "field-1", "INCR stock").await?, "3");
+
+    cluster.relay.shape("field-1", Shape::default());
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET stock", "3").await?;
+    crates.wait_for_all(&cluster, "field-1").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,7 +46,7 @@ impl Map {
             Change::Hold(cell, stretch) => self.hold(cell, *stretch)?,
             Change::Release(cell, stretch) => self.release(cell, *stretch)?,
             Change::Drain(cell) => self.drain(cell)?,
-            Change::Retire(cell) => self.retire(cell)?,
+            Change::Retire(cell) | Change::RetireByForce(cell) => self.retire(cell)?,
             Change::Admit(cell) => self.admit(cell)?,
             Change::Recover(slot) => self.recover(*slot)?,
             Change::Priority(stretch, 0) => self.policy_mut().priorities.remove(stretch.span()),

@@ -95,6 +95,8 @@ pub enum Change {
     Widen(SlotId, CellId),
     /// Takes a home from a slot that has more than the usual copies.
     Narrow(SlotId, CellId),
+    /// As [`Change::Retire`], but the cell that proposes it does not first look for writes that would be lost.
+    RetireByForce(CellId),
 }
 
 /// Why the map stays as it was.

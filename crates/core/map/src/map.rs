@@ -208,8 +208,14 @@ impl Map {
     }
 
     /// Whether one of the slot's homes is not current yet.
-    pub fn is_moving(&self, slot: &Slot) -> bool {
+    pub fn is_filling(&self, slot: &Slot) -> bool {
         slot.homes.iter().any(|home| !self.is_current(slot, home))
+    }
+
+    /// The core cells that the slot is leaving. Each may have writes that no other has, until it has handed over.
+    pub fn former_homes(&self, slot: &Slot) -> Vec<&CellId> {
+        let listed = self.ranges_in(slot.stretch).flat_map(Range::members).map(|member| &member.cell);
+        listed.filter(|cell| self.cells[*cell].is_core() && !slot.homes.contains(cell)).unique().collect()
     }
 
     /// Whether the cell is an active home of all the slot's ranges.

@@ -29,7 +29,7 @@ pub(crate) struct Tree {
     /// Since when no link has had a backlog.
     pub calm_since: Option<Duration>,
     /// Over how many links this cell reaches a home for all that it holds.
-    hops: Option<u8>,
+    pub hops: Option<u8>,
     /// Since when no link has led towards the voters.
     pub cut_off_at: Option<Duration>,
 }
@@ -119,7 +119,8 @@ impl Mesh {
         }
         if parent.is_none() {
             plan.orphaned.insert(range.span());
-            if !self.is_worth_waiting_for(&preferred, self.config.dial_stagger) {
+            // An old disk must hear of any home in reach before it gives up and serves.
+            if self.is_suspect() || !self.is_worth_waiting_for(&preferred, self.config.dial_stagger) {
                 plan.dials.extend(homes);
             }
         }

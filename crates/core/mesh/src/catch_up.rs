@@ -1,22 +1,28 @@
 //! Decides when a replica may serve a range: after joining it, and after each start.
 //!
-//! Both ask other replicas what they know, and wait until the disk covers that. A joiner, an old disk and a copy wait
-//! as long as it takes. Any other disk waits a short time at most, and not at all for replicas that are out of reach.
+//! Both ask other replicas what they know, and wait until the disk covers that. A joiner waits as long as it takes. So
+//! does an old disk or a copy while a replica is in reach: in the dark it serves, and it stops again when one answers.
+//! Any other disk waits a short time at most.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Span, Spans, probe};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Span, Spans, Tier, probe};
 use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
 use crate::Mesh;
+use crate::handover::are_apart;
 use crate::message::{Bundle, Message, Question};
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
     /// What has been vouched for or checked in this run.
     checked: Spans,
+    /// The part of that which an old disk or a copy serves only because no replica is in reach.
+    unverified: Spans,
+    /// Whether any cell has sent a byte in this run, if only of a handshake.
+    has_heard_bytes: bool,
     /// By the first position of their range.
     inquiries: BTreeMap<Position, Inquiry>,
     /// What the replica was last told to serve, in order, and to accept.
@@ -45,6 +51,7 @@ impl CatchUp {
     /// Stops serving, until every range has passed the check again.
     pub fn check_again(&mut self) {
         self.checked.clear();
+        self.unverified.clear();
     }
 
     /// A dropped span is served again only by way of the check, which is where the cell takes a new actor.
@@ -75,6 +82,11 @@ fn encloses(spans: &Spans, range: &Range) -> bool {
 }
 
 impl Mesh {
+    /// Some cell has sent bytes, so a link may be on its way even if that takes longer than it used to.
+    pub fn handle_bytes_heard(&mut self) {
+        self.catch_up.has_heard_bytes = true;
+    }
+
     /// The ranges that list this cell as joining or active, each with its entry.
     pub(crate) fn staying<'a>(&self, map: &'a Map) -> Vec<(&'a Range, &'a Member)> {
         let ranges = self.listed.iter().map(|stretch| map.range_at(stretch.start));
@@ -102,6 +114,19 @@ impl Mesh {
         self.notebook.state.place != self.identity.place
     }
 
+    /// Whether the disk must catch up with a replica that is in reach, however long that takes.
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.is_copy() || self.notebook.state.is_behind
+    }
+
+    fn has_other_home(&self, range: &Range) -> bool {
+        range.active_homes().any(|home| home != self.name())
+    }
+
+    fn reaches_core(&self) -> bool {
+        self.peers.values().any(|peer| peer.tier == Tier::Core)
+    }
+
     fn may_serve(&self, range: &Range) -> bool {
         self.is_filled(range) && encloses(&self.catch_up.checked, range)
     }
@@ -112,7 +137,11 @@ impl Mesh {
         self.forget_damage_elsewhere(&map);
         let known = self.replica.published().knowledge;
         let mut asks: BTreeMap<CellId, Vec<Question>> = BTreeMap::new();
+        let unverified = std::mem::take(&mut self.catch_up.unverified);
         for (range, own) in self.staying(&map) {
+            if unverified.overlaps(&range.span()) {
+                self.catch_up.checked.remove(range.span());
+            }
             if self.may_serve(range) {
                 continue;
             }
@@ -124,17 +153,25 @@ impl Mesh {
             inquiry.advisers.retain(|cell, _| advisers.contains(cell));
             for cell in advisers {
                 inquiry.advisers.entry(cell.clone()).or_insert_with(|| {
+                    self.peer_mut(&cell).asked.insert(range.span());
                     asks.entry(cell).or_default().push(question);
                     Advice { asked_at: self.now.uptime, goal: None }
                 });
             }
-            if self.has_caught_up(range, own, &inquiry, &known) {
+            if encloses(&unverified, range) && inquiry.advisers.is_empty() && !question.needs_vouch {
+                self.catch_up.checked.insert(range.span());
+                self.catch_up.unverified.insert(range.span());
+            } else if self.has_caught_up(range, own, &inquiry, &known) {
+                if self.is_suspect() && inquiry.advisers.is_empty() && self.has_other_home(range) {
+                    probe!("mesh: an old disk or a copy served in the dark");
+                    self.catch_up.unverified.insert(range.span());
+                }
                 self.start_serving(range, own);
             } else {
                 self.catch_up.inquiries.insert(range.stretch.start, inquiry);
             }
         }
-        if self.catch_up.loading_spans().is_empty() {
+        if self.catch_up.loading_spans().is_empty() && self.catch_up.unverified.is_empty() {
             (self.notebook.state.is_behind, self.notebook.state.place) = (false, self.identity.place);
         }
         for (cell, questions) in asks {
@@ -188,10 +225,11 @@ impl Mesh {
             .advisers
             .values()
             .partition(|advice| advice.goal.as_ref().is_some_and(|goal| known.covers_all(goal)));
-        let has_source = !inquiry.advisers.is_empty() || range.active_homes().any(|home| home != self.name());
-        let must_cover = inquiry.question.needs_vouch
-            || (self.notebook.state.is_behind && has_source)
-            || (self.is_copy() && !inquiry.advisers.is_empty());
+        // A home that is not dark answers for the whole cluster, so one that knows itself old waits for the others.
+        let is_old_home =
+            own.home && self.notebook.state.is_behind && self.has_other_home(range) && self.reaches_core();
+        let must_cover =
+            inquiry.question.needs_vouch || is_old_home || (self.is_suspect() && !inquiry.advisers.is_empty());
         let must_cover_all = inquiry.question.needs_vouch && range.active_homes().next().is_none();
         (!must_cover || !covered.is_empty())
             && (!must_cover_all || open.is_empty())
@@ -202,7 +240,12 @@ impl Mesh {
     /// Whether a replica that should be asked may still answer its first dial.
     fn may_yet_reach_adviser(&mut self, range: &Range, own: &Member, inquiry: &Inquiry) -> bool {
         // A copy is likely to be old, so it leaves room for a satellite link to lose a packet.
-        let patience = self.config.reach_patience * if self.is_copy() { 2 } else { 1 };
+        let dials = if self.is_copy() { 2 } else { 1 };
+        let patience = self.config.reach_patience * dials;
+        let silence = self.round_trips.dial_time(dials).map_or(patience, |time| time.min(patience));
+        // Once a core cell has answered, the link works, and the homes may take a new map and more dials to find.
+        let is_answered = self.reaches_core() || (self.catch_up.has_heard_bytes && self.peers.is_empty());
+        let gives_up_at = self.started_at + if is_answered { patience * 2 } else { silence };
         let has_home = range.active_homes().any(|home| inquiry.advisers.contains_key(home));
         if has_home && !own.home {
             return false;
@@ -213,7 +256,7 @@ impl Mesh {
         for cell in unasked.filter(|cell| **cell != own.cell && !inquiry.advisers.contains_key(*cell)) {
             let is_awaited = match self.peers.get(cell) {
                 Some(peer) => !self.has_passed(peer.linked_at + patience),
-                None => self.is_worth_waiting_for(cell, patience) && !self.has_passed(self.started_at + patience * 2),
+                None => self.is_worth_waiting_for(cell, patience) && !self.has_passed(gives_up_at),
             };
             if is_awaited {
                 return true;
@@ -221,7 +264,8 @@ impl Mesh {
         }
         // Field cells cannot be dialed, so a home that reaches no other gives them time to dial in.
         let has_holders = range.members().iter().any(|member| !member.home && member.status == Status::Active);
-        own.home && has_holders && inquiry.advisers.is_empty() && !self.has_passed(self.started_at + patience)
+        let wait = if self.is_copy() && !self.has_other_home(range) { patience } else { silence };
+        own.home && has_holders && inquiry.advisers.is_empty() && !self.has_passed(self.started_at + wait)
     }
 
     fn start_serving(&mut self, range: &Range, own: &Member) {
@@ -279,7 +323,13 @@ impl Mesh {
     }
 
     pub(crate) fn on_tell(&mut self, from: &CellId, goals: Bundle<Question>, confirmed: &Knowledge) {
+        if !are_apart(goals.items.iter().map(|question| question.claim.stretch)) {
+            return self.close(from, "it told of ranges that overlap".into());
+        }
         for question in goals.items {
+            if self.peers[from].asked.gaps(&question.claim.stretch.span()).next().is_some() {
+                continue;
+            }
             let goal = goals.known.within(&question.claim.stretch.span());
             if !question.needs_vouch {
                 self.check_own_dots(&goal);

@@ -95,12 +95,16 @@ impl Mesh {
     }
 
     pub(crate) fn on_time(&mut self, from: &CellId, asked_at: Duration, reading: Reading) {
+        if self.peers[from].tier != Tier::Core {
+            return;
+        }
         let round_trip = self.now.uptime.saturating_sub(asked_at);
+        self.round_trips.note(from, round_trip, &self.replica);
         if round_trip > Duration::from_millis(TOLERANCE_MS) {
             return self.ask_time(from);
         }
         let unix_ms = if self.is_core() { Some(reading.own_ms) } else { reading.agreed_ms };
-        match unix_ms.filter(|_| self.peers[from].tier == Tier::Core) {
+        match unix_ms {
             Some(unix_ms) => {
                 self.clocks.heard.insert(from.clone(), origin(unix_ms, self.now.uptime - round_trip / 2));
             }

@@ -20,7 +20,7 @@ use crate::{Effect, Mesh};
 /// Most peers are at one of a few versions.
 const DIFFS_KEPT_MAX: usize = 4;
 
-/// A peer has one or two requests open for each map range.
+/// A peer has one or two requests open for each map range. One counts for each stretch of knowledge in it.
 const REQUESTS_MAX: usize = 1 << 17;
 
 #[derive(Default)]
@@ -91,7 +91,7 @@ impl Mesh {
         let peer = self.peer_mut(from);
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
-        self.check_mark(your_mark);
+        self.check_mark(from, your_mark);
         if !self.is_stranger(from) {
             self.push_map_to(from, true);
         }
@@ -103,13 +103,18 @@ impl Mesh {
         if is_from_core && self.notebook.stamp == Some(stamp) && self.notebook.seal.is_none() {
             self.notebook.seal.clone_from(&seal);
         }
-        if stamp.version <= self.notebook.version() || !self.takes_maps_from(from) {
-            return;
-        }
+        let is_wanted = stamp.version > self.notebook.version() && self.takes_maps_from(from);
         let is_genuine = |map: &Map| {
             let is_sealed = |seal| self.identity.proof.is_genuine(map, seal, self.notebook.seal.as_ref());
             is_from_core || seal.as_ref().is_some_and(is_sealed)
         };
+        if !is_wanted {
+            let is_proof = |map: Map| Stamp::of(&map) == stamp && is_genuine(&map);
+            if self.peers[from].asked_for_map.is_some() && diff.apply_to(None).is_ok_and(is_proof) {
+                self.peer_mut(from).proven = Some(stamp);
+            }
+            return;
+        }
         match diff.apply_to(self.map().map(Arc::as_ref)) {
             Ok(map) if Stamp::of(&map) == stamp && is_genuine(&map) => {
                 if self.hearing().contains(from) {
@@ -147,19 +152,32 @@ impl Mesh {
         if !lacks_seal && !self.may_have_lost_map() {
             return;
         }
-        let sources = self.peers.iter().filter(|(cell, _)| self.takes_maps_from(cell));
-        let best = sources.max_by_key(|(_, peer)| (peer.version(), peer.tier == Tier::Core, peer.is_asked_for_map));
-        let Some((cell, peer)) = best.filter(|(_, peer)| !peer.is_asked_for_map) else { return };
+        // A field cell that names a version and does not show it must not keep the others from being asked.
+        let (now, patience) = (self.now.uptime, self.config.attempt_timeout);
+        let may_answer = |peer: &Peer| peer.asked_for_map.is_none_or(|(at, _)| now < at + patience);
+        let sources = self.peers.iter().filter(|(cell, peer)| self.takes_maps_from(cell) && may_answer(peer));
+        let best =
+            sources.max_by_key(|(_, peer)| (peer.version(), peer.tier == Tier::Core, peer.asked_for_map.is_some()));
+        let Some((cell, peer)) = best else { return };
         // A core cell sends a later map unasked.
         let is_needed = match peer.tier {
             Tier::Core => lacks_seal && peer.map == self.notebook.stamp,
             Tier::Field => peer.version() > self.notebook.version(),
         };
         if is_needed {
-            let cell = cell.clone();
-            self.peer_mut(&cell).is_asked_for_map = true;
-            self.send(&cell, &Message::Resend);
+            let (cell, asked_at) = (cell.clone(), peer.asked_for_map.map(|(at, _)| at));
+            if asked_at.is_none() {
+                self.ask_for_whole_map(&cell);
+            }
+            self.wake_by(asked_at.unwrap_or(now) + patience);
         }
+    }
+
+    pub(crate) fn ask_for_whole_map(&mut self, cell: &CellId) {
+        let now = self.now.uptime;
+        let peer = self.peer_mut(cell);
+        peer.asked_for_map = Some((now, peer.map));
+        self.send(cell, &Message::Resend);
     }
 
     /// Until the map names this disk: the linked cells that have said that they have no later map.
@@ -179,7 +197,8 @@ impl Mesh {
     pub(crate) fn close_strangers(&mut self) {
         let reason = |cell: &CellId| {
             let stranger = self.is_stranger(cell).then_some("its data belongs to another cluster");
-            let requests = self.peers[cell].questions.len() + self.peers[cell].covers.len();
+            let goals = self.peers[cell].covers.values().map(|(_, goal)| goal.stretch_count().max(1));
+            let requests = self.peers[cell].questions.len() + goals.sum::<usize>();
             let flood = (requests > REQUESTS_MAX).then_some("too many of its requests are waiting");
             Some((cell.clone(), stranger.or(flood)?))
         };

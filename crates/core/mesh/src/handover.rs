@@ -60,6 +60,10 @@ pub(crate) fn claim_on(range: &Range) -> Claim {
     Claim { stretch: range.stretch, version: range.list_version }
 }
 
+pub(crate) fn are_apart(stretches: impl Iterator<Item = Stretch>) -> bool {
+    stretches.sorted().tuple_windows().all(|(lower, upper)| lower.end < upper.start)
+}
+
 fn staying_homes(range: &Range) -> impl Iterator<Item = &CellId> {
     range.members().iter().filter(|member| member.is_staying_home()).map(|member| &member.cell)
 }
@@ -137,6 +141,10 @@ impl Mesh {
     }
 
     pub(crate) fn on_cover(&mut self, from: &CellId, Bundle { items, known }: Bundle<Claim>) {
+        // Each claim takes its share of the knowledge, so claims that overlap could take any amount of memory.
+        if !are_apart(items.iter().map(|claim| claim.stretch)) {
+            return self.close(from, "it asked about ranges that overlap".into());
+        }
         let with_goal = |claim: Claim| (claim.stretch.start, (claim, known.within(&claim.stretch.span())));
         self.peer_mut(from).covers.extend(items.into_iter().map(with_goal));
     }
@@ -155,7 +163,9 @@ impl Mesh {
             let mut covered = Vec::new();
             self.peer_mut(&cell).covers.retain(|_, (claim, goal)| {
                 let is_home_under_list = |range: &Range| {
-                    range.list_version == claim.version && range.member(&name).is_some_and(Member::is_staying_home)
+                    range.list_version == claim.version
+                        && range.member(&name).is_some_and(Member::is_staying_home)
+                        && range.member(&cell).is_some()
                 };
                 if map.version() < claim.version {
                     return true;

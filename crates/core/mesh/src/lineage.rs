@@ -3,6 +3,8 @@
 //! If all voters are restored from backups or wiped, they number new maps with versions that other cells have already
 //! had for different ones. Digests show that. The voters then jump past the lost versions, and every cell takes the
 //! whole map. Its data merges as an old disk's does.
+//!
+//! A field cell can be stolen, so its version counts only once it has shown that map under the core's seal.
 
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Mesh;
+use crate::peers::Peer;
 use crate::seal::encode;
 
 /// Names one map exactly.
@@ -26,9 +29,9 @@ impl Stamp {
         Self { cluster: map.cluster(), version: map.version(), digest: xxh3_64(&encode(map)) as u32 }
     }
 
-    /// Whether the two maps have one version and different contents.
-    pub fn contradicts(self, other: Self) -> bool {
-        self.version == other.version && self != other
+    /// The least version that voters who have committed the other map must reach if this one was ever committed.
+    fn version_needed(self, committed: Self) -> Version {
+        self.version.saturating_add((self.version == committed.version && self != committed).into())
     }
 }
 
@@ -46,16 +49,28 @@ impl Mesh {
     /// Has the voters check a version that some cell has had for a while, and that this voter never committed.
     pub(crate) fn lineage_change(&mut self, map: &Map) -> Option<Change> {
         let committed = self.lineage.committed.filter(|_| map.voters().contains(self.name()))?;
-        let stamps = self.peers.values().filter_map(|peer| peer.map).chain(self.notebook.stamp);
-        let needed = stamps.map(|stamp| stamp.version.saturating_add(stamp.contradicts(committed).into())).max()?;
-        if needed <= committed.version.max(self.lineage.asked) {
+        let accounted_for = committed.version.max(self.lineage.asked);
+        let needs = |stamp: Stamp| Some(stamp.version_needed(committed)).filter(|needed| *needed > accounted_for);
+        let claimed = self.peers.values().filter_map(|peer| peer.map).chain(self.notebook.stamp);
+        let Some(least_claimed) = claimed.filter_map(needs).min() else {
             self.lineage.doubt = None;
             return None;
-        }
+        };
         // Usually the commit is only on its way here.
         let doubt = self.lineage.doubt.filter(|(version, _)| *version > committed.version);
-        let (_, since) = *self.lineage.doubt.insert(doubt.unwrap_or((needed, self.now.uptime)));
-        self.has_passed(since + self.config.lineage_patience).then_some(Change::Outlive(needed))
+        let (_, since) = *self.lineage.doubt.insert(doubt.unwrap_or((least_claimed, self.now.uptime)));
+        if !self.has_passed(since + self.config.lineage_patience) {
+            return None;
+        }
+        let is_unproven = |peer: &Peer| {
+            peer.map.and_then(needs).is_some()
+                && peer.certain_map().and_then(needs).is_none()
+                && peer.asked_for_map.is_none_or(|(_, asked_about)| asked_about != peer.map)
+        };
+        let unproven = self.peers.iter().filter(|(_, peer)| is_unproven(peer)).map(|(cell, _)| cell.clone());
+        Vec::from_iter(unproven).iter().for_each(|cell| self.ask_for_whole_map(cell));
+        let certain = self.peers.values().filter_map(Peer::certain_map).chain(self.notebook.stamp);
+        certain.filter_map(needs).max().map(Change::Outlive)
     }
 
     /// The voters have dealt with this version, so it need not be asked about again.

@@ -12,9 +12,9 @@ use cellmesh_map::{DiskId, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
 use crate::message::Message;
-use crate::notebook::State;
+use crate::notebook::{State, encode};
+use crate::{Mesh, Proof, fleet};
 
 /// An old disk's count leaps by this much, past all that any peer may remember of its lost future.
 const LEAP: u64 = 1 << 32;
@@ -23,13 +23,23 @@ const LEAP: u64 = 1 << 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     disk: DiskId,
-    /// The first actor of the run that counted it.
-    run: Actor,
+    /// Random bits of the run that counted it.
+    #[serde(with = "postcard::fixint::le")]
+    run: u32,
+    /// Only the cell itself can make this, so a stolen peer cannot have it believe that its disk is old.
+    #[serde(with = "postcard::fixint::le")]
+    signature: u32,
     progress: u64,
 }
 
+impl Mark {
+    fn signed(disk: DiskId, run: u32, progress: u64, proof: &Proof) -> Self {
+        Self { disk, run, signature: proof.sign_for_itself(&encode(&(disk, run, progress))), progress }
+    }
+}
+
 pub(crate) struct Marks {
-    run: Actor,
+    run: u32,
     /// What the disk showed at this start: its count, and the actors that last wrote to it.
     first_progress: u64,
     earlier_actors: Vec<Actor>,
@@ -51,7 +61,7 @@ impl Marks {
         let run = replica.actor();
         state.progress += 1;
         Self {
-            run,
+            run: run.0 as u32,
             first_progress: state.progress - 1,
             earlier_actors: std::mem::replace(&mut state.actors, vec![run]),
             was_found_old: false,
@@ -82,6 +92,7 @@ fn later(known: Option<Mark>, heard: Mark) -> Mark {
 impl Mesh {
     /// The link to this cell is about to end or be replaced, and the cell has confirmed this as being on its disk.
     pub fn handle_confirmed(&mut self, cell: &CellId, confirmed: Knowledge) {
+        self.note_known_to(cell, &confirmed);
         if let Some(disk) = self.peers.get(cell).and_then(|peer| peer.disk)
             && confirmed.iter().next().is_some()
         {
@@ -108,11 +119,13 @@ impl Mesh {
     }
 
     /// Compares what a peer remembers of this disk with what the disk showed at this start.
-    pub(crate) fn check_mark(&mut self, remembered: Option<Mark>) {
+    pub(crate) fn check_mark(&mut self, from: &CellId, remembered: Option<Mark>) {
         if let Some(mark) = remembered
             && mark.disk == self.notebook.state.disk
             && mark.run != self.marks.run
             && mark.progress > self.marks.first_progress
+            && (self.peers[from].tier == Tier::Core
+                || mark == Mark::signed(mark.disk, mark.run, mark.progress, &self.identity.proof))
         {
             probe!("mesh: a mark showed an old disk");
             self.found_old(mark.progress);
@@ -168,14 +181,31 @@ impl Mesh {
                 peer.is_mark_due |=
                     (tells_of_map && peer.tier == Tier::Core) || peer.synced.intersection(&changed).next().is_some();
             }
+            self.tell_saved(&knowledge);
             (self.marks.knowledge, self.marks.version) = (knowledge, self.notebook.version());
+        }
+    }
+
+    /// Tells the homes how far this cell's own writes have come since the last count. Frames may take far longer.
+    fn tell_saved(&mut self, knowledge: &Knowledge) {
+        let actors = &self.notebook.state.actors;
+        let own = self.marks.knowledge.gains(knowledge).map(|(span, before, now)| {
+            let dots = actors.iter().map(|&actor| Dot { actor, sequence: now.get(actor) });
+            (span, dots.filter(|dot| !before.has(*dot)).collect())
+        });
+        let own = Knowledge::from(Vec::from_iter(own));
+        for (cell, peer) in self.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core) {
+            let saved = own.over(peer.synced.iter());
+            if saved.stretch_count() > 0 {
+                self.roster.outbox.push((cell.clone(), fleet::Message::Saved(saved)));
+            }
         }
     }
 
     /// The count must be on disk by now, or a mere crash would look like an old disk.
     pub(crate) fn send_marks(&mut self) {
         let state = &self.notebook.state;
-        let mark = Message::Mark(Mark { disk: state.disk, run: self.marks.run, progress: state.progress });
+        let mark = Message::Mark(Mark::signed(state.disk, self.marks.run, state.progress, &self.identity.proof));
         let due =
             self.peers.iter_mut().filter_map(|(cell, peer)| std::mem::take(&mut peer.is_mark_due).then_some(cell));
         for cell in due.cloned().collect::<Vec<_>>() {

@@ -13,6 +13,7 @@ use crate::attach::Tree;
 use crate::balancing::Balancing;
 use crate::catch_up::CatchUp;
 use crate::clock::Clocks;
+use crate::fleet::Roster;
 use crate::gossip::Gossip;
 use crate::handover::Handovers;
 use crate::lineage::Lineage;
@@ -22,6 +23,7 @@ use crate::notebook::Notebook;
 use crate::peers::{Dials, Peer};
 use crate::proposals::Proposals;
 use crate::retired::Retired;
+use crate::round_trip::RoundTrips;
 use crate::rounds::Collection;
 use crate::{Config, NotebookError, Proof, ProposalError, Ticket, View};
 
@@ -85,6 +87,8 @@ pub struct Mesh {
     pub(crate) gossip: Gossip,
     pub(crate) lineage: Lineage,
     pub(crate) retired: Retired,
+    pub(crate) roster: Roster,
+    pub(crate) round_trips: RoundTrips,
     pub(crate) started_at: Duration,
     pub(crate) now: Now,
     pub(crate) effects: Vec<Effect>,
@@ -101,6 +105,8 @@ impl Mesh {
         let mut mesh = Self {
             view: Arc::new(View::empty(identity.spec.name.clone())),
             collection: Collection::open(&replica)?,
+            roster: Roster::open(&replica)?,
+            round_trips: RoundTrips::open(&replica)?,
             clocks: Clocks::start(notebook.state.correction, now),
             config,
             identity,
@@ -144,6 +150,7 @@ impl Mesh {
             self.handle_link_down(cell);
         }
         self.peers.insert(cell.clone(), Peer::new(tier, now.uptime, self.notebook.version()));
+        self.roster.link_up(cell);
         self.set_time(now);
         self.send_hello(cell);
         self.ask_time(cell);
@@ -160,6 +167,7 @@ impl Mesh {
         self.balancing.forget(cell);
         self.clocks.forget(cell);
         self.collection.forget(cell);
+        self.roster.link_down(cell);
     }
 
     /// An attempt to dial this cell has failed.
@@ -175,10 +183,8 @@ impl Mesh {
     /// A message has come on the control lane of the present link to this cell.
     pub fn handle_message(&mut self, from: &CellId, bytes: &[u8], now: Now) {
         self.set_time(now);
-        if !self.peers.contains_key(from) {
-            return;
-        }
-        match Message::decode(bytes) {
+        let Some(peer) = self.peers.get(from) else { return };
+        match Message::decode(bytes, peer.tier) {
             Ok(Message::Hello { disk, map, your_mark }) => self.on_hello(from, disk, map, your_mark),
             Ok(Message::Have(stamp)) => self.peer_mut(from).map = Some(stamp),
             Ok(Message::Diff(stamp, diff, seal)) => self.on_diff(from, stamp, &diff, seal),
@@ -196,6 +202,7 @@ impl Mesh {
             Ok(Message::Report(report)) => self.on_report(from, report),
             Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
+            Ok(Message::Fleet(message)) => self.on_fleet(from, message),
             Ok(Message::Reports(bundles)) => bundles.into_iter().for_each(|bundle| self.on_reports(from, bundle)),
             Ok(Message::Recall(start)) => self.on_recall(from, start),
             Ok(Message::Receipts(receipts, next)) => self.on_receipts(from, receipts, next),
@@ -237,6 +244,7 @@ impl Mesh {
         self.choose_source();
         self.ask_for_lost_map();
         self.push_map();
+        self.tend_fleet();
         self.publish();
         std::mem::take(&mut self.effects)
     }

@@ -3,13 +3,14 @@
 use std::io::Read;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Packed, Spans};
+use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
 use cellmesh_replica::{Receipt, ReceiptCursor};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
 use crate::clock::Reading;
+use crate::fleet;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::petition::Petition;
@@ -24,7 +25,10 @@ const COMPRESSED_V1: u8 = 0x81;
 const COMPRESS_BYTES_MIN: usize = 512;
 
 /// Far above the whole map of 1,000 cells, or their knowledge of every range.
-const MESSAGE_BYTES_MAX: u64 = 64 << 20;
+const CORE_MESSAGE_BYTES_MAX: u64 = 64 << 20;
+
+/// A field cell's longest message is the whole map. It can be stolen, and what is decoded takes many times its bytes.
+const FIELD_MESSAGE_BYTES_MAX: u64 = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -71,6 +75,8 @@ pub(crate) enum Message {
     Propose(u64, Petition),
     /// What became of that proposal.
     Outcome(u64, Result<Version, ProposalError>),
+    /// Who is linked, and whose writes are unsent.
+    Fleet(fleet::Message),
     /// Answers to roll calls, on their way to the keepers. Each bundle is of one replica.
     Reports(Vec<Bundle<rounds::Report>>),
     /// Send me the receipts of my own clients' writes, from this place on.
@@ -117,6 +123,8 @@ pub(crate) enum MessageError {
     UnknownFormat,
     #[error("it sent a control message that does not decompress: {0}")]
     Compression(#[from] std::io::Error),
+    #[error("it sent a control message that is too long")]
+    TooLong,
     #[error("it sent a malformed control message: {0}")]
     Malformed(#[from] postcard::Error),
 }
@@ -131,16 +139,18 @@ impl Message {
         [&[COMPRESSED_V1], &packed[..]].concat()
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
-        match bytes {
-            [PLAIN_V1, plain @ ..] => Ok(postcard::from_bytes(plain)?),
+    pub fn decode(bytes: &[u8], sender: Tier) -> Result<Self, MessageError> {
+        let bytes_max = if sender == Tier::Core { CORE_MESSAGE_BYTES_MAX } else { FIELD_MESSAGE_BYTES_MAX };
+        let mut unpacked = Vec::new();
+        let plain = match bytes {
+            [PLAIN_V1, plain @ ..] => plain,
             [COMPRESSED_V1, packed @ ..] => {
-                let mut plain = Vec::new();
-                zstd::Decoder::with_buffer(packed)?.take(MESSAGE_BYTES_MAX).read_to_end(&mut plain)?;
-                Ok(postcard::from_bytes(&plain)?)
+                zstd::Decoder::with_buffer(packed)?.take(bytes_max + 1).read_to_end(&mut unpacked)?;
+                &unpacked
             }
-            _ => Err(MessageError::UnknownFormat),
-        }
+            _ => return Err(MessageError::UnknownFormat),
+        };
+        if plain.len() as u64 > bytes_max { Err(MessageError::TooLong) } else { Ok(postcard::from_bytes(plain)?) }
     }
 }
 
@@ -164,6 +174,6 @@ mod tests {
         }
         let message = Message::Cover(goals);
         assert!(message.encode().len() < 16 * 1000, "{} bytes", message.encode().len());
-        assert_eq!(Message::decode(&message.encode()).unwrap(), message);
+        assert_eq!(Message::decode(&message.encode(), Tier::Core).unwrap(), message);
     }
 }

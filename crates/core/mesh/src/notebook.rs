@@ -222,7 +222,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("a note can always be encoded")
 }
 
-fn read<T: DeserializeOwned>(replica: &Replica, name: &'static str) -> Result<Option<T>, NotebookError> {
+/// Logs a note that is ordered with nothing else.
+pub(crate) fn write(replica: &Replica, name: &str, value: &impl Serialize) -> Result<Lsn, Refusal> {
+    replica.put_notes(vec![note(name, Some(encode(value)))])
+}
+
+pub(crate) fn read<T: DeserializeOwned>(replica: &Replica, name: &'static str) -> Result<Option<T>, NotebookError> {
     replica.note(name.as_bytes())?.map(|bytes| decode(&bytes, name)).transpose()
 }
 

@@ -24,8 +24,12 @@ pub(crate) struct Peer {
     pub first_version: Version,
     /// Whether its next diff must be the whole map.
     pub needs_whole_map: bool,
-    /// Whether this cell, for want of a map, has asked for its.
-    pub is_asked_for_map: bool,
+    /// When this cell asked for its whole map, and which it had then.
+    pub asked_for_map: Option<(Duration, Option<Stamp>)>,
+    /// The latest map that it has shown under the core's seal, if it is a field cell.
+    pub proven: Option<Stamp>,
+    /// Where this cell has asked what it knows.
+    pub asked: Spans,
     /// Whether this cell waits for its own clients' receipts from it, and the search for those that it has asked for.
     pub is_asked_for_receipts: bool,
     pub search: Option<Search>,
@@ -60,7 +64,9 @@ impl Peer {
             map: None,
             first_version: 0,
             needs_whole_map: false,
-            is_asked_for_map: false,
+            asked_for_map: None,
+            proven: None,
+            asked: Spans::new(),
             is_asked_for_receipts: false,
             search: None,
             sent_version: 0,
@@ -75,6 +81,11 @@ impl Peer {
             covers: BTreeMap::new(),
             trials: Trials::default(),
         }
+    }
+
+    /// The map that it is known to have: a core cell's word counts, and a field cell's does not.
+    pub fn certain_map(&self) -> Option<Stamp> {
+        if self.tier == Tier::Core { self.map } else { self.proven }
     }
 
     /// The version that it has said it has, or 0.
@@ -103,6 +114,10 @@ impl Dials {
             self.wanted.entry(cell.clone()).or_insert(Dial { since: uptime, has_failed: false });
         }
         !is_same
+    }
+
+    pub fn wants(&self, cell: &CellId) -> bool {
+        self.wanted.contains_key(cell)
     }
 
     /// Notes that a dial failed or a link ended, and says whether that is news.

@@ -109,8 +109,11 @@ impl Mesh {
         if !self.is_core() {
             return self.close(from, "it sent a proposal to a field cell".into());
         }
-        let change = petition.into_change(from.clone(), self.peers[from].tier, &self.identity.proof);
-        self.proposals.gathered.insert(from.clone(), (id, change));
+        let map = self.map().map(AsRef::as_ref);
+        match petition.into_change(from.clone(), self.peers[from].tier, &self.identity.proof, map) {
+            Some(change) => drop(self.proposals.gathered.insert(from.clone(), (id, change))),
+            None => self.close(from, "its zone, address and neighbours are too long for the map".into()),
+        }
     }
 
     pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {

@@ -53,6 +53,14 @@ impl Proof {
             && UnparsedPublicKey::new(&ED25519, &seal.key).verify(&encode(map), &seal.signature).is_ok()
     }
 
+    /// A short signature that only this cell checks. Each guess at it costs a message on a link.
+    pub(crate) fn sign_for_itself(&self, bytes: &[u8]) -> u32 {
+        let (Self::CoreSecret(secret) | Self::Permit(secret)) = self;
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), b"key of marks");
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, key.as_ref()), bytes);
+        u32::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+    }
+
     pub(crate) fn permit(&self) -> &[u8] {
         if let Self::Permit(permit) = self { permit } else { &[] }
     }

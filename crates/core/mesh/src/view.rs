@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::RoundStatus;
+use crate::{Objection, RoundStatus};
 
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,6 +104,9 @@ pub enum ProposalError {
     /// The map refused it.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// It would lose saved writes, and was not proposed.
+    #[error(transparent)]
+    Unsafe(#[from] Objection),
     /// No answer came in time. The change may still take effect.
     #[error("no majority of the map's voters answered; the change may or may not take effect")]
     NoMajority,

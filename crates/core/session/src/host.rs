@@ -1,10 +1,11 @@
 //! What sessions need from the rest of the cell, beyond its replica and its view.
 
 use std::pin::Pin;
+use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
-use cellmesh_mesh::ProposalError;
+use cellmesh_mesh::{Fleet, ProposalError};
 use serde_json::{Map, Value};
 
 /// A result that comes later. Sessions poll it themselves, so it must not need a runtime's thread.
@@ -17,6 +18,14 @@ pub trait Host: Send + Sync {
 
     /// After the loss of their majority, makes the core cells in reach the map's voters, and returns them.
     fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>>;
+
+    /// What is known of every cell. Unless the host keeps track of that, it is nothing.
+    fn fleet(&self) -> Arc<Fleet> {
+        Arc::default()
+    }
+
+    /// Says that an operator gave a hold in these words, so that `MESH FLEET` can name it.
+    fn note_hold(&self, _what: &str) {}
 
     /// The fields of `MESH STATUS` that describe links and backlogs.
     fn status(&self) -> Map<String, Value>;

@@ -11,9 +11,14 @@ use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
 use cellmesh_map::{Change, Map, Version};
-use cellmesh_mesh::{Config, Effect, Identity, Mesh, Proof, ProposalError, RoundsConfig, Ticket, View};
+use cellmesh_mesh::{
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, Mesh, Proof, ProposalError, RoundsConfig, Ticket,
+    UNSENT_WRITES_KNOWN_AFTER, View,
+};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
+use cellmesh_sync::Status;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
 
@@ -47,6 +52,7 @@ enum Input {
     Propose(Change, oneshot::Sender<Outcome>),
     Verdict(Ticket, Outcome),
     Transaction(Position),
+    Hold(String),
 }
 
 /// A cheap handle to the cell's map and routing view.
@@ -54,10 +60,13 @@ enum Input {
 pub struct MeshHandle {
     inputs: mpsc::UnboundedSender<Input>,
     view: watch::Receiver<Arc<View>>,
+    fleet: watch::Receiver<Arc<Fleet>>,
     /// The version of the map that sessions have, which follows the view a moment later.
     sessions_version: watch::Sender<Version>,
     noted_hash_slots: Arc<[AtomicBool]>,
     consensus: Option<Arc<Consensus>>,
+    /// Sessions poll proposals on threads that have no timers.
+    runtime: Handle,
 }
 
 impl MeshHandle {
@@ -79,8 +88,14 @@ impl MeshHandle {
         let place = folder.place();
         let identity = Identity { spec: spec_of(settings.cell())?, seeds, proof, place, entropy: rand::random() };
         let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
-        let mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
+        let mut mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;
+        let described = settings
+            .cluster
+            .cells
+            .iter()
+            .filter(|cell| settings.cell().tier == Tier::Core || cell.name == settings.cell().name);
+        described.flat_map(|cell| &cell.holds).for_each(|what| mesh.handle_tag(what));
         let (known, canvassed) = (watch::Sender::new(mesh.map().cloned()), watch::Sender::default());
         let consensus = match settings.cell().tier {
             Tier::Core => {
@@ -96,6 +111,7 @@ impl MeshHandle {
         }
         let mut driver = Driver {
             view: watch::Sender::new(mesh.view().clone()),
+            fleet: watch::Sender::default(),
             mesh,
             known,
             canvassed,
@@ -113,10 +129,18 @@ impl MeshHandle {
         };
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
-        let view = driver.view.subscribe();
+        let (view, fleet) = (driver.view.subscribe(), driver.fleet.subscribe());
         tokio::spawn(driver.run(queue));
         let noted_hash_slots = (0..HASH_SLOTS).map(|_| AtomicBool::new(false)).collect();
-        Ok(Self { inputs, view, sessions_version: watch::Sender::default(), noted_hash_slots, consensus })
+        Ok(Self {
+            inputs,
+            view,
+            fleet,
+            sessions_version: watch::Sender::default(),
+            noted_hash_slots,
+            consensus,
+            runtime: Handle::current(),
+        })
     }
 
     /// The routing view, which changes with the map, the links and what the cell serves.
@@ -124,13 +148,37 @@ impl MeshHandle {
         self.view.clone()
     }
 
+    /// What is known of every cell.
+    pub fn fleet(&self) -> Arc<Fleet> {
+        self.fleet.borrow().clone()
+    }
+
+    /// Says that an operator gave a hold in these words.
+    pub fn note_hold(&self, what: &str) {
+        self.inputs.send(Input::Hold(what.into())).ok();
+    }
+
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
+        if let Change::Retire(cell) = &change {
+            self.check_retirement(cell.clone()).await?;
+        }
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller)).ok();
         let version = outcome.await.unwrap_or(Err(ProposalError::NoMajority))?;
         self.sessions_version.subscribe().wait_for(|seen| *seen >= version).await.ok();
         Ok(version)
+    }
+
+    /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
+    async fn check_retirement(&self, cell: CellId) -> Result<(), ProposalError> {
+        let map = || self.view.borrow().map.clone().filter(|map| map.ranges_of(&cell).next().is_some());
+        if map().is_some() {
+            self.runtime.spawn(async { sleep(UNSENT_WRITES_KNOWN_AFTER).await }).await.ok();
+        }
+        map()
+            .and_then(|map| self.fleet().objection_to_retiring(&map, &cell))
+            .map_or(Ok(()), |objection| Err(objection.into()))
     }
 
     /// Says that sessions have been given this view.
@@ -191,6 +239,7 @@ impl Handler for Listener {
 struct Driver {
     mesh: Mesh,
     view: watch::Sender<Arc<View>>,
+    fleet: watch::Sender<Arc<Fleet>>,
     /// The newest map from any source, for Raft.
     known: watch::Sender<Option<Arc<Map>>>,
     canvassed: watch::Sender<BTreeSet<CellId>>,
@@ -261,18 +310,49 @@ impl Driver {
                 Input::Committed(map) => self.mesh.handle_committed(map),
                 Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
                 Input::Transaction(position) => self.mesh.handle_transaction(position),
+                Input::Hold(what) => self.mesh.handle_tag(&what),
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }
         self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
+        if self.network.bytes_received() > 0 {
+            self.mesh.handle_bytes_heard();
+        }
+        if self.mesh.wants_link_readings(now) {
+            self.read_links();
+        }
         let hearing = self.mesh.hearing().clone();
         let effects = self.mesh.poll(now);
         if hearing != *self.mesh.hearing() {
             self.set_admission();
         }
         effects.into_iter().for_each(|effect| self.perform(effect));
+        self.publish_fleet();
         // Raft must have the map before it hears that no cell has a later one.
         self.canvassed.send_replace(self.mesh.canvassed());
+    }
+
+    fn read_links(&mut self) {
+        for (cell, connection) in &self.syncing {
+            // Steady writes always have something in flight, which is no backlog.
+            let is_behind = connection.link.backlog_time() > NOTABLE_BACKLOG;
+            let status = if is_behind { connection.link.status(self.storage.replica()) } else { Status::default() };
+            let backlog = LinkBacklog {
+                incoming_bytes: status.incoming.bytes,
+                outgoing_bytes: status.outgoing.bytes,
+                seconds: status.incoming.milliseconds.max(status.outgoing.milliseconds).div_ceil(1000),
+            };
+            self.mesh.handle_link_reading(cell, backlog, &connection.link.confirmed());
+        }
+    }
+
+    fn publish_fleet(&self) {
+        let earlier = self.fleet.send_replace(self.mesh.fleet().clone());
+        let is_new = |loss: &&Loss| !earlier.losses.contains(loss);
+        for Loss { cell, stretch, .. } in self.mesh.fleet().losses.iter().filter(is_new) {
+            let (start, end) = (stretch.start, stretch.end);
+            tracing::error!(%cell, %start, %end, "lost writes: their disk is gone, so transactions here may be half applied");
+        }
     }
 
     fn note_confirmed(&mut self, cell: &CellId) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
-use cellmesh_mesh::ProposalError;
+use cellmesh_mesh::{Fleet, Loss, ProposalError};
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{Host, Pending};
 use cellmesh_sync::{ReadAhead, Status};
@@ -57,6 +57,14 @@ impl Host for CellHost {
         Box::pin(async { restoring.await.unwrap_or(Err("the cell is stopping")) })
     }
 
+    fn fleet(&self) -> Arc<Fleet> {
+        self.mesh.fleet()
+    }
+
+    fn note_hold(&self, what: &str) {
+        self.mesh.note_hold(what);
+    }
+
     fn status(&self) -> Map<String, Value> {
         let mut syncs = self.syncer.status();
         // Chunks that are passed on from another cell's backlog look like steady writes, but they are announced.
@@ -68,7 +76,8 @@ impl Host for CellHost {
         let map = self.mesh.view().borrow().map.clone();
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());
-        let peers = self.network.peers();
+        let (peers, fleet) = (self.network.peers(), self.mesh.fleet());
+        let moving_slots = map.as_ref().map(|map| map.slots().filter(|slot| fleet.is_moving(map, slot)).count());
         let peers = peers
             .iter()
             .filter(|peer| peer.link.is_some() || peer.wanted || peer.failure.is_some())
@@ -80,10 +89,11 @@ impl Host for CellHost {
             ("link_bytes_received", json!(self.network.bytes_received())),
             ("uptime_seconds", json!(self.clock.now().uptime.as_millis() as f64 / 1000.0)),
             ("key_uses", json!(self.storage.replica().use_count())),
-            ("moving_slots", json!(map.as_ref().map(|map| map.slots().filter(|slot| map.is_moving(slot)).count()))),
+            ("moving_slots", json!(moving_slots)),
             ("balancer", json!(map.as_ref().map(|map| map.describe_balancer()))),
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
+            ("lost_writes", fleet.losses.iter().map(describe_loss).collect()),
             ("links", peers.map(|peer| describe_link(peer, syncs.get(&peer.name))).collect()),
         ];
         fields
@@ -120,6 +130,10 @@ fn describe_process() -> [(&'static str, Value); 2] {
         ("memory_bytes", json!(anonymous.and_then(|kibibytes| Some(kibibytes.parse::<u64>().ok()? << 10)))),
         ("cpu_seconds", json!(times.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)),
     ]
+}
+
+fn describe_loss(Loss { cell, time_ms, stretch }: &Loss) -> Value {
+    json!({"cell": cell, "time": time_ms, "start": stretch.start.to_string(), "end": stretch.end.to_string()})
 }
 
 fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {

@@ -156,7 +156,7 @@ impl Map {
 
     /// What the balancer is doing and why, in a few words.
     pub fn describe_balancer(&self) -> String {
-        let is_stepping = |version: Version| self.slots().any(|slot| slot.changed == version && self.is_moving(slot));
+        let is_stepping = |version: Version| self.slots().any(|slot| slot.changed == version && self.is_filling(slot));
         match self.last_step() {
             _ if !self.is_balancing() => "off".into(),
             Some((version, reason)) if is_stepping(*version) => reason.to_string(),

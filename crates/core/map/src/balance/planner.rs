@@ -136,7 +136,7 @@ impl<'a> Planner<'a> {
     /// A slot moves one copy at a time, so that its other homes stay current and take the requests meanwhile. One that
     /// an operator has just placed stays.
     pub fn may_move(&self, slot: &Slot) -> bool {
-        !self.map.is_moving(slot) && slot.moved_by_hand <= self.survey.rested
+        !self.map.is_filling(slot) && slot.moved_by_hand <= self.survey.rested
     }
 
     /// How many of the slot's other homes would share a zone with this cell, were it to replace `from`.

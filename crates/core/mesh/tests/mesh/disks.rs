@@ -87,7 +87,7 @@ fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
 }
 
 #[test]
-fn a_copy_serves_in_the_dark_and_is_an_ordinary_disk_from_then_on() {
+fn a_copy_serves_in_the_dark_and_still_catches_up_first_when_a_home_answers() {
     let mut world = cluster();
     world.dark.insert("ship".into());
     world.place += 1;
@@ -95,25 +95,41 @@ fn a_copy_serves_in_the_dark_and_is_an_ordinary_disk_from_then_on() {
     world.run_until(|world| world.serves("ship", KEY));
     world.write("c0", KEY);
     world.dark.clear();
+    let disk = world.disks[&"ship".into()].clone();
+    waits_for_the_writes(&mut world, "ship", disk);
+
+    // From then on it is an ordinary disk.
+    world.run_for(A_WHILE);
     world.clogged.insert("ship".into());
+    world.write("c0", KEY);
     world.restart("ship");
     world.run_until(|world| world.serves("ship", KEY));
-    assert_eq!(world.known_writes("ship", KEY), 0);
+    assert_eq!(world.known_writes("ship", KEY), 1);
 }
 
 #[test]
-fn an_old_disk_stays_known_as_old_over_a_restart_in_the_dark() {
-    let mut world = cluster();
-    let backup = world.backup("ship");
-    world.write("ship", KEY);
-    world.run_for(A_WHILE);
-    world.start_on("ship", backup);
-    world.clogged.insert("ship".into());
-    world.run_for(A_WHILE);
-    world.dark.insert("ship".into());
-    world.restart("ship");
-    world.run_for(A_WHILE);
-    assert!(!world.serves("ship", KEY));
+fn an_old_disk_serves_whenever_it_is_dark_and_never_while_it_can_catch_up() {
+    for cell in ["ship", "c0"] {
+        let mut world = cluster();
+        let backup = world.backup(cell);
+        world.write(cell, KEY);
+        world.run_for(A_WHILE);
+        world.start_on(cell, backup);
+        world.clogged.insert(cell.into());
+        for restarts in [false, true, false] {
+            world.dark.clear();
+            world.run_for(A_WHILE);
+            assert!(!world.serves(cell, KEY));
+            world.dark.insert(cell.into());
+            restarts.then(|| world.restart(cell));
+            assert!(world.run_until(|world| world.serves(cell, KEY)) < Duration::from_secs(2));
+            assert!(world.write(cell, KEY));
+        }
+        world.dark.clear();
+        world.clogged.clear();
+        world.settle();
+        assert_eq!([cell, "c1"].map(|cell| world.known_writes(cell, KEY)), [4, 4]);
+    }
 }
 
 #[test]

@@ -28,6 +28,28 @@ fn a_neighbour_takes_no_map_that_the_core_did_not_seal() {
 }
 
 #[test]
+fn the_voters_ignore_a_map_version_that_the_core_did_not_seal() {
+    let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    world.run_for(A_WHILE);
+    let (before, mut forged) = (world.map.clone(), world.map.clone());
+    forged.apply(&Change::Outlive(u64::from(u32::MAX) - (2 << 20))).unwrap();
+    world.cell("ship").mesh.handle_committed(Arc::new(forged));
+    world.run_for(A_WHILE);
+    assert_eq!(world.map, before);
+}
+
+#[test]
+fn a_field_cell_pins_only_what_it_holds_and_cannot_bloat_the_map() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    let positions = [b"{east}", b"{west}"].map(|tag| Position::of(tag));
+    positions.into_iter().for_each(|position| world.cell("ship").mesh.handle_transaction(position));
+    world.add(CellSpec { zone: Some("z".repeat(100_000)), ..field("truck", &[]) });
+    world.run_for(A_WHILE);
+    assert_eq!(positions.map(|position| world.map.is_pinned(position.hash_slot())), [true, false]);
+    assert!(world.map.cell(&"truck".into()).is_none());
+}
+
+#[test]
 fn a_field_cell_whose_map_was_saved_with_no_seal_gets_one_and_can_pass_the_map_on() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
     let replica = world.cell("ship").replica.clone();

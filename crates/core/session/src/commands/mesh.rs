@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
-use super::{error, keyword, once, quoted, transaction};
+use super::{error, fleet, keyword, once, quoted, transaction};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
@@ -23,14 +23,14 @@ const CONFLICT_PAGE_KEYS: usize = 10_000;
 
 const HELP: &str =
     "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
-STATUS | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
+STATUS | FLEET | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor>]
 SCAN <cursor> [<options of SCAN>]
 READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n>
-DRAIN <cell> | RETIRE <cell> | ADMIT <cell> | RESTOREVOTERS";
+DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | RESTOREVOTERS";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let subcommand = keyword(args[0]);
@@ -46,7 +46,8 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     let reply = match (&*subcommand, &args[1..]) {
         ("help", []) => Reply::Array(HELP.lines().map(Reply::status).collect()),
         ("status", []) => as_json(session.service.status()),
-        ("slots", []) => as_json(slots(&*current_map(session)?)),
+        ("slots", []) => as_json(fleet::slots(&*current_map(session)?, &session.service.executor.host.fleet())),
+        ("fleet", []) => as_json(fleet::cells(&*current_map(session)?, &session.service.executor.host.fleet(), now)),
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
@@ -99,14 +100,6 @@ fn current_map(session: &Session) -> Result<Arc<Map>, Reply> {
 
 fn check_readable(session: &Session, key: &[u8]) -> Result<(), Reply> {
     session.user.iter().try_for_each(|user| user.check_key(key, true, false)).map_err(Reply::error)
-}
-
-fn slots(map: &Map) -> Value {
-    let described = map.slots().map(|slot| {
-        let (start, end) = (slot.stretch.start.to_string(), slot.stretch.end.to_string());
-        json!({"id": slot.id, "start": start, "end": end, "homes": slot.homes, "moving": map.is_moving(slot)})
-    });
-    described.collect()
 }
 
 fn hot_keys(session: &Session, now: Now) -> Value {
@@ -177,6 +170,7 @@ impl MapCommand {
             ("release", [name, what]) => Change::Release(cell(name), stretch(what)?),
             ("drain", [name]) => Change::Drain(cell(name)),
             ("retire", [name]) => Change::Retire(cell(name)),
+            ("retire", [name, word]) if keyword(word) == "force" => Change::RetireByForce(cell(name)),
             ("admit", [name]) => Change::Admit(cell(name)),
             ("recover", [id]) => Change::Recover(slot(id)?),
             ("priority", [what, priority]) => Change::Priority(stretch(what)?, number(priority)?),
@@ -206,6 +200,9 @@ async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Ve
         }
     };
     let executor = &port.service.executor;
+    if let (Change::Hold(..), Some(what)) = (&change, args.last()) {
+        executor.host.note_hold(&String::from_utf8_lossy(what));
+    }
     if !executor.is_field() {
         return Ok(propose(executor.host.clone(), change).await.into());
     }

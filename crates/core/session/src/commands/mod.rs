@@ -1,6 +1,7 @@
 //! The commands that belong to the connection or the cluster, not to a key's type.
 
 mod client;
+mod fleet;
 mod keyspace;
 mod mesh;
 mod once;
@@ -117,7 +118,9 @@ impl Builtin {
 
     pub fn action<'a>(&self, subcommand: &'a [u8]) -> Action<'a> {
         let categories = match (self.name, &*keyword(subcommand)) {
-            ("mesh", "status" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => ["read"; 2],
+            ("mesh", "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => {
+                ["read"; 2]
+            }
             ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
             _ => self.categories,
         };

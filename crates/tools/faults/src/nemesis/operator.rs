@@ -62,8 +62,9 @@ impl Nemesis<'_> {
             return;
         }
         let (cell, _) = *self.retired.lock().get_or_insert((cell, self.suite.now()));
-        for verb in ["RETIRE", "ADMIT"] {
-            let (operator, change) = (self.operator_besides(cell), command!["MESH", verb, self.name(cell)]);
+        for change in [command!["MESH", "RETIRE", self.name(cell), "FORCE"], command!["MESH", "ADMIT", self.name(cell)]]
+        {
+            let operator = self.operator_besides(cell);
             if let Ok(Ok(_)) = timeout(MAP_PATIENCE, self.cluster.run(&operator, &change)).await {
                 self.announce(Fault::Retire, &format!("{change:?} at {operator}"));
             }

@@ -1,0 +1,181 @@
+//! Cells that are drained, retired or lost while they have writes that no other has.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command};
+use serde_json::Value;
+
+use crate::data::{Crates, noise, placement, run_all, start_unbalanced};
+use crate::{complaint_of, output_of, start};
+
+const SLOW: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(50) };
+
+/// Runs a subcommand of the program against `cell`.
+async fn at<T>(cluster: &Cluster, cell: &str, words: &[&str], run: impl AsyncFn(&[&str]) -> Result<T>) -> Result<T> {
+    let address = cluster.address(cell)?;
+    let (host, port) = (address.ip().to_string(), address.port().to_string());
+    run(&[words, &["--host", &host, "--port", &port]].concat()).await
+}
+
+/// Five depots, of which a home of the crates has just taken them all behind a slow link. Returns that one and another.
+async fn depot_behind_a_slow_link(crates: Crates) -> Result<(Cluster, String, String)> {
+    let cluster = start_unbalanced(5, 0, 3).await?;
+    let (_, homes, _) = placement(&cluster, &Crates::key(0)).await?;
+    cluster.relay.shape(&homes[2], SLOW);
+    crates.write(&cluster, &homes[2]).await?;
+    Ok((cluster, homes[2].clone(), homes[0].clone()))
+}
+
+async fn all_crates_are_at_their_homes(cluster: &Cluster, asked: &str, crates: Crates) -> Result<()> {
+    for home in cluster.slot_of(asked, &Crates::key(0)).await?.homes {
+        crates.check(cluster, &home, |_| true).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_runbook_for_removing_a_depot_loses_nothing_on_a_slow_link() -> Result<()> {
+    let runbook = include_str!("../../../../docs/operations.md");
+    assert!(runbook.contains("cellmesh drain depot-2 --wait\nsystemctl stop cellmesh@depot-2"));
+    let crates = Crates { count: 600, size_bytes: 5000 };
+    let (cluster, slow, other) = depot_behind_a_slow_link(crates).await?;
+    at(&cluster, &other, &["drain", &slow, "--wait"], output_of).await?;
+    cluster.stop(&slow).await?;
+    at(&cluster, &other, &["retire", &slow], output_of).await?;
+    all_crates_are_at_their_homes(&cluster, &other, crates).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depot_that_is_stopped_in_mid_drain_is_listed_and_not_retired() -> Result<()> {
+    let crates = Crates { count: 1500, size_bytes: 5000 };
+    let (cluster, slow, other) = depot_behind_a_slow_link(crates).await?;
+    cluster.change_map(&other, command!["MESH", "DRAIN", &slow]).await?;
+    let slots = async || cluster.connect(&other).await?.run("MESH SLOTS").await?.json::<Vec<Value>>();
+    cluster
+        .wait_for("the new homes to be current", || async {
+            ensure!(slots().await?.iter().all(|slot| slot["joining"] == Value::Array(Vec::new())));
+            Ok(())
+        })
+        .await?;
+    cluster.kill(&slow).await?;
+    assert!(at(&cluster, &other, &["retire", &slow], complaint_of).await?.contains("add --force"));
+    assert!(slots().await?.iter().any(|slot| slot["moving"] == true && slot["leaving"][0] == slow[..]));
+    assert!(at(&cluster, &other, &["slots"], output_of).await?.contains(&slow));
+
+    cluster.relay.shape(&slow, Shape::default());
+    cluster.serve(&slow).await?;
+    cluster
+        .wait_for("the moves to end", || async {
+            ensure!(slots().await?.iter().all(|slot| slot["moving"] == false));
+            Ok(())
+        })
+        .await?;
+    cluster.kill(&slow).await?;
+    cluster.change_map(&other, command!["MESH", "RETIRE", &slow]).await?;
+    all_crates_are_at_their_homes(&cluster, &other, crates).await
+}
+
+async fn lost_writes(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
+    let mut status: Value = cluster.connect(cell).await?.run("MESH STATUS").await?.json()?;
+    Ok(serde_json::from_value(status["lost_writes"].take())?)
+}
+
+/// Waits until each cell reports a loss of `field-1`'s writes around this key.
+async fn wait_for_loss_at(cluster: &Cluster, cells: &[&str], key: &str) -> Result<()> {
+    let position = cluster.connect(cells[0]).await?.locate(key).await?.position;
+    let is_around = |loss: &Value| {
+        loss["cell"] == "field-1" && (loss["start"].as_str()..=loss["end"].as_str()).contains(&Some(&position))
+    };
+    for cell in cells {
+        let is_reported = || async { lost_writes(cluster, cell).await?.into_iter().find(is_around).context("no loss") };
+        cluster.wait_for(&format!("{cell} to report the loss"), is_reported).await?;
+        cluster.wait_until("the log", || cluster.log(cell).is_ok_and(|log| log.contains("lost writes"))).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_with_unsent_writes_is_retired_only_by_force_and_the_loss_ends_with_its_return() -> Result<()> {
+    let (cluster, crates) = (start(3, 1).await?, Crates { count: 1000, size_bytes: 5000 });
+    cluster.relay.shape("field-1", SLOW);
+    crates.write(&cluster, "field-1").await?;
+    let refusal = cluster.connect("core-2").await?.show("MESH RETIRE field-1").await?;
+    assert!(refusal.starts_with("ERR field-1 has saved writes that no other cell has"), "{refusal}");
+    at(&cluster, "core-2", &["retire", "field-1", "--force"], output_of).await?;
+    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3"], &Crates::key(0)).await?;
+
+    cluster.relay.shape("field-1", Shape::default());
+    cluster.change_map("core-1", "MESH ADMIT field-1").await?;
+    crates.wait_for_all(&cluster, "core-1").await?;
+    for cell in cluster.names() {
+        let is_clear = || async { lost_writes(&cluster, &cell).await?.is_empty().then_some(()).context("it stays") };
+        cluster.wait_for("the loss to end", is_clear).await?;
+    }
+    cluster.change_map("core-3", "MESH RETIRE field-1").await
+}
+
+/// Has the dark ship make transfers, and kills it when the core has a part of them.
+async fn kill_in_mid_upload(cluster: &Cluster) -> Result<()> {
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let transfer = |index| -> [Command; 4] {
+        let side = |name| command!["SET", format!("{{bank}}{name}:{index}"), noise(index, 2500)];
+        ["MULTI".into(), side("from"), side("to"), "EXEC".into()]
+    };
+    run_all(cluster, "field-1", (0..1000).flat_map(transfer)).await?;
+    cluster.relay.shape("field-1", SLOW);
+    cluster.relay.heal();
+    let has_some = || async {
+        ensure!(cluster.connect_local("core-1").await?.show("DBSIZE").await? != "0");
+        Ok(())
+    };
+    cluster.wait_for("the upload to begin", has_some).await?;
+    cluster.kill("field-1").await?;
+    cluster.relay.shape("field-1", Shape::default());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_lost_in_mid_upload_is_reported_everywhere_and_across_restarts() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    kill_in_mid_upload(&cluster).await?;
+    assert!(lost_writes(&cluster, "core-1").await?.is_empty());
+    cluster.wipe("field-1")?;
+    cluster.serve("field-1").await?;
+    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3", "field-1"], "{bank}").await?;
+    for cell in cluster.names() {
+        cluster.stop(&cell).await?;
+    }
+    cluster.serve("core-2").await?;
+    wait_for_loss_at(&cluster, &["core-2"], "{bank}").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_restored_in_mid_upload_is_reported() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let old = cluster.back_up("field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    kill_in_mid_upload(&cluster).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.serve("field-1").await?;
+    cluster.restore("field-1", &old).await?;
+    cluster.relay.heal();
+    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3"], "{bank}").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_replaced_later() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    kill_in_mid_upload(&cluster).await?;
+    cluster.serve("field-1").await?;
+    cluster.wait_for_reply_everywhere("DBSIZE", "2000").await?;
+    cluster.kill("field-1").await?;
+    cluster.wipe("field-1")?;
+    cluster.serve("field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.change_map("core-1", "MESH RETIRE field-1").await?;
+    for cell in ["core-1", "core-2", "core-3"] {
+        assert!(lost_writes(&cluster, cell).await?.is_empty() && !cluster.log(cell)?.contains("lost writes"));
+    }
+    Ok(())
+}

@@ -1,0 +1,145 @@
+//! All the facts about the fleet that one cell has, and what follows from them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{Actor, CellId, Spans};
+use cellmesh_map::{Cell, Map, Range, Status, Stretch};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::links::{Link, Parting, Sighting, Sightings};
+use super::report::{Contact, Loss};
+use super::table::{Fact, Table};
+use super::unsent::{Awaited, Unsent};
+
+/// A time further ahead comes from a wrong clock, and would hide all later ones.
+const CLOCK_LEAD_MAX_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub(super) struct Board {
+    pub sightings: Sightings,
+    pub partings: Table<CellId, Parting>,
+    pub unsent: Unsent,
+    pub tags: Table<String, ()>,
+}
+
+/// Some rows of a board.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Facts {
+    pub sightings: Vec<((CellId, CellId), Sighting)>,
+    pub partings: Vec<(CellId, Parting)>,
+    pub unsent: Vec<((CellId, Actor), Awaited)>,
+    pub tags: Vec<(String, ())>,
+}
+
+impl Fact for () {
+    fn join(&mut self, (): &Self) {}
+}
+
+impl Board {
+    pub fn learn(&mut self, facts: Facts, source: Option<&CellId>) {
+        facts.sightings.into_iter().for_each(|(key, fact)| self.sightings.learn(key, fact, source));
+        facts.partings.into_iter().for_each(|(key, fact)| self.partings.learn(key, fact, source));
+        facts.unsent.into_iter().for_each(|(key, fact)| self.unsent.learn(key, fact, source));
+        facts.tags.into_iter().for_each(|(key, fact)| self.tags.learn(key, fact, source));
+    }
+
+    /// All that stays true when every link ends.
+    pub fn lasting(&self) -> Facts {
+        let mut unsent = self.unsent.to_vec();
+        unsent.retain(|(_, awaited)| !awaited.has_arrived());
+        Facts { sightings: Vec::new(), partings: self.partings.to_vec(), unsent, tags: self.tags.to_vec() }
+    }
+
+    pub fn all(&self) -> Facts {
+        Facts { sightings: self.sightings.to_vec(), ..self.lasting() }
+    }
+
+    pub fn news_for(&self, cell: &CellId) -> Facts {
+        Facts {
+            sightings: self.sightings.news_for(cell),
+            partings: self.partings.news_for(cell),
+            unsent: self.unsent.news_for(cell),
+            tags: self.tags.news_for(cell),
+        }
+    }
+
+    pub fn has_lasting_news(&self) -> bool {
+        self.partings.has_news() || self.unsent.has_news() || self.tags.has_news()
+    }
+
+    pub fn clear_news(&mut self) {
+        self.sightings.clear_news();
+        self.partings.clear_news();
+        self.unsent.clear_news();
+        self.tags.clear_news();
+    }
+
+    pub fn forget_wrong_times(&mut self, now_ms: u64) {
+        self.partings.retain(|_, parting| parting.at_ms < now_ms.saturating_add(CLOCK_LEAD_MAX_MS));
+    }
+
+    /// What is known of each of these cells, of which those in `linked` can be reached.
+    pub fn contacts<'a>(
+        &self,
+        map: &Map,
+        cells: impl Iterator<Item = &'a Cell>,
+        linked: &BTreeSet<CellId>,
+    ) -> BTreeMap<CellId, Contact> {
+        let mut contacts: BTreeMap<_, _> = cells.map(|cell| (cell.name().clone(), Contact::default())).collect();
+        let is_core = |name: &CellId| map.cell(name).is_some_and(Cell::is_core);
+        for observer in linked {
+            for (other, link) in self.sightings.links_of(observer) {
+                // A link is the field cell's business if it has one, and otherwise counts at the end that tells of it.
+                let concerned = if is_core(observer) && !is_core(other) { other } else { observer };
+                contacts.get_mut(concerned).into_iter().for_each(|contact| add(contact, link));
+            }
+        }
+        for member in map.ranges().flat_map(Range::members).filter(|member| member.status == Status::Joining) {
+            contacts.get_mut(&member.cell).into_iter().for_each(|contact| contact.is_merging = true);
+        }
+        for (name, contact) in &mut contacts {
+            let is_listed = |missing: Spans| map.ranges_over(&missing).any(|range| range.member(name).is_some());
+            let mut awaited = self.unsent.of(name).map(|(_, awaited)| awaited);
+            let has_unsent_writes = awaited.any(|awaited| awaited.lost_ms.is_none() && is_listed(awaited.missing()));
+            let parting = self.partings.get(name);
+            *contact = match linked.contains(name) {
+                true => Contact { is_linked: true, has_unsent_writes, ..*contact },
+                false => Contact {
+                    heard_ms: parting.map(|parting| parting.at_ms),
+                    backlog_bytes: parting
+                        .filter(|_| has_unsent_writes)
+                        .map_or(0, |parting| parting.unsent_bytes.max(1)),
+                    has_unsent_writes,
+                    ..Contact::default()
+                },
+            };
+        }
+        contacts
+    }
+
+    pub fn losses(&self, map: &Map) -> Vec<Loss> {
+        let mut lost: BTreeMap<(u64, &CellId), Spans> = BTreeMap::new();
+        for ((cell, _), awaited) in self.unsent.iter() {
+            if let Some(time_ms) = awaited.lost_ms {
+                lost.entry((time_ms, cell)).or_default().extend(map.ranges_over(&awaited.missing()).map(Range::span));
+            }
+        }
+        let of_one = |((time_ms, cell), spans): ((u64, &CellId), Spans)| {
+            let stretches = spans.iter().filter_map(Stretch::around);
+            stretches.map(|stretch| Loss { cell: cell.clone(), time_ms, stretch }).collect_vec()
+        };
+        lost.into_iter().flat_map(of_one).collect()
+    }
+
+    pub fn named_tags(&self) -> BTreeMap<Stretch, String> {
+        self.tags.iter().filter_map(|(tag, ())| Some((tag.parse().ok()?, tag.clone()))).collect()
+    }
+}
+
+fn add(contact: &mut Contact, Link { is_merging, backlog }: Link) {
+    contact.is_merging |= is_merging;
+    contact.backlog_bytes =
+        contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);
+    contact.seconds_left = contact.seconds_left.max(backlog.seconds);
+}

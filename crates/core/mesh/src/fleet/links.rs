@@ -1,0 +1,100 @@
+//! Who is linked, and when the others were last heard.
+//!
+//! Each core cell tells of its own links. A cell is linked if a chain of those leads to it from here, so what a dead
+//! cell said last counts for nothing, and needs no timeout.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::CellId;
+use serde::{Deserialize, Serialize};
+
+use super::table::{Fact, Table};
+
+/// What has still to cross a link, as the cell at one end sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LinkBacklog {
+    /// From the other end.
+    pub incoming_bytes: u64,
+    /// To the other end.
+    pub outgoing_bytes: u64,
+    /// The time that both will take at the recent rate.
+    pub seconds: u64,
+}
+
+/// One link while it is up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Link {
+    pub is_merging: bool,
+    pub backlog: LinkBacklog,
+}
+
+impl Link {
+    /// A merge moves on all the time, and is told in steps of a fiftieth.
+    fn says_the_same(self, other: Self) -> bool {
+        let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
+        self.is_merging == other.is_merging
+            && is_near(self.backlog.incoming_bytes, other.backlog.incoming_bytes)
+            && is_near(self.backlog.outgoing_bytes, other.backlog.outgoing_bytes)
+            && is_near(self.backlog.seconds / 5, other.backlog.seconds / 5)
+    }
+}
+
+/// What one cell says of its link to another. Only that cell changes it, each time to a higher version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sighting {
+    version: u64,
+    link: Option<Link>,
+}
+
+/// The latest end of a link to a cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Parting {
+    pub at_ms: u64,
+    /// What the cell still had to send.
+    pub unsent_bytes: u64,
+}
+
+impl Fact for Sighting {
+    fn join(&mut self, other: &Self) {
+        *self = (*self).max(*other);
+    }
+}
+
+impl Fact for Parting {
+    fn join(&mut self, other: &Self) {
+        *self = (*self).max(*other);
+    }
+}
+
+/// By the cell that tells, and then the cell at the other end.
+pub(super) type Sightings = Table<(CellId, CellId), Sighting>;
+
+impl Sightings {
+    /// The links that this cell has last told of as up.
+    pub fn links_of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a CellId, Link)> {
+        let own = self.from((cell.clone(), "".into())).take_while(move |((observer, _), _)| observer == cell);
+        own.filter_map(|((_, other), sighting)| Some((other, sighting.link?)))
+    }
+
+    /// Makes the table say these links of this cell. That also corrects what its earlier runs said.
+    pub fn tell(&mut self, own: &CellId, links: &BTreeMap<CellId, Link>) {
+        let ended = self.links_of(own).map(|(cell, _)| cell.clone()).filter(|cell| !links.contains_key(cell));
+        for cell in Vec::from_iter(ended.chain(links.keys().cloned())) {
+            let (link, key) = (links.get(&cell).copied(), (own.clone(), cell));
+            let told = self.get(&key).copied();
+            if !told.and_then(|told| told.link).zip(link).is_some_and(|(told, link)| told.says_the_same(link)) {
+                self.learn(key, Sighting { version: told.map_or(0, |told| told.version + 1), link }, None);
+            }
+        }
+    }
+
+    /// This cell, and all that links lead to from it.
+    pub fn reached_from(&self, own: &CellId) -> BTreeSet<CellId> {
+        let (mut reached, mut unvisited) = (BTreeSet::from([own.clone()]), vec![own.clone()]);
+        while let Some(cell) = unvisited.pop() {
+            let others = self.links_of(&cell).map(|(other, _)| other.clone());
+            unvisited.extend(others.filter(|other| reached.insert(other.clone())));
+        }
+        reached
+    }
+}

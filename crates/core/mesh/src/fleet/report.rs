@@ -1,0 +1,83 @@
+//! The fleet as one immutable value, and the questions that it answers together with the map.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::CellId;
+use cellmesh_map::{Cell, Map, Slot, Standing, Stretch};
+use serde::{Deserialize, Serialize};
+
+/// What is known of every cell. Linked core cells agree on it. A field cell knows only the cells that it dials.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fleet {
+    /// By name.
+    pub cells: BTreeMap<CellId, Contact>,
+    /// A field cell knows those in the ranges that it holds.
+    pub losses: Vec<Loss>,
+    /// The hash tags that holds were given as, such as `{east}`.
+    pub tags: BTreeMap<Stretch, String>,
+}
+
+/// What is known of one cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Contact {
+    /// Whether working links lead to it.
+    pub is_linked: bool,
+    /// Whether those have a backlog.
+    pub is_merging: bool,
+    /// When a cell that is not linked was last heard, if ever.
+    pub heard_ms: Option<u64>,
+    /// What has still to cross its links, or what it was known to have unsent when it went dark.
+    pub backlog_bytes: u64,
+    /// How long its merge will take at the recent rate.
+    pub seconds_left: u64,
+    /// Whether it is known to have writes that no home has.
+    pub has_unsent_writes: bool,
+}
+
+/// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The cell that had them.
+    pub cell: CellId,
+    /// When its disk was found to be gone.
+    pub time_ms: u64,
+    /// Whole map ranges.
+    pub stretch: Stretch,
+}
+
+/// Why retiring a cell may lose saved writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Objection {
+    #[error("{0} has saved writes that no other cell has; let it send them first, or add FORCE to give them up")]
+    UnsentWrites(CellId),
+    #[error("{0} has not handed over all its slots; keep it running until it has, or add FORCE if its disk is lost")]
+    StillDraining(CellId),
+}
+
+impl Fleet {
+    /// Why the cell should not be retired yet.
+    pub fn objection_to_retiring(&self, map: &Map, name: &CellId) -> Option<Objection> {
+        if self.cells.get(name).is_some_and(|contact| contact.has_unsent_writes) {
+            return Some(Objection::UnsentWrites(name.clone()));
+        }
+        let is_draining = map.cell(name).is_some_and(is_drained) && map.ranges_of(name).next().is_some();
+        is_draining.then(|| Objection::StillDraining(name.clone()))
+    }
+
+    /// Whether a new home of the slot is filling, or an old one is handing over.
+    ///
+    /// An old home that is dark does not count unless it is being drained or is known to have unsent writes, since
+    /// moving a dead cell's slots must end.
+    pub fn is_moving(&self, map: &Map, slot: &Slot) -> bool {
+        let is_awaited = |name: &CellId| {
+            self.cells.get(name).is_none_or(|contact| contact.is_linked || contact.has_unsent_writes)
+                || map.cell(name).is_some_and(is_drained)
+        };
+        map.is_filling(slot) || map.former_homes(slot).into_iter().any(is_awaited)
+    }
+}
+
+fn is_drained(cell: &Cell) -> bool {
+    cell.standing == Standing::Drained
+}
