@@ -11,6 +11,9 @@ pub struct Gauges {
     pub link_bytes_received: u64,
     pub key_uses: u64,
     pub stored_bytes: u64,
+    pub backlog_bytes: u64,
+    #[serde(default)]
+    pub journal_bytes: u64,
     #[serde(default)]
     pub knowledge_bytes: u64,
     #[serde(default)]

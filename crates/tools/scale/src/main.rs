@@ -4,6 +4,7 @@ mod balancing;
 mod churn;
 mod counters;
 mod gauges;
+mod homecoming;
 mod hot_counter;
 mod size;
 
@@ -67,6 +68,8 @@ enum Case {
     Cost,
     /// Every field cell increments one counter: latency, link bytes, and how soon all have the total
     HotCounter(hot_counter::HotCounter),
+    /// A cell that holds much returns with few changes, after a move and restarts. It has a cluster of its own
+    Homecoming(homecoming::Homecoming),
     /// What restarts, splits and moves do to frames and idle links. The field cells hold everything
     Churn {
         /// How many restarts, and how many splits and moves together
@@ -96,11 +99,14 @@ async fn main() -> Result<()> {
     let route = |cell: CellPlan| if shapes_links && cell.tier == Tier::Field { cell } else { direct(cell) };
     plan.cells = plan.cells.into_iter().map(route).collect();
     plan.serve_arguments = ["--threads", "1", "--memory", "256MiB"].map(String::from).into();
+    if let Case::Homecoming(case) = &options.case {
+        plan = case.plan(&options.program);
+    }
     (plan.directory, plan.horizon) = (options.dir, options.horizon);
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
         Some(password) => {
             ensure!(
-                !matches!(options.case, Case::Join { .. } | Case::Churn { .. }),
+                !matches!(options.case, Case::Join { .. } | Case::Churn { .. } | Case::Homecoming(_)),
                 "this case starts cells, so it cannot use --hosts"
             );
             Cluster::attach(plan, &Remote { hosts: options.hosts.clone(), password })?
@@ -115,6 +121,7 @@ async fn main() -> Result<()> {
         Case::Moves { values } => balancing::moves(&cluster, options.rate, values).await,
         Case::HotCounter(case) => case.measure(&cluster, &options.hosts).await,
         Case::Churn { count } => churn::measure(&cluster, count).await,
+        Case::Homecoming(case) => case.measure(&cluster).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }
