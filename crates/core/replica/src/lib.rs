@@ -57,7 +57,7 @@ pub use notes::{Note, Notes};
 pub use receipts::{Receipt, ReceiptCursor, Taker, TokenId, UnreadReceipts};
 pub use replica::Replica;
 pub use snapshot::{Snapshot, StoredUnit};
-pub use store::{Batch, Change, RowVisitor, Rows, Store, Table};
+pub use store::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, Store, Table};
 
 /// A stretch of whole ring positions, such as a map range.
 pub type Positions = RangeInclusive<Position>;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use cellmesh_crdt::Blob;
-use cellmesh_replica::{Batch, Change, RowVisitor, Rows, StorageError, Store, Table};
+use cellmesh_replica::{Batch, Change, Hop, HopVisitor, RowVisitor, Rows, StorageError, Store, Table};
 use parking_lot::Mutex;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
@@ -268,5 +268,31 @@ impl Rows for RocksSnapshot {
 
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError> {
         scan(self.borrow_owner(), self.read_options(), table, keys, visit)
+    }
+
+    fn hop(&self, table: Table, keys: Range<&[u8]>, visit: &mut HopVisitor) -> Result<(), StorageError> {
+        /// A seek costs about as much as this many steps, which are tried first while the rows lie close together.
+        const STEPS_PER_SEEK: usize = 16;
+        let (database, mut options) = (self.borrow_owner(), self.read_options());
+        options.set_iterate_upper_bound(keys.end);
+        let (mut rows, mut steps) = (database.raw_iterator_cf_opt(family(database, table), options), 1);
+        rows.seek(keys.start);
+        while let Some((key, value)) = rows.item() {
+            match visit(key, value)? {
+                Hop::Next => rows.next(),
+                Hop::To(goal) => {
+                    let is_reached = (0..steps).any(|_| {
+                        rows.next();
+                        rows.key().is_none_or(|key| *key >= goal[..])
+                    });
+                    steps = if is_reached { STEPS_PER_SEEK } else { (steps / 2).max(1) };
+                    if !is_reached {
+                        rows.seek(goal);
+                    }
+                }
+                Hop::Stop => break,
+            }
+        }
+        rows.status().map_err(storage_error)
     }
 }

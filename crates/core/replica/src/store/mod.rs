@@ -35,6 +35,19 @@ impl Table {
 /// Takes a row's key and value, and says whether to go on.
 pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, StorageError> + 'a;
 
+/// Where a walk over rows goes next.
+pub enum Hop {
+    /// To the next row.
+    Next,
+    /// To the first row at or after this later key.
+    To(Vec<u8>),
+    /// Nowhere.
+    Stop,
+}
+
+/// Takes a row's key and value, and says where to go on.
+pub type HopVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<Hop, StorageError> + 'a;
+
 /// Rows to read: the live store, or a snapshot of it.
 pub trait Rows: Send + Sync {
     /// The value of one row.
@@ -42,6 +55,22 @@ pub trait Rows: Send + Sync {
 
     /// Visits a range of rows in order, as they were when the call began.
     fn scan(&self, table: Table, keys: Range<&[u8]>, visit: &mut RowVisitor) -> Result<(), StorageError>;
+
+    /// Visits those rows of a range that the visitor steers to.
+    fn hop(&self, table: Table, keys: Range<&[u8]>, visit: &mut HopVisitor) -> Result<(), StorageError> {
+        let mut next = Some(keys.start.to_vec());
+        while let Some(from) = next.take().filter(|from| &from[..] < keys.end) {
+            self.scan(table, &from[..]..keys.end, &mut |key, value| {
+                match visit(key, value)? {
+                    Hop::Next => return Ok(ControlFlow::Continue(())),
+                    Hop::To(key) => next = Some(key),
+                    Hop::Stop => {}
+                }
+                Ok(ControlFlow::Break(()))
+            })?;
+        }
+        Ok(())
+    }
 }
 
 /// A sorted store with no log of its own. After a crash it holds some prefix of its batches, each one whole.
