@@ -20,8 +20,10 @@ mod read_modes;
 mod redis_crate;
 mod releases;
 mod stolen;
+mod tokens;
 mod transfer;
 mod up;
+mod waiting;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Cluster, ClusterPlan, PATIENCE};

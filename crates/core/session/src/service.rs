@@ -125,8 +125,9 @@ impl Service {
         self.notifier.lock()
     }
 
-    /// Ages and deletes `MESH ONCE` tokens. Call it about once a minute. It reads the disk.
+    /// Ages `MESH ONCE` tokens and what `WAIT` follows. Call it about once a minute. It reads the disk.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
+        self.executor.answered.close_idle();
         self.executor.tokens.maintain(now)
     }
 

@@ -164,8 +164,8 @@ async fn earlier_reply(
     let Executed { value, lsn, dot } =
         executor.tokens.recall(&executor.cell, attempt, &job.positions, port.protocol, &executor.view.load())?;
     if let Recalled::Reply(reply) = value {
-        port.note_written(job.written(&executor.cell, dot));
-        return Ok((Some(reply), lsn));
+        let noted = dot.map(|dot| executor.answered.note(&executor.cell, dot, &job.positions, &executor.table.load()));
+        return Ok((Some(reply), lsn.max(noted.unwrap_or_default())));
     }
     if let Some(binding) = executor.tokens.binding(attempt)? {
         if let Some(reply) = recall(port, attempt, job, binding.map_err(str::to_owned)?, time_left).await? {

@@ -1,31 +1,52 @@
-//! `WAIT`: how many cells have this session's writes on their disks, besides those that saved them.
+//! `WAIT`: how many cells have every write that this one has answered, besides the cell that saved it.
 //!
 //! A cell hears that from its own links. For replicas further away it asks the range's homes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Now, Vector};
+use cellmesh_crdt::{CellId, Dot, Now};
+use cellmesh_map::{Map, Range};
 use cellmesh_resp::Reply;
+use itertools::Itertools;
 
 use super::{error, integer};
-use crate::connection::{Ending, Next, Port, Session, Unconfirmed};
+use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Job};
-use crate::work::Work;
+use crate::work::{Holding, UNKNOWN, Work, Writes};
 
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
-/// A session's writes by one cell in one map range.
+/// Some answered writes, and who is known to have them.
 struct Followed {
-    writer: CellId,
-    writes: Knowledge,
-    homes: Vec<CellId>,
+    writes: Writes,
+    /// The last of them, as far as it is still to be had.
+    last: Dot,
     holders: BTreeSet<CellId>,
 }
 
 impl Followed {
+    fn range<'a>(&self, map: &'a Map) -> &'a Range {
+        map.range_at(self.writes.stretch.start)
+    }
+
     fn copies(&self) -> usize {
-        self.holders.iter().filter(|holder| **holder != self.writer).count()
+        self.holders.iter().filter(|holder| **holder != self.writes.writer).count()
+    }
+
+    /// Takes in what a cell says.
+    ///
+    /// The writer knows best how far its writes went, or a home once the writer has left. If it has less than was
+    /// answered and is no longer in that run, the rest was lost with a disk. That counts as having no copies while
+    /// the entry is open. Were it to count for ever, no `WAIT` here would succeed again.
+    fn hear(&mut self, from: &CellId, holding: Holding, map: &Map) {
+        let Writes { writer, is_open, .. } = &self.writes;
+        let knows_best = holding.serves && (from == writer || self.range(map).member(writer).is_none());
+        if knows_best && (holding.is_its_run || !is_open || self.last.sequence == UNKNOWN) {
+            self.last.sequence = self.last.sequence.min(holding.highest);
+        }
+        let range = self.range(map);
+        self.holders.extend(holding.holders.into_iter().filter(|holder| range.member(holder).is_some()));
     }
 }
 
@@ -33,79 +54,66 @@ pub(super) fn wait(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next
     let wanted = usize::try_from(integer(args[0])?).unwrap_or(0);
     let timeout_ms = u64::try_from(integer(args[1])?).map_err(|_| error("ERR timeout is negative"))?;
     let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms));
-    let unconfirmed = session.writes.with_fewer_copies_than(wanted.max(1));
-    Ok(session.task(|port| follow(port, unconfirmed, wanted, timeout)))
+    Ok(session.task(async move |port| Ok(Ending::Reply(Reply::count(follow(port, wanted, timeout).await?)))))
 }
 
-async fn follow(
-    port: Port,
-    unconfirmed: Unconfirmed,
-    wanted: usize,
-    timeout: Option<Duration>,
-) -> Result<Ending, Failure> {
+async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<usize, Failure> {
+    port.lift_deadline();
     let (executor, started) = (&port.service.executor, port.now().uptime);
-    let mut followed = by_range(&port, &unconfirmed);
+    let Some(first_map) = executor.view.load().map.clone() else { return Ok(0) };
+    let (writes, other_copies) = executor.answered.with_fewer_copies_than(wanted.max(1), &first_map);
+    let follow = |writes: Writes| Followed { last: writes.last, writes, holders: BTreeSet::new() };
+    let mut followed = writes.into_iter().map(follow).collect_vec();
     executor.host.hurry();
-    loop {
-        for piece in &mut followed {
-            let (holders, lsn) = executor.holders(&piece.writes);
-            let is_saved_here = lsn <= executor.replica.synced();
-            piece.holders.extend(holders.into_iter().filter(|holder| is_saved_here || *holder != executor.cell));
+    let copies = loop {
+        let map = executor.view.load().map.clone().unwrap_or_else(|| first_map.clone());
+        for piece in followed.iter_mut().filter(|piece| piece.copies() < wanted.max(1)) {
+            let (mut holding, lsn) = executor.holding(piece.writes.stretch, piece.last);
+            holding.holders.retain(|holder| lsn <= executor.replica.synced() || *holder != executor.cell);
+            piece.hear(&executor.cell, holding, &map);
         }
-        let copies = followed.iter().map(Followed::copies).chain(unconfirmed.other_copies).min();
         let waited = port.now().uptime - started;
         let time_left = timeout.map(|timeout| timeout.saturating_sub(waited));
-        match copies {
+        match followed.iter().map(Followed::copies).chain(other_copies).min() {
             // With no writes, every cell has them all.
-            None => return Ok(Reply::count(executor.view.load().linked.len()).into()),
-            Some(copies) if copies >= wanted || time_left == Some(Duration::ZERO) => return Ok(Ending::Copies(copies)),
+            None => break executor.view.load().linked.len(),
+            Some(copies) if copies >= wanted || time_left == Some(Duration::ZERO) => break copies,
             Some(_) => {}
         }
-        let pause = (waited / 8).clamp(port.service.config.tick / 2, PAUSE_MAX);
-        let is_own = |piece: &Followed| piece.writer == executor.cell;
+        let is_lacking = |piece: &Followed| piece.copies() < wanted;
+        let is_forwarded = |piece: &Followed| is_lacking(piece) && piece.writes.writer != executor.cell;
         // The links of the cell that wrote usually tell all within its first pauses.
-        if waited >= port.service.config.tick * 2 || !followed.iter().all(is_own) {
-            ask_homes(&port, &mut followed, wanted, time_left).await;
+        if waited >= port.service.config.tick * 2 || followed.iter().any(is_forwarded) {
+            ask_homes(&port, followed.iter_mut().filter(|piece| is_lacking(piece)).collect(), &map, time_left).await;
         }
-        if followed.iter().any(|piece| piece.copies() < wanted) {
+        if followed.iter().any(is_lacking) {
+            let pause = (waited / 8).clamp(port.service.config.tick / 2, PAUSE_MAX);
             port.sleep(time_left.map_or(pause, |time_left| pause.min(time_left))).await;
         }
-    }
+    };
+    let found = followed.iter().map(|piece| (&piece.writes, piece.last.sequence, piece.copies()));
+    executor.answered.confirm(found, first_map.version());
+    Ok(copies)
 }
 
-fn by_range(port: &Port, unconfirmed: &Unconfirmed) -> Vec<Followed> {
-    let view = port.service.executor.view.load();
-    let mut followed = Vec::new();
-    for written in &unconfirmed.writes {
-        let span = written.hull.span();
-        // The writer's entry rose only in the ranges that it wrote to, and no other cell can get further than it.
-        let all_up_to_dot = vec![(span.clone(), Vector::from_iter([written.dot]))].into();
-        let writes = port.service.router().answered_by(&written.writer, &span, &all_up_to_dot);
-        // A token may be repeated at a cell that has given its range up.
-        let writes = if writes == Knowledge::default() { all_up_to_dot } else { writes };
-        for range in view.map.iter().flat_map(|map| map.ranges_in(written.hull)) {
-            let writes = writes.within(&range.span());
-            if writes.iter().next().is_some() {
-                let homes = view.homes(range.stretch.start);
-                followed.push(Followed { writer: written.writer.clone(), writes, homes, holders: BTreeSet::new() });
-            }
+/// Asks each home once about all its pieces, and takes the answers that come in time.
+async fn ask_homes(port: &Port, mut pieces: Vec<&mut Followed>, map: &Map, time_left: Option<Duration>) {
+    let (cell, mut questions) = (&port.service.executor.cell, BTreeMap::<&CellId, Vec<usize>>::new());
+    let writers = pieces.iter().map(|piece| piece.writes.writer.clone()).collect_vec();
+    for (index, (piece, writer)) in pieces.iter().zip(&writers).enumerate() {
+        // A neighbour may have run the writes.
+        let writer = piece.range(map).member(writer).map(|_| writer);
+        for other in piece.range(map).active_homes().chain(writer).unique().filter(|other| *other != cell) {
+            questions.entry(other).or_default().push(index);
         }
     }
-    followed
-}
-
-/// Asks each home once about all the pieces that lack copies, and takes the answers that come in time.
-async fn ask_homes(port: &Port, followed: &mut [Followed], wanted: usize, time_left: Option<Duration>) {
-    let mut questions: BTreeMap<CellId, Vec<usize>> = BTreeMap::new();
-    for (index, piece) in followed.iter().enumerate().filter(|(_, piece)| piece.copies() < wanted) {
-        piece.homes.iter().for_each(|home| questions.entry(home.clone()).or_default().push(index));
-    }
-    let jobs = questions.iter().map(|(home, indexes)| {
-        Job::ask(Work::Holders(indexes.iter().map(|index| followed[*index].writes.clone()).collect()), home.clone())
+    let jobs = questions.iter().map(|(&other, indexes)| {
+        let asked = indexes.iter().map(|index| (pieces[*index].writes.stretch, pieces[*index].last));
+        Job::ask(Work::Holdings(asked.collect()), other.clone())
     });
     let outcomes = port.run_within(jobs.collect(), time_left).await;
-    for (indexes, outcome) in questions.values().zip(outcomes) {
-        let answers: Vec<Vec<CellId>> = outcome.and_then(|outcome| outcome.into_value().ok()).unwrap_or_default();
-        indexes.iter().zip(answers).for_each(|(index, holders)| followed[*index].holders.extend(holders));
+    for ((other, indexes), outcome) in questions.iter().zip(outcomes) {
+        let holdings: Vec<Holding> = outcome.and_then(|outcome| outcome.into_value().ok()).unwrap_or_default();
+        indexes.iter().zip(holdings).for_each(|(index, holding)| pieces[*index].hear(other, holding, map));
     }
 }

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::split::{Copied, Join, Split};
 use super::{Ending, Next, Session};
 use crate::commands::NOT_AUTHENTICATED;
-use crate::forward::{Failure, Goal, Job, Outcome, Written};
+use crate::forward::{Failure, Goal, Job, Outcome};
 use crate::work::{Work, encode_request};
 
 impl Session {
@@ -43,9 +43,9 @@ impl Session {
             let executor = &self.service.executor;
             match executor.run_command(command, args, &keys, command.is_write || self.ahead.is_seen, now) {
                 Ok(executed) => {
-                    if let Some((dot, hull)) = executed.dot.zip(Written::hull(&positions)) {
-                        self.writes.note(&executor.cell, dot, hull, &self.table);
-                        self.streak.note_write(hull.start);
+                    if let Some(dot) = executed.dot {
+                        self.replies.depend_on(executor.answered.note(&executor.cell, dot, &positions, &self.table));
+                        self.streak.note_write(positions[0]);
                     }
                     self.replies.depend_on(executed.lsn);
                     return executed.value.into();

@@ -10,7 +10,6 @@ mod session;
 mod split;
 mod streak;
 mod task;
-mod writes;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -26,7 +25,6 @@ use cold::Cold;
 use replies::Replies;
 pub(crate) use session::{Next, Session};
 pub(crate) use task::{Ending, Port};
-pub(crate) use writes::Unconfirmed;
 
 use crate::Service;
 

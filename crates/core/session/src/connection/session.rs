@@ -19,11 +19,12 @@ use super::replies::Replies;
 use super::split::Join;
 use super::streak::Streak;
 use super::task::{Ending, Port, Progress, Task};
-use super::writes::Writes;
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
-use crate::forward::{Arrival, Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket};
+use crate::forward::{
+    Arrival, Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written,
+};
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -53,7 +54,6 @@ pub(crate) struct Session {
     pub subscriptions: Subscriptions,
     /// `MESH ONCE` writes that will be forwarded together, when another command comes or the turn ends.
     pub once_batch: Batch,
-    pub writes: Writes,
     pub replies: Replies,
     /// The table that commands run by. It changes only while nothing is outstanding, or a later command could run
     /// here before an earlier one that waits in the router.
@@ -96,7 +96,6 @@ impl Session {
             transaction: None,
             subscriptions: Subscriptions::default(),
             once_batch: Batch::default(),
-            writes: Writes::default(),
             replies: Replies::new(service.config.output_bytes_max),
             table: service.executor.table.load_full(),
             is_table_stale: false,
@@ -331,9 +330,7 @@ impl Session {
                     .for_each(|(index, job)| self.start(Ticket::Task(self.task_step, index), job, now));
             }
         };
-        for written in self.task.take().iter().flat_map(Task::take_written) {
-            self.writes.note(&written.writer, written.dot, written.hull, &self.table);
-        }
+        self.task = None;
         self.task_step += 1;
         match ending {
             Ending::Reply(reply) => self.replies.push(&reply, self.protocol),
@@ -342,10 +339,6 @@ impl Session {
                 self.replies.append(|out| out.extend_from_slice(&reply));
             }
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
-            Ending::Copies(copies) => {
-                self.writes.confirm(copies);
-                self.replies.push(&Reply::count(copies), self.protocol);
-            }
         }
         self.is_task_overdue = false;
     }
@@ -387,8 +380,8 @@ impl Session {
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
         if let Outcome::Done { lsn, written, .. } = &outcome {
             self.replies.depend_on(*lsn);
-            if let Some(written) = written {
-                self.writes.note(&written.writer, written.dot, written.hull, &self.table);
+            if let Some(Written { writer, dot, positions }) = written {
+                self.replies.depend_on(self.service.executor.answered.note(writer, *dot, positions, &self.table));
             }
         }
         match (ticket, &self.task) {

@@ -3,7 +3,6 @@
 //! A hot key would otherwise move between cores for each command, and take a dot and a log entry each time.
 
 use cellmesh_crdt::{Key, Now, Position};
-use cellmesh_map::Stretch;
 use cellmesh_replica::Access;
 use cellmesh_resp::{Args, Reply, RequestParser};
 use cellmesh_types::Command;
@@ -59,7 +58,7 @@ impl Session {
         // After a refusal, the commands meet it again one by one.
         let executed = executor.ahead.execute_plain(&[key], Access::Write, now, run_all).ok()?;
         if let Some(dot) = executed.dot {
-            self.writes.note(&executor.cell, dot, Stretch { start: position, end: position }, &self.table);
+            self.replies.depend_on(executor.answered.note(&executor.cell, dot, &[position], &self.table));
         }
         self.replies.depend_on(executed.lsn);
         for reply in executed.value {

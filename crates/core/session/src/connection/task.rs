@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::split::Join;
-use crate::forward::{Failure, Job, Outcome, Written};
+use crate::forward::{Failure, Job, Outcome};
 use crate::{Pending, Service};
 
 /// How a task ends.
@@ -25,8 +25,6 @@ pub(crate) enum Ending {
     Encoded(Blob, Lsn),
     /// The reply is made from those of these jobs, and later commands need not wait for them.
     Jobs(Vec<Job>, Join),
-    /// The reply of `WAIT`.
-    Copies(usize),
 }
 
 impl From<Reply> for Ending {
@@ -52,7 +50,6 @@ struct Exchange {
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
-    written: Vec<Written>,
 }
 
 pub(crate) struct Task {
@@ -100,10 +97,6 @@ impl Task {
         std::mem::take(&mut self.exchange.lock().is_renewed)
     }
 
-    pub(super) fn take_written(&self) -> Vec<Written> {
-        std::mem::take(&mut self.exchange.lock().written)
-    }
-
     pub(super) fn deliver(&self, index: usize, outcome: Outcome) {
         if let Some(place) = self.exchange.lock().outcomes.get_mut(index) {
             *place = Some(outcome);
@@ -129,11 +122,6 @@ impl Port {
     /// Lets the task wait for as long as it likes, while its client is there.
     pub fn lift_deadline(&self) {
         self.exchange.lock().is_lifted = true;
-    }
-
-    /// Counts a write that no job reports as the session's own.
-    pub fn note_written(&self, written: Option<Written>) {
-        self.exchange.lock().written.extend(written);
     }
 
     /// Runs the jobs side by side. Their outcomes come in the same order.

@@ -1,7 +1,6 @@
 //! A piece of work on its way to a replica, and what comes back.
 
 use cellmesh_crdt::{Blob, CellId, Dot, Position};
-use cellmesh_map::Stretch;
 use cellmesh_replica::{Lsn, Refusal};
 use cellmesh_resp::Reply;
 use serde::de::DeserializeOwned;
@@ -63,7 +62,7 @@ impl Job {
 
     /// What to remember for `WAIT`, if the job wrote.
     pub fn written(&self, writer: &CellId, dot: Option<Dot>) -> Option<Written> {
-        Some(Written { dot: dot?, hull: Written::hull(&self.positions)?, writer: writer.clone() })
+        Some(Written { dot: dot?, positions: self.positions.clone(), writer: writer.clone() })
     }
 }
 
@@ -72,14 +71,7 @@ impl Job {
 pub(crate) struct Written {
     pub writer: CellId,
     pub dot: Dot,
-    /// From its first key to its last.
-    pub hull: Stretch,
-}
-
-impl Written {
-    pub fn hull(positions: &[Position]) -> Option<Stretch> {
-        Some(Stretch { start: *positions.iter().min()?, end: *positions.iter().max()? })
-    }
+    pub positions: SmallVec<[Position; 2]>,
 }
 
 /// How a job ended.

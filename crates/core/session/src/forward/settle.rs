@@ -411,17 +411,4 @@ impl Router {
         }
         known
     }
-
-    /// The part of `wanted` that `writer` knew when it answered.
-    pub fn answered_by(&mut self, writer: &CellId, span: &Span, wanted: &Knowledge) -> Knowledge {
-        let mut known = Knowledge::default();
-        if *writer == self.executor.cell {
-            known = self.executor.knowledge_shown(span);
-            known.join(&self.answered_here.within(span));
-        } else {
-            let peer = self.peer_index(writer);
-            self.peers[peer].ledgers.add_to(&mut known, span);
-        }
-        meet(wanted, &known)
-    }
 }

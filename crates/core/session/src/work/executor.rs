@@ -5,18 +5,18 @@ use std::ops::Deref;
 use std::sync::atomic::AtomicU64;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, hash_tag};
-use cellmesh_map::Status;
+use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, Vector, hash_tag};
+use cellmesh_map::{Status, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Access, Executed, Lsn, Refusal};
 use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
 use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
 use itertools::Itertools;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Script, Step, Tokens, Work};
+use super::{Answered, Script, Step, Tokens, Work};
 use crate::Setup;
 use crate::access::User;
 use crate::commands::Builtin;
@@ -26,6 +26,7 @@ use crate::forward::{Failure, Job, Outcome, Table};
 pub(crate) struct Executor {
     setup: Setup,
     pub tokens: Tokens,
+    pub answered: Answered,
     pub view: ArcSwap<View>,
     pub table: ArcSwap<Table>,
     /// The id of the newest session.
@@ -58,6 +59,18 @@ pub(crate) struct Ran<R = Blob> {
     pub dot: Option<Dot>,
     /// Where the state that the reply shows lies.
     pub positions: SmallVec<[Position; 2]>,
+}
+
+/// What a cell knows of one actor's writes in one stretch, up to some write.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    /// The cells that have them all on their disks.
+    pub holders: Vec<CellId>,
+    /// How far the cell's own copy goes.
+    pub highest: u64,
+    pub serves: bool,
+    /// Whether the actor is the one that the cell writes as now.
+    pub is_its_run: bool,
 }
 
 /// Why work did not run.
@@ -113,6 +126,7 @@ impl Executor {
         let view = ArcSwap::from_pointee(View::empty(setup.cell.clone()));
         let tokens = Tokens::open(setup.replica.clone(), setup.config.token_life)?;
         Ok(Self {
+            answered: Answered::open(setup.replica.clone(), &setup.cell)?,
             setup,
             tokens,
             view,
@@ -196,25 +210,26 @@ impl Executor {
                 self.permit(caller, None, |user| user.check(Builtin::mesh_action(b"split")))?;
                 Ok(Ran::value(&self.replica.median(stretch.start..=stretch.end)?, Lsn::default(), &[]))
             }
-            Work::Holders(pieces) => {
+            Work::Holdings(pieces) => {
                 self.host.hurry();
-                let (holders, lsns): (Vec<_>, Vec<_>) = pieces.iter().map(|piece| self.holders(piece)).unzip();
-                Ok(Ran::value(&holders, lsns.into_iter().max().unwrap_or_default(), &[]))
+                let (holdings, lsns): (Vec<_>, Vec<_>) =
+                    pieces.iter().map(|&(at, last)| self.holding(at, last)).unzip();
+                Ok(Ran::value(&holdings, lsns.into_iter().max().unwrap_or_default(), &[]))
             }
             Work::Change(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
         }
     }
 
-    /// The cells known to have all this, and the place in the log from which on that is true of this one.
-    pub fn holders(&self, knowledge: &Knowledge) -> (Vec<CellId>, Lsn) {
-        let (mut cells, mut lsn, mut is_here) = (self.host.cells_covering(knowledge), Lsn::default(), true);
-        for (span, vector) in knowledge.iter() {
-            let known;
-            (known, lsn) = self.replica.latest(span);
-            is_here &= known.covers(span, vector);
-        }
-        cells.extend(is_here.then(|| self.cell.clone()));
-        (cells, if is_here { lsn } else { Lsn::default() })
+    /// Who has the writes up to `last`, and the place in the log from which on that is true of this cell.
+    pub fn holding(&self, stretch: Stretch, last: Dot) -> (Holding, Lsn) {
+        let (span, writes) = (stretch.span(), Vector::from_iter([last]));
+        let serves = self.view.load().served.gaps(&span).next().is_none();
+        let (is_its_run, (known, lsn)) = (self.replica.actor() == last.actor, self.replica.latest(&span));
+        let is_here = known.covers(&span, &writes);
+        let mut holders = self.host.cells_covering(&vec![(span, writes)].into());
+        holders.extend(is_here.then(|| self.cell.clone()));
+        let highest = known.iter().map(|(_, known)| known.get(last.actor)).max().unwrap_or(0);
+        (Holding { holders, highest, serves, is_its_run }, if is_here { lsn } else { Lsn::default() })
     }
 
     /// Lets a field cell do what its user may, or else anything at `positions` if it holds them all.

@@ -1,16 +1,18 @@
 //! The work that a replica does for a session, whether the session is on this cell or another.
 
+mod answered;
 mod executor;
 mod scan;
 mod tokens;
 
-use cellmesh_crdt::{Blob, Knowledge, Position};
+pub(crate) use answered::{Answered, UNKNOWN, Writes};
+use cellmesh_crdt::{Blob, Dot, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
-pub(crate) use executor::{Caller, Executor, Ran, Stop, encode_reply};
+pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
 pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
@@ -39,8 +41,8 @@ pub(crate) enum Work {
     Conflicts(Blob, ReadMode),
     /// The position that halves a slot's data: an `Option<Position>`.
     Median(Stretch),
-    /// For each piece of knowledge, the cells known to have it on disk: a `Vec<Vec<CellId>>`.
-    Holders(Vec<Knowledge>),
+    /// Who has one actor's writes up to this one, in each of these stretches: a `Vec<Holding>`.
+    Holdings(Vec<(Stretch, Dot)>),
     /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
     Change(Vec<Blob>),
 }

@@ -1,0 +1,71 @@
+//! `WAIT` covers every write that the cell has answered, whichever connection asks.
+
+use anyhow::Result;
+use cellmesh_harness::{CellPlan, Cluster, Cut};
+
+use crate::data::run_when_ready;
+use crate::plan;
+
+const CORES: [&str; 3] = ["core-1", "core-2", "core-3"];
+
+async fn start_with_ship() -> Result<Cluster> {
+    let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
+    cluster.wait_until_caught_up().await?;
+    Ok(cluster)
+}
+
+/// Leaves the ship with one home, which reaches no other.
+fn strand_with_first_home(cluster: &Cluster) {
+    for other in &CORES[1..] {
+        ["core-1", "ship"].into_iter().for_each(|cell| cluster.relay.separate(cell, other, Cut::Reset));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_on_another_connection_counts_the_fewest_copies_even_after_a_crash() -> Result<()> {
+    // The ship saves the first write, and its one home has a copy. That home saves the second, and nobody has a copy.
+    for (key, stranded_copies, all_copies) in [("{own}rice", "1", "3"), ("rice", "0", "2")] {
+        let cluster = start_with_ship().await?;
+        strand_with_first_home(&cluster);
+        cluster.wait_for("the write", || cluster.run("ship", format!("SET {key} 1"))).await?;
+        cluster.wait_for_reply("ship", "WAIT 2 200", stranded_copies).await?;
+        cluster.kill("ship").await?;
+        cluster.serve("ship").await?;
+        run_when_ready(&cluster, "ship", "EXISTS {own}rice").await?;
+        cluster.wait_for_reply("ship", "WAIT 2 200", stranded_copies).await?;
+        assert_eq!(cluster.run("ship", "WAIT 2 1000").await?, stranded_copies);
+        cluster.relay.heal();
+        assert_eq!(cluster.run("ship", format!("WAIT {all_copies} 0")).await?, all_copies);
+        assert_eq!(cluster.run("ship", "WAIT 4 200").await?, all_copies);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_never_confirms_a_write_that_went_with_its_homes_disk() -> Result<()> {
+    let cluster = start_with_ship().await?;
+    strand_with_first_home(&cluster);
+    cluster.wait_for("the write", || cluster.run("ship", "SET rice 1")).await?;
+    cluster.kill("core-1").await?;
+    cluster.wipe("core-1")?;
+    cluster.relay.heal();
+    cluster.serve("core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(cluster.run("ship", "WAIT 1 1000").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_follows_writes_through_splits_and_moves_and_ignores_ranges_without_any() -> Result<()> {
+    let cluster = Cluster::start(plan(6, 0).with(CellPlan::field("ship", ["{own}"]))).await?;
+    cluster.wait_until_caught_up().await?;
+    let slot = cluster.slot_of("core-1", "{own}rice").await?;
+    let home = &slot.homes[0];
+    cluster.run(home, "MSET {own}rice 1 {own}oil 2").await?;
+    // Its other ranges have no copy at the ship.
+    assert_eq!(cluster.run(home, "WAIT 3 0").await?, "3");
+    cluster.change_map(home, format!("MESH SPLIT {}", slot.id)).await?;
+    cluster.move_to_other_homes(home, slot.id).await?;
+    assert_eq!(cluster.run(home, "WAIT 3 0").await?, "3");
+    Ok(())
+}
