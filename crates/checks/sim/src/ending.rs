@@ -47,17 +47,18 @@ impl World {
         self.demand_convergence();
     }
 
-    /// Collection may owe a range a round or two after the last write. A spell with one in it is not idle.
+    /// Collection may owe a range a round or two after the last write, and the balancer a move after the last reads. A
+    /// spell with either in it is not idle.
     fn demand_quiet(&mut self) {
         for _ in 0..SPELLS_MAX {
-            let (bytes_before, steps_before) = (self.network.bytes_sent, self.round_steps);
+            let (bytes_before, before) = (self.network.bytes_sent, (self.round_steps, self.map.version()));
             self.run_for(IDLING);
-            if self.round_steps == steps_before {
+            if (self.round_steps, self.map.version()) == before {
                 let idle_bytes = self.network.bytes_sent - bytes_before;
                 return assert!(idle_bytes <= IDLE_BYTES_MAX, "the idle cluster sent {idle_bytes} bytes in {IDLING:?}");
             }
         }
-        panic!("rounds never end in an idle cluster");
+        panic!("rounds or moves never end in an idle cluster");
     }
 
     /// What only an operator may decide: to let a retired cell in again, and to serve a slot whose homes are all lost.

@@ -46,6 +46,9 @@ impl Limits {
         shrink(&mut sync.share_bytes_max, 4000..=40_000);
         shrink(&mut sync.waste_bytes_free, 0..=200);
         shrink(&mut sync.records_per_read, 1..=8);
+        if script.seed.is_multiple_of(3) {
+            sync.oversize_bytes = 100 + (script.seed / 3 % 200) as usize;
+        }
         // A receipt that holders are spared outlives one home, but not two.
         let losses =
             script.steps.iter().filter(|step| matches!(step.action, Action::Wipe | Action::Restore | Action::Retire));

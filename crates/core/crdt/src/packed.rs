@@ -3,11 +3,14 @@
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Actor, Border, Dot, Knowledge, Position, Vector};
+use crate::{Actor, Border, Dot, Knowledge, Position, Span, Vector};
 
 /// A cell that has restarted often has its actors in the ranges that it serves and not in those between. So a stretch
 /// looks for the closest among this many before it.
 const STRETCHES_SEARCHED: usize = 32;
+
+/// A message whose knowledge would take more memory is malformed. A few bytes can make a stretch with a long vector.
+const MESSAGE_MEMORY_BYTES_MAX: usize = 64 << 20;
 
 /// A change is the number of actors passed over since the last, times [`KINDS`], plus what the entry becomes.
 const KINDS: u64 = 3;
@@ -83,6 +86,10 @@ impl Packed {
 
     /// The knowledge, unless this and the actors make no sense.
     pub fn unpack(self, actors: &[Actor]) -> Option<Knowledge> {
+        self.unpack_within(actors, usize::MAX)
+    }
+
+    fn unpack_within(self, actors: &[Actor], mut room_bytes: usize) -> Option<Knowledge> {
         let highest = actors.iter().zip(self.highest).map(|(&actor, sequence)| Dot { actor, sequence });
         let highest = Vec::from_iter(highest);
         let (mut earlier, mut last_end) = (vec![Vector::from(highest.clone())], None);
@@ -98,7 +105,9 @@ impl Packed {
                 };
                 changed.push(Dot { sequence, ..*highest });
             }
-            let vector = earlier.iter().nth_back(skipped)?.changed(changed);
+            let reference = earlier.iter().nth_back(skipped)?;
+            let vector = reference.changed(changed);
+            room_bytes = room_bytes.checked_sub(size_of::<Span>() + vector.memory_bytes_beside(reference))?;
             let span = start.map(Edge::border).or(last_end)?..end.border();
             last_end = Some(span.end.clone());
             knowledge.set(span, vector.clone());
@@ -121,6 +130,8 @@ impl Packed {
             *id = id.wrapping_add(step);
             Some(Actor(*id))
         });
-        packed.unpack(&Vec::from_iter(actors)).ok_or_else(|| D::Error::custom("knowledge is malformed"))
+        packed
+            .unpack_within(&Vec::from_iter(actors), MESSAGE_MEMORY_BYTES_MAX)
+            .ok_or_else(|| D::Error::custom("knowledge is malformed"))
     }
 }

@@ -139,3 +139,23 @@ impl Replica {
         Ok([Position(low), Position(low.saturating_add(1))].into_iter().find(|at| first < *at && at <= positions.end()))
     }
 }
+
+impl Replica {
+    /// A unit's latest state, synced or not, if frames are accepted for it. The key is cached afterwards.
+    pub fn unit(&self, key: &[u8], name: &[u8]) -> Result<Option<Unit>, Refusal> {
+        let (cache, position) = (&self.cache, Position::of(key));
+        let span = Border::around_key(position, key);
+        // Without it a drop could come between the check and the read, which would then cache what was dropped.
+        let _span = self.span_lock.lock(&span);
+        if !self.accepted.read().overlaps(&span) {
+            return Ok(None);
+        }
+        let mut shard = cache.lock(position);
+        let read = shard.open(cache, position, key, None).and_then(|(entry, ledger)| {
+            let unit = entry.unit(&cache.backing, name)?.cloned();
+            ledger.account(entry);
+            Ok(unit)
+        });
+        read.map_err(|error| self.health.read_failed(error))
+    }
+}

@@ -9,12 +9,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 
 use crate::background::Inline;
-use crate::{Background, Config};
+use crate::{Background, Config, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
 pub struct Budget {
     bytes: usize,
     background: Arc<dyn Background>,
+    spool: Arc<Spool>,
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
@@ -23,12 +24,19 @@ pub struct Budget {
 impl Budget {
     /// A budget of this many bytes, for links that do all their work on the thread that polls them.
     pub fn new(bytes: usize) -> Arc<Self> {
-        Self::with_background(bytes, Arc::new(Inline))
+        Self::with(bytes, Arc::new(Inline), Spool::default())
     }
 
-    /// A budget of this many bytes, for links that hand a backlog's heavy work to these threads.
-    pub fn with_background(bytes: usize, background: Arc<dyn Background>) -> Arc<Self> {
-        Arc::new(Self { bytes, background, busy_halves: AtomicUsize::new(0), pressing: Mutex::default() })
+    /// A budget of this many bytes, for links that hand a backlog's heavy work to these threads, and keep
+    /// oversize frames there.
+    pub fn with(bytes: usize, background: Arc<dyn Background>, spool: Spool) -> Arc<Self> {
+        Arc::new(Self {
+            bytes,
+            background,
+            spool: Arc::new(spool),
+            busy_halves: AtomicUsize::new(0),
+            pressing: Mutex::default(),
+        })
     }
 }
 
@@ -56,6 +64,10 @@ impl Share {
     /// Where a job runs. A light one is not worth the wait.
     pub fn threads_for(&self, is_heavy: bool) -> Arc<dyn Background> {
         if is_heavy { self.budget.background.clone() } else { Arc::new(Inline) }
+    }
+
+    pub fn spool(&self) -> Arc<Spool> {
+        self.budget.spool.clone()
     }
 
     pub fn slowdown(&self) -> f32 {

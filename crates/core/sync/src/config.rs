@@ -25,8 +25,10 @@ pub struct Config {
     pub batch_time: Duration,
     /// The least weight that a batch is filled to, if there is that much to send.
     pub batch_bytes_min: usize,
-    /// The greatest weight that a batch is filled to. One unit is never cut, so it may be exceeded.
+    /// The greatest weight that a batch is filled to. A key that is begun may add as much again.
     pub batch_bytes_max: usize,
+    /// A unit of more weight crosses in pieces, which other frames pass and a cut does not lose.
+    pub oversize_bytes: usize,
     /// A backlog's batch of this many bytes on the wire is packed and unpacked in the [`Background`](crate::Background).
     pub heavy_wire_bytes: usize,
     /// The most items that a sweep compares in one batch, and that a receiver scans for removals in one step.
@@ -67,6 +69,7 @@ impl Default for Config {
             batch_time: Duration::from_millis(200),
             batch_bytes_min: 32 << 10,
             batch_bytes_max: 1 << 20,
+            oversize_bytes: 128 << 10,
             heavy_wire_bytes: 8 << 10,
             compared_items_max: 1 << 16,
             share_bytes_min: 1 << 20,
@@ -90,7 +93,8 @@ impl Config {
         match (own, peer) {
             (Tier::Core, Tier::Core) => {
                 // Homes pass on all that field cells bring, so their shares stay larger.
-                Self { pace: core_pace, is_in_core: true, share_bytes_min: 2 << 20, ..Self::default() }
+                let (share_bytes_min, oversize_bytes) = (2 << 20, 512 << 10);
+                Self { pace: core_pace, is_in_core: true, share_bytes_min, oversize_bytes, ..Self::default() }
             }
             _ => Self {
                 pace: Pace::FIELD,

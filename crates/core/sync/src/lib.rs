@@ -9,6 +9,7 @@ mod ahead;
 mod background;
 mod budget;
 mod config;
+mod difference;
 mod fingerprint;
 mod link;
 mod peer;
@@ -17,6 +18,7 @@ mod receive;
 mod send;
 mod sketch;
 mod spans;
+mod spool;
 mod status;
 mod steadiness;
 mod weight;
@@ -27,6 +29,7 @@ pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use link::{Half, Lane, Link, Path, Step, source_of};
+pub use spool::{Scratch, Spool};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;
 
@@ -42,6 +45,9 @@ pub enum Error {
     /// The peer broke the protocol.
     #[error("bad sync message: {0}")]
     Malformed(#[from] Malformed),
+    /// The disk failed under a frame that crosses in pieces.
+    #[error("cannot keep a large value while it arrives: {0}")]
+    Spool(#[from] std::io::Error),
     /// This cell's replica cannot go on.
     #[error(transparent)]
     Replica(#[from] cellmesh_replica::Refusal),

@@ -62,6 +62,8 @@ pub struct Step {
     pub backlog: bool,
     /// Whether the spans that are worth reading ahead in may have changed.
     pub pending_changed: bool,
+    /// What an operator should know.
+    pub warnings: Vec<String>,
 }
 
 impl Step {
@@ -104,6 +106,16 @@ pub fn source_of(cell: &CellId) -> Source {
     Source(xxhash_rust::xxh3::xxh3_64(cell.as_str().as_bytes()))
 }
 
+/// What may wait for each half, besides the batches that have credit.
+const SLACK_BYTES: usize = 16 << 20;
+
+/// Adds a message to those that wait, unless they are over their limit already.
+fn count_waiting(waiting_bytes: &mut usize, bytes: usize, bytes_max: usize) -> Result<(), Malformed> {
+    let has_room = *waiting_bytes <= bytes_max;
+    *waiting_bytes += bytes + size_of::<Message>();
+    has_room.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
+}
+
 #[derive(Default)]
 struct Inbox {
     spans: Spans,
@@ -117,6 +129,8 @@ struct Inbox {
     spans_so_far: Spans,
     /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
     packed_bytes: (usize, usize),
+    /// The bytes of the messages that wait for the sending half.
+    answer_bytes: usize,
 }
 
 impl Inbox {
@@ -196,13 +210,18 @@ impl Link {
         let event = match wire::decode(bytes)? {
             Message::ToSender(message) => {
                 let event = self.handle_answer(message)?;
-                self.inbox.lock().for_sender.extend(event);
+                let mut inbox = self.inbox.lock();
+                if let Some(event) = event {
+                    count_waiting(&mut inbox.answer_bytes, bytes.len(), SLACK_BYTES)?;
+                    inbox.for_sender.push(event);
+                }
                 return Ok(Half::Send);
             }
             Message::ToReceiver(message) => {
                 if let ToReceiver::Backlog(backlog) = message {
                     self.peer.lock().incoming = backlog;
                 }
+                self.count_packed(bytes.len())?;
                 receive::Event::Message(message)
             }
             Message::Receipts(receipts) => {
@@ -210,9 +229,9 @@ impl Link {
                 self.inbox.lock().receipts.extend(receipts);
                 return Ok(Half::Receive);
             }
-            Message::Batch(batch) => {
-                self.count_packed(batch.bytes.len())?;
-                receive::Event::Batch(batch)
+            Message::Batch(delivery) => {
+                self.count_packed(delivery.memory_bytes())?;
+                receive::Event::Batch(delivery)
             }
         };
         self.inbox.lock().for_receiver.push(event);
@@ -221,11 +240,8 @@ impl Link {
 
     /// A sender starts a batch only within its credit.
     fn count_packed(&self, bytes: usize) -> Result<(), Malformed> {
-        const SLACK_BYTES: usize = 16 << 20;
         let (left, since) = &mut self.inbox.lock().packed_bytes;
-        let within_credit = *left + *since <= self.config.credit_bytes_max + SLACK_BYTES;
-        *since += bytes;
-        within_credit.then_some(()).ok_or(Malformed("the peer sent more than its credit"))
+        count_waiting(since, bytes, (self.config.credit_bytes_max + SLACK_BYTES).saturating_sub(*left))
     }
 
     fn handle_answer(&self, message: ToSender) -> Result<Option<send::Event>, Malformed> {
@@ -245,6 +261,7 @@ impl Link {
             }
             ToSender::Reject(id) => send::Event::Rejected(peer.handle_reject(id)?),
             ToSender::Need(id, need) => send::Event::Need(id, need),
+            ToSender::Response(id, response) => send::Event::Response(id, response),
             ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
         }))
     }
@@ -257,7 +274,11 @@ impl Link {
             sender.read_history(replica);
             return escort.resume(replica, path, now.uptime);
         }
-        let events = std::mem::take(&mut self.inbox.lock().for_sender);
+        let events = {
+            let mut inbox = self.inbox.lock();
+            inbox.answer_bytes = 0;
+            std::mem::take(&mut inbox.for_sender)
+        };
         let pending_changed =
             events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..)));
         let step =

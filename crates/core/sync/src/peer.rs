@@ -20,6 +20,12 @@ pub(crate) struct SentFrame {
     pub fingerprints: Option<Arc<[u64]>>,
 }
 
+impl SentFrame {
+    pub fn of(frame: &Frame) -> Self {
+        Self { span: frame.span.clone(), upto: frame.upto.clone(), fingerprints: None }
+    }
+}
+
 /// A batch that was sent and is not yet confirmed.
 pub(crate) struct Flight {
     pub frames: Vec<SentFrame>,

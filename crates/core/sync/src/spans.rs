@@ -61,6 +61,12 @@ pub(crate) fn border_between(last: (Position, &[u8]), position: Position, key: &
     }
 }
 
+/// As little of a unit's name as sorts after the name before it. A member may be huge, and a border must not be.
+pub(crate) fn name_between<'a>(before: &[u8], name: &'a [u8]) -> &'a [u8] {
+    let shared = before.iter().zip(name).take_while(|(left, right)| left == right).count();
+    &name[..name.len().min(shared + 1)]
+}
+
 /// Adds a unit that sorts after all others to sorted deltas.
 pub(crate) fn push_unit(keys: &mut Vec<KeyDelta>, position: Position, key: &cellmesh_crdt::Blob, unit: Unit) {
     match keys.last_mut() {

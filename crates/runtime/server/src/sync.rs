@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Pace, Path, Status, Step};
+use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Pace, Path, Spool, Status, Step};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
@@ -73,7 +73,7 @@ impl Syncer {
             clock,
             runtime: Handle::current(),
             tier,
-            budget: Budget::with_background(link_bytes(options.memory_bytes as usize), background.clone()),
+            budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool(options)),
             background,
             receiving_turns: Semaphore::new(turns),
             sending_turns: [(); 2].map(|()| Semaphore::new(turns)),
@@ -179,6 +179,15 @@ impl Syncer {
     pub fn changed(&self) -> watch::Receiver<()> {
         self.0.changed.subscribe()
     }
+}
+
+/// Large values wait in files with no name beside the data, so nothing is left of them however the cell ends.
+fn spool(options: &Options) -> Spool {
+    /// The most that one request can write, and some. A smaller cell still takes that, so that it converges.
+    const FRAME_BYTES_MIN: usize = 272 << 20;
+    let (folder, memory_bytes) = (options.folder.data_path(), options.memory_bytes as usize);
+    let new_file = move || Ok(Box::new(tempfile::tempfile_in(&folder)?) as _);
+    Spool::new(new_file, link_bytes(memory_bytes), memory_bytes.max(FRAME_BYTES_MIN))
 }
 
 impl Handler for Syncer {
@@ -303,6 +312,7 @@ impl Shared {
         for (lane, message) in step.messages.drain(..) {
             socket.send(if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
+        step.warnings.drain(..).for_each(|warning| tracing::warn!(peer = %socket.peer(), "{warning}"));
         step.pending_changed.then(|| self.pending_changed.notify_one());
         Ok(Some(step))
     }

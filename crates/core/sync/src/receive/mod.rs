@@ -4,6 +4,7 @@
 //! ahead, so that many chunks share the round trips and a cut loses only those that wait.
 
 mod credit;
+mod intake;
 mod merging;
 mod removals;
 
@@ -16,11 +17,12 @@ use cellmesh_replica::{Lsn, Replica, Source};
 use parking_lot::Mutex;
 
 use self::credit::Credit;
+use self::intake::Intake;
 use self::removals::Search;
 use crate::budget::Share;
 use crate::peer::{Peer, credit_for};
 use crate::spans::{coarsen, within, without};
-use crate::wire::{Batch, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender, Unpacker};
+use crate::wire::{Delivery, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender};
 use crate::{Background, Config, Error, Lane, Step, weight};
 
 /// Keys that were merged one by one cut the knowledge into so many stretches that telling them could fill a link.
@@ -35,7 +37,7 @@ const CALM_FACTOR: usize = 8;
 /// What the receiving half is told between polls.
 pub(crate) enum Event {
     Spans(Spans),
-    Batch(Batch),
+    Batch(Delivery),
     Message(ToReceiver),
 }
 
@@ -77,9 +79,10 @@ pub(crate) struct Receiver {
     /// The number of this cell's last write, and until when writes count as going on.
     last_write: (u64, Duration),
     /// Each with when it came.
-    packed: VecDeque<(Batch, Duration)>,
+    packed: VecDeque<(Delivery, Duration)>,
     credit: Credit,
-    unpacker: Unpacker,
+    /// A job on another thread uses it while this one merges.
+    intake: Arc<Mutex<Intake>>,
     first_known: FirstKnown,
     batches_unpacked: u64,
     held: VecDeque<Held>,
@@ -95,6 +98,7 @@ impl Receiver {
     pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
         Self {
             credit: Credit::new(config.share_bytes_min),
+            intake: Arc::new(Mutex::new(Intake::new(share.spool()))),
             config,
             source,
             peer,
@@ -105,7 +109,6 @@ impl Receiver {
             told_at: Duration::ZERO,
             last_write: (0, Duration::ZERO),
             packed: VecDeque::new(),
-            unpacker: Unpacker::default(),
             first_known: FirstKnown::default(),
             batches_unpacked: 0,
             held: VecDeque::new(),
@@ -117,26 +120,27 @@ impl Receiver {
 
     /// The bytes of the batches that wait to be unpacked.
     pub fn packed_bytes(&self) -> usize {
-        self.packed.iter().map(|(batch, _)| batch.bytes.len()).sum()
+        self.packed.iter().map(|(delivery, _)| delivery.memory_bytes()).sum()
     }
 
     /// Takes the events, and does about one batch's work.
     pub fn poll(&mut self, events: Vec<Event>, replica: &Replica, now: Now) -> Result<Step, Error> {
         let mut step = Step::default();
-        events.into_iter().for_each(|event| self.handle(event, replica, now.uptime));
+        events.into_iter().try_for_each(|event| self.handle(event, replica, now.uptime))?;
         self.update_wanted(replica);
         if self.wanted != self.spans {
             step.again_at(now.uptime + 4 * self.config.retry);
         }
+        self.respond(replica, now.uptime, &mut step)?;
         if self.held.is_empty() {
-            self.unpack(now.uptime)?;
+            self.unpack(now.uptime, &mut step)?;
         }
         let yields = self.yields_to_writes(replica, now.uptime);
         match if yields { Attempt::Yielded } else { self.merge_and_unpack(replica, now, &mut step)? } {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
-                let has_unpacked = self.has_room() && self.unpack(now.uptime)?;
+                let has_unpacked = self.has_room() && self.unpack(now.uptime, &mut step)?;
                 has_unpacked.then(|| step.again_at(now.uptime));
             }
             _ if !self.held.is_empty() || !self.packed.is_empty() => step.again_at(now.uptime),
@@ -154,10 +158,24 @@ impl Receiver {
 
     /// Polls, unless there are frames to merge.
     pub fn poll_lightly(&mut self, replica: &Replica, now: Now) -> Result<Option<Step>, Error> {
-        (self.held.is_empty() && self.packed.is_empty()).then(|| self.poll(Vec::new(), replica, now)).transpose()
+        let is_light = self.held.is_empty() && self.packed.is_empty() && !self.intake.lock().has_offers();
+        is_light.then(|| self.poll(Vec::new(), replica, now)).transpose()
     }
 
-    fn handle(&mut self, event: Event, replica: &Replica, now: Duration) {
+    /// Responds to one offer. One that must wait for room is looked at again.
+    fn respond(&mut self, replica: &Replica, now: Duration, step: &mut Step) -> Result<(), Error> {
+        let mut intake = self.intake.lock();
+        let response = intake.respond(&self.wanted, now, replica, &*self.share.threads_for(true))?;
+        if intake.has_offers() {
+            step.again_at(if response.is_some() { now } else { now + self.config.retry });
+        }
+        if let Some((id, response)) = response {
+            step.send(Lane::Control, &Message::ToSender(ToSender::Response(id, response)));
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, event: Event, replica: &Replica, now: Duration) -> Result<(), Error> {
         match event {
             Event::Spans(spans) => {
                 // A span that goes and comes back between two polls may have been dropped meanwhile.
@@ -173,7 +191,11 @@ impl Receiver {
                     held.search.handle_evidence(evidence);
                 }
             }
+            Event::Message(ToReceiver::Offer(offer)) => self.intake.lock().handle_offer(offer)?,
             Event::Message(ToReceiver::Backlog(backlog)) => {
+                if backlog.bytes == 0 {
+                    self.share.spool().tidy(replica);
+                }
                 self.share.set_busy(backlog.bytes > 0);
                 // A courier, a neighbour or another home may bring the same data meanwhile.
                 if Duration::from_millis(backlog.milliseconds) <= self.config.retell_every {
@@ -184,6 +206,7 @@ impl Receiver {
                 }
             }
         }
+        Ok(())
     }
 
     /// A backlog would fill the disk's queues until writes are held back too. So while there are any, it stops short.
@@ -245,6 +268,7 @@ impl Receiver {
     /// Confirms the batches that are through, and grants credit when it changes much.
     fn confirm(&mut self) {
         let batches = self.held.front().map_or(self.batches_unpacked, |held| held.id.batch);
+        self.intake.lock().note_merged(batches);
         let credit_bytes = if self.share.is_busy() {
             self.credit.grant(self.share.bytes(&self.config).min(self.config.credit_bytes_max))
         } else {
@@ -263,45 +287,60 @@ impl Receiver {
     }
 
     /// Unpacks the next batch. Returns whether there was one.
-    fn unpack(&mut self, now: Duration) -> Result<bool, Error> {
-        let Some((batch, came_at)) = self.packed.pop_front() else { return Ok(false) };
-        let parcels = self.threads_for(&batch).get(|| self.unpacker.unpack(&batch, &self.first_known))?;
+    fn unpack(&mut self, now: Duration, step: &mut Step) -> Result<bool, Error> {
+        let Some((batch, came_at)) = self.next_packed(now, step) else { return Ok(false) };
+        let parcels = self.threads_for(&batch).get(|| self.intake.lock().unpack(&batch, &self.first_known))?;
         self.hold(parcels, &batch, now - came_at);
+        // A piece leaves nothing to merge.
+        if self.held.is_empty() && !self.packed.is_empty() {
+            step.again_at(now);
+        }
         Ok(true)
     }
 
-    fn threads_for(&self, batch: &Batch) -> Arc<dyn Background> {
+    /// The next batch, unless it must wait for memory.
+    fn next_packed(&mut self, now: Duration, step: &mut Step) -> Option<(Delivery, Duration)> {
+        if !self.intake.lock().admits(&self.packed.front()?.0, self.batches_unpacked) {
+            step.again_at(now + self.config.retry);
+            return None;
+        }
+        self.packed.pop_front()
+    }
+
+    fn threads_for(&self, Delivery { batch, piece }: &Delivery) -> Arc<dyn Background> {
         let factor = if self.share.is_busy() { 1 } else { CALM_FACTOR };
-        self.share.threads_for(batch.bytes.len() >= factor * self.config.heavy_wire_bytes)
+        self.share.threads_for(piece.is_some() || batch.bytes.len() >= factor * self.config.heavy_wire_bytes)
     }
 
     /// Merges the first batch. If no other is unpacked, the next one is meanwhile.
     fn merge_and_unpack(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
         let is_last = self.held.front().is_some_and(|held| held.id.batch + 1 == self.batches_unpacked);
-        let Some((batch, came_at)) = self.packed.pop_front_if(|_| is_last) else {
+        let Some((batch, came_at)) = is_last.then(|| self.next_packed(now.uptime, step)).flatten() else {
             return self.merge_batch(replica, now, step);
         };
-        let (mut unpacker, first_known) = (std::mem::take(&mut self.unpacker), self.first_known.clone());
+        let (intake, first_known) = (self.intake.clone(), self.first_known.clone());
         let (parcels, attempt) = self
             .threads_for(&batch)
-            .beside(|| unpacker.unpack(&batch, &first_known), || self.merge_batch(replica, now, step));
-        self.unpacker = unpacker;
+            .beside(|| intake.lock().unpack(&batch, &first_known), || self.merge_batch(replica, now, step));
         self.hold(parcels?, &batch, now.uptime - came_at);
         // The new frames need not wait.
         attempt.map(|attempt| if matches!(attempt, Attempt::Waiting) { Attempt::Continued } else { attempt })
     }
 
-    fn hold(&mut self, parcels: Vec<Parcel>, packed: &Batch, waited: Duration) {
+    fn hold(&mut self, parcels: Option<Vec<Parcel>>, packed: &Delivery, waited: Duration) {
+        if parcels.is_none() {
+            self.answer(ToSender::Reject(FrameId { batch: self.batches_unpacked, index: 0 }));
+        }
         let held_before = self.held.len();
         let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
         self.batches_unpacked += 1;
-        for (index, parcel) in parcels.into_iter().enumerate() {
+        for (index, parcel) in parcels.into_iter().flatten().enumerate() {
             peer.hear(batch, &parcel.frame);
             let (search, weight) = (Search::new(parcel.summary), weight::of_frame(&parcel.frame));
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
             self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight });
         }
         let weight = self.held.range(held_before..).map(|held| held.weight).sum();
-        self.credit.note_batch(credit_for(packed.bytes.len(), weight), waited);
+        self.credit.note_batch(credit_for(packed.batch.bytes.len(), weight), waited);
     }
 }

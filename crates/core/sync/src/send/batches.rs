@@ -32,7 +32,9 @@ impl Sender {
             return Ok(None);
         }
         let (priority, mut load) = (self.next_priority(replica), None);
-        if self.config.shares_line && self.share.is_outranked(priority) {
+        if priority.is_none() {
+            // All that is left waits for the peer's response.
+        } else if self.config.shares_line && self.share.is_outranked(priority) {
             probe!("sync: a link yielded its line to another");
             step.again_at(now + self.config.retry);
         } else if let Some(later) = self.outlet.blocked_until(&self.config, path, now) {
@@ -50,7 +52,12 @@ impl Sender {
 
     fn next_priority(&mut self, replica: &Replica) -> Option<i64> {
         self.plan_sweep(replica);
-        self.tail.queue.priority().max(self.sweep.next().map(|(_, priority)| priority))
+        self.frames_priority().max(self.oversize.priority(&self.tail.priorities))
+    }
+
+    fn frames_priority(&mut self) -> Option<i64> {
+        let priority = self.tail.queue.priority().max(self.sweep.next().map(|(_, priority)| priority));
+        priority.filter(|_| !self.oversize.is_full())
     }
 
     fn load_batch(
@@ -65,13 +72,20 @@ impl Sender {
         let stretch = f64::from(self.share.slowdown() - 1.0).clamp(1.0, BATCH_STRETCH_MAX);
         let stretched = Path { bytes_per_second: (path.bytes_per_second as f64 * stretch) as u64, ..path };
         let weight_max = self.outlet.batch_weight(&self.config, stretched, credit_bytes);
+        let (pieces, frames) = (self.oversize.priority(&self.tail.priorities), self.frames_priority());
+        let sends_piece = pieces > frames || (pieces == frames && self.piece_is_next);
+        self.piece_is_next = !sends_piece;
+        if sends_piece {
+            step.again_at(now);
+            return Ok(Some(self.load_piece(weight_max, replica)).filter(|load| !load.is_empty()));
+        }
         let (queued, unswept) = (self.tail.queue.priority(), self.sweep.next().map(|(_, priority)| priority));
         let sweeps = unswept > queued || (unswept == queued && self.sweep_is_next);
         self.sweep_is_next = !sweeps;
-        let mut load =
-            if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
+        let load = if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
         // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
         step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
+        let mut load = self.set_aside(load, replica, step);
         load.is_sweep = sweeps;
         load.add_closings(replica);
         Ok(Some(load).filter(|load| !load.is_empty()))
@@ -108,7 +122,11 @@ impl Sender {
 
     fn load_chunks(&mut self, replica: &Replica, weight_max: usize) -> Result<Load, Error> {
         let mut load = Load::default();
-        let mut room = Room { weight: weight_max, compared_items: self.config.compared_items_max };
+        let mut room = Room {
+            weight: weight_max,
+            compared_items: self.config.compared_items_max,
+            unit_weight: self.config.oversize_bytes,
+        };
         let priority_min = self.tail.queue.priority();
         while !room.is_used_up()
             && let Some((span, _)) = self.sweep.next().filter(|(_, priority)| Some(*priority) >= priority_min)
@@ -136,9 +154,14 @@ impl Sender {
         Ok(load)
     }
 
-    fn load_chunk(&mut self, chunk: Chunk, load: &mut Load) {
+    fn load_chunk(&mut self, mut chunk: Chunk, load: &mut Load) {
         self.peer.lock().counters.chunks_sent += 1;
         self.sweep.note_chunk(&chunk);
+        let oversize = chunk.split_oversize();
+        std::iter::once(chunk).chain(oversize).for_each(|chunk| self.add_chunk(chunk, load));
+    }
+
+    fn add_chunk(&mut self, chunk: Chunk, load: &mut Load) {
         let weight = weight::of_frame(&chunk.frame);
         if chunk.frame.base.meet(&chunk.frame.upto).is_empty() || planted::on(Bug::RevivedRemoval) {
             load.add(chunk.frame, weight);
@@ -163,19 +186,23 @@ impl Sender {
         step: &mut Step,
         meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
-        let Sealed { parcels, weight, is_sweep } = batch;
+        let Sealed { parcels, piece, weight, is_sweep } = batch;
         let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
         let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
         let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
         let first_known = self.first_known.clone();
-        let pack = || packer.pack(&{ parcels }, &first_known, effort);
+        let is_window = !is_sweep && piece.is_none();
+        let pack = || match piece {
+            Some((piece, given)) => packer.pack_piece(piece, given, effort),
+            None => packer.pack(&{ parcels }, &first_known, effort),
+        };
         let threads = self.share.threads_for(is_backlog && is_large);
         let (message, other) =
             threads.minding(self, pack, |sender| meanwhile(sender, step), |sender| sender.read_history(replica));
         self.outlet.packer = packer;
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
         self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
-        self.timer.note_sent(if is_sweep { 0 } else { message.len() });
+        self.timer.note_sent(if is_window { message.len() } else { 0 });
         self.peer.lock().note_packed(message.len());
         step.messages.push((Lane::Bulk, message));
         other

@@ -2,11 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Frame, Knowledge, Part, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Part, Position, Span, Vector, probe};
 use cellmesh_replica::{Refusal, Replica, Snapshot};
 
 use crate::fingerprint::Fingerprinter;
-use crate::spans::{border_between, push_unit};
+use crate::spans::{border_between, name_between, push_unit};
 use crate::weight;
 
 /// What is left of a batch.
@@ -14,6 +14,8 @@ use crate::weight;
 pub(super) struct Room {
     pub weight: usize,
     pub compared_items: usize,
+    /// A unit of more weight ends the chunk.
+    pub unit_weight: usize,
 }
 
 impl Room {
@@ -45,6 +47,8 @@ pub(super) struct Chunk {
     pub scanned_bytes: usize,
     /// The first and last position that held anything.
     pub scanned: Option<(Position, Position)>,
+    /// The last position if it has an oversize unit, and the number of fingerprints before it.
+    oversize: Option<(Position, usize)>,
 }
 
 impl Chunk {
@@ -58,16 +62,32 @@ impl Chunk {
         Some(self.scanned_bytes as f64 * end.0.saturating_sub(last.0) as f64 / (last.0 - first.0) as f64)
     }
 
+    /// Takes an oversize key off the end, so that the rest need not wait for it.
+    pub fn split_oversize(&mut self) -> Option<Self> {
+        let (position, fingerprints) = self.oversize.take()?;
+        let (Frame { span, .. }, border) = (&self.frame, Border::before(position));
+        let [rest, last] = [span.start.clone()..border.clone(), border..span.end.clone()];
+        let (rest, frame) = self.frame.within(&rest).zip(self.frame.within(&last))?;
+        self.frame = rest;
+        let fingerprints = self.fingerprints.split_off(fingerprints);
+        Some(Self { frame, fingerprints, scanned_bytes: 0, scanned: None, oversize: None })
+    }
+
     /// Scans from the start of the span until the room is used up. The snapshot must know `upto` all over it.
     pub fn scan(snapshot: &Snapshot, span: Span, base: Vector, upto: Vector, room: &mut Room) -> Result<Self, Refusal> {
         let frame = Frame { span: span.clone(), base, upto, swept: true, keys: Vec::new() };
-        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0, scanned: None };
-        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes, scanned } = &mut chunk;
+        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0, scanned: None, oversize: None };
+        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes, scanned, oversize } =
+            &mut chunk;
         let is_new = |part: &Part| part.versions.iter().any(|version| !base.has(version.dot));
         // A key may take as much room again before it is cut, so that only large collections are.
         let (spare, mut spare_left) = (*room, *room);
         let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
+        let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);
         snapshot.scan(&span, |stored| {
+            if oversize.is_some_and(|(position, _)| position != stored.position) {
+                return ControlFlow::Break(());
+            }
             let same_key = last.as_ref().is_some_and(|last| (last.0, &last.1) == (stored.position, &stored.key));
             if let Some((position, key)) = &last
                 && room.is_used_up()
@@ -76,10 +96,15 @@ impl Chunk {
                 if same_key {
                     probe!("sync: a chunk ended inside a key");
                 }
-                reached.end = border_between((*position, key), stored.position, &stored.key, &stored.unit.name);
+                let unit = name_between(&last_unit, &stored.unit.name);
+                reached.end = border_between((*position, key), stored.position, &stored.key, unit);
                 return ControlFlow::Break(());
             }
             let (mut weight, compared_before) = (0, fingerprints.len());
+            last_unit = stored.unit.name.clone();
+            if last.as_ref().is_none_or(|(position, _)| *position != stored.position) {
+                compared_before_position = compared_before;
+            }
             if !same_key {
                 (last, spare_left) = (Some((stored.position, stored.key.clone())), spare);
                 *scanned_bytes += stored.key.len();
@@ -101,6 +126,12 @@ impl Chunk {
                         return ControlFlow::Break(());
                     }
                 }
+            }
+            if weight > room.unit_weight && oversize.is_none() {
+                *oversize = Some((stored.position, compared_before_position));
+                reached.end = Border::after(stored.position).min(span.end.clone());
+                // The key's small units, such as its deadline, still fit.
+                spare_left.weight += weight;
             }
             for room in [&mut *room, &mut spare_left] {
                 room.weight = room.weight.saturating_sub(weight);

@@ -1,12 +1,13 @@
 //! The sending half of a link.
 //!
-//! Each place that both ends sync is in one of three states: waiting to hear what the peer knows, unswept, or
-//! followed in history. A chunk that is sent moves its span from the second to the third.
+//! Each place that both ends sync is in one of four states: waiting to hear what the peer knows, unswept, followed in
+//! history, or set aside while an oversize frame crosses. A chunk that is sent moves its span from the second to the third.
 
 mod batches;
 mod chunk;
 mod level;
 mod outlet;
+mod oversize;
 mod queue;
 mod report;
 mod resume;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use self::outlet::{Load, Outlet, Sealed};
+use self::oversize::Oversize;
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
@@ -32,7 +34,7 @@ use crate::budget::Share;
 use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
 use crate::spans::{Priorities, entries_within, within, without};
-use crate::wire::{FirstKnown, FrameId, Malformed, Message, ToReceiver};
+use crate::wire::{FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
 use crate::{Config, Error, Lane, Pace, Path, Step};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
@@ -53,6 +55,7 @@ pub(crate) enum Event {
     Stopped(Spans),
     Rejected(Span),
     Need(FrameId, Need),
+    Response(u64, Response),
 }
 
 pub(crate) struct Sender {
@@ -63,19 +66,22 @@ pub(crate) struct Sender {
     spans: Spans,
     /// When the peer last said that it wants each span.
     wanted_at: RangeMap<Border, Duration>,
-    /// The spans that are unswept or followed.
+    /// The spans that are unswept, followed or set aside.
     running: Spans,
     /// What the frames so far tell the peer.
     told: Knowledge,
     first_known: FirstKnown,
     tail: Tail,
     sweep: Sweep,
+    oversize: Oversize,
     timer: WindowTimer,
     outlet: Outlet,
     /// A sweep's last batch, which is packed while the next is scanned.
     unpacked: Option<Sealed>,
     /// At equal priority, the tail and the sweep take turns.
     sweep_is_next: bool,
+    /// So do frames and the pieces of oversize ones.
+    piece_is_next: bool,
     /// The end of history at the last poll.
     history_seen: u64,
     reports: Reports,
@@ -96,9 +102,11 @@ impl Sender {
             told: Knowledge::default(),
             first_known: FirstKnown::default(),
             sweep: Sweep::default(),
+            oversize: Oversize::default(),
             timer: WindowTimer::default(),
             unpacked: None,
             sweep_is_next: false,
+            piece_is_next: false,
             history_seen: 0,
             reports: Reports::default(),
         }
@@ -110,6 +118,7 @@ impl Sender {
         for event in events {
             self.handle(event, replica, now, &mut step)?;
         }
+        self.review_oversize(replica, now, &mut step);
         let history_end = self.follow_history(replica, path, now);
         self.work(history_end, replica, path, now, step)
     }
@@ -187,7 +196,7 @@ impl Sender {
     }
 
     fn has_backlog(&self) -> bool {
-        self.tail.queue.weight() > 0 || !self.sweep.is_done() || self.unpacked.is_some()
+        self.tail.queue.weight() > 0 || !self.sweep.is_done() || self.unpacked.is_some() || !self.oversize.is_empty()
     }
 
     /// The peer bounds what it must hold, and this end the fingerprints that it must keep.
@@ -199,7 +208,7 @@ impl Sender {
         match event {
             Event::Spans(spans) => {
                 let old = std::mem::replace(&mut self.spans, spans);
-                without(&old, &self.spans).iter().for_each(|span| self.halt(span));
+                without(&old, &self.spans).iter().for_each(|span| self.halt(span, replica));
                 let added = without(&self.spans, &old);
                 let wanted: Vec<_> = added.iter().flat_map(|span| entries_within(&self.wanted_at, span)).collect();
                 for (span, wanted_at) in wanted {
@@ -222,15 +231,16 @@ impl Sender {
             }
             Event::Stopped(spans) => {
                 for span in spans {
-                    self.halt(&span);
+                    self.halt(&span, replica);
                     self.wanted_at.remove(span);
                 }
             }
             Event::Rejected(span) => {
                 probe!("sync: a frame was rejected");
-                self.halt(&span);
+                self.halt(&span, replica);
                 ask(span, step);
             }
+            Event::Response(id, response) => self.oversize.handle_response(id, response, step),
             Event::Need(id, need) => {
                 let mut peer = self.peer.lock();
                 // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.
@@ -260,13 +270,25 @@ impl Sender {
         self.timer.hurry(replica.synced());
     }
 
-    fn halt(&mut self, span: &Span) {
+    fn restart(&mut self, span: &Span, replica: &Replica) {
         for span in within(&self.running, span) {
-            self.tail.abandon(&span);
-            self.sweep.remove(span.clone());
+            self.stop_reading(&span);
+            self.start(&span, replica);
+        }
+    }
+
+    fn stop_reading(&mut self, span: &Span) {
+        self.tail.abandon(span);
+        self.sweep.remove(span.clone());
+    }
+
+    fn halt(&mut self, span: &Span, replica: &Replica) {
+        for span in within(&self.running, span) {
+            self.stop_reading(&span);
             self.told.set(span.clone(), Default::default());
             self.running.remove(span);
         }
+        self.oversize.withdraw(span).iter().for_each(|span| self.restart(span, replica));
     }
 }
 

@@ -9,8 +9,8 @@ use cellmesh_replica::Replica;
 use super::level::{Level, Means};
 use crate::peer::{Flight, SentFrame};
 use crate::sketch::Summary;
-use crate::wire::{Effort, Packer, Parcel};
-use crate::{Config, Path};
+use crate::wire::{Effort, Packer, Parcel, Piece};
+use crate::{Config, Path, weight};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
 const QUEUED_BYTES_MIN: usize = 64 << 10;
@@ -21,12 +21,33 @@ pub(super) struct Load {
     parcels: Vec<Parcel>,
     sent: Vec<SentFrame>,
     weight: usize,
+    /// In place of frames, a piece of an oversize one and its given bytes.
+    piece: Option<(Piece, Vec<u8>)>,
     pub is_sweep: bool,
 }
 
 impl Load {
+    /// The frame counts as sent with its last piece.
+    pub fn of_piece(piece: Piece, given: Vec<u8>, finished: Option<SentFrame>) -> Self {
+        Self { sent: Vec::from_iter(finished), weight: given.len(), piece: Some((piece, given)), ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.parcels.is_empty()
+        self.parcels.is_empty() && self.piece.is_none()
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = &Frame> {
+        self.parcels.iter().map(|parcel| &parcel.frame)
+    }
+
+    pub fn into_parts(self) -> impl Iterator<Item = (Parcel, SentFrame)> {
+        self.parcels.into_iter().zip(self.sent)
+    }
+
+    /// Adds what [`Self::into_parts`] gave.
+    pub fn add_part(&mut self, parcel: Parcel, sent: SentFrame) {
+        self.weight += weight::of_frame(&parcel.frame) + sent.fingerprints.as_deref().map_or(0, size_of_val);
+        self.push(parcel, sent.fingerprints);
     }
 
     pub fn weight(&self) -> usize {
@@ -59,7 +80,7 @@ impl Load {
     }
 
     fn push(&mut self, parcel: Parcel, fingerprints: Option<Arc<[u64]>>) {
-        self.sent.push(SentFrame { span: parcel.frame.span.clone(), upto: parcel.frame.upto.clone(), fingerprints });
+        self.sent.push(SentFrame { fingerprints, ..SentFrame::of(&parcel.frame) });
         self.parcels.push(parcel);
     }
 
@@ -72,15 +93,16 @@ impl Load {
 
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
     pub fn seal(self, told: &mut Knowledge) -> (Sealed, Flight) {
-        let Self { parcels, sent, weight, is_sweep } = self;
+        let Self { parcels, sent, weight, piece, is_sweep } = self;
         sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
-        (Sealed { parcels, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
+        (Sealed { parcels, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
     }
 }
 
 /// A batch that has its number, and only remains to be packed.
 pub(super) struct Sealed {
     pub parcels: Vec<Parcel>,
+    pub piece: Option<(Piece, Vec<u8>)>,
     pub weight: usize,
     pub is_sweep: bool,
 }

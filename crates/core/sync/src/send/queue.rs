@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use cellmesh_crdt::{Border, Frame, KeyDelta, Span, Spans, overlap, probe};
 
-use crate::spans::{Priorities, border_between, push_unit};
+use crate::spans::{Priorities, border_between, name_between, push_unit};
 use crate::weight;
 
 #[derive(Default)]
@@ -99,6 +99,7 @@ fn cut(frame: Frame, weight_max: usize) -> Vec<Frame> {
     // Counts `weight` more, after starting a new piece at this unit if the open one is full.
     let mut make_room = |piece: &mut Frame, delta: &KeyDelta, unit: &[u8], weight: usize| {
         if let Some(last) = piece.keys.last().filter(|_| filled >= weight_max) {
+            let unit = name_between(last.units.last().map_or(&[], |before| &before.name), unit);
             piece.span.end = border_between(last.order(), delta.position, &delta.key, unit);
             pieces.push(std::mem::replace(piece, piece_from(piece.span.end.clone())));
             filled = 0;

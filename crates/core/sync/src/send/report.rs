@@ -48,7 +48,8 @@ impl Sender {
 
     fn estimate(&mut self, replica: &Replica, path: Path) -> Backlog {
         self.plan_sweep(replica);
-        let weight = self.tail.queue.weight() as f64 + self.sweep.weight_left(replica);
+        let weight =
+            self.tail.queue.weight() as f64 + self.sweep.weight_left(replica) + self.oversize.left_bytes() as f64;
         let bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
         Backlog { bytes, milliseconds: bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path) }
     }

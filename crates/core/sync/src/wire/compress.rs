@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zstd::stream::raw::{self, Operation};
 
 use super::column::Column;
+use super::meter::UNPACKED_BYTES_MAX;
 use super::{Effort, Malformed};
 
 /// The stream looks back at most one megabyte.
@@ -27,9 +28,6 @@ const ALONE_BYTES: usize = 128 << 10;
 /// When the lightest effort leaves more than this share of such a batch, so many of the next go as they are.
 const LEFT_SHARE_MAX: f64 = 0.75;
 const PLAIN_BATCHES: u8 = 15;
-
-/// No batch unpacks to more. Only one that holds a huge unit comes near.
-const UNPACKED_BYTES_MAX: usize = 2 << 30;
 
 /// How a batch's bytes are packed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,14 +138,17 @@ impl Decompressor {
         };
         // With room for all of a batch that stands alone, zstd needs no window beside it.
         let told_bytes = zstd::zstd_safe::get_frame_content_size(packed).ok().flatten().unwrap_or(0);
-        let room_bytes = (told_bytes.min(1 << WINDOW_LOG << 1) as usize).max(4 * packed.len()) + 1;
+        let room_bytes =
+            (told_bytes.min(1 << WINDOW_LOG << 1) as usize).max(4 * packed.len()).min(UNPACKED_BYTES_MAX) + 1;
         let (mut input, mut unpacked) = (raw::InBuffer::around(packed), Vec::with_capacity(room_bytes));
         // A full buffer may hide more output, even when all the input is read.
         while input.pos() < packed.len() || unpacked.len() == unpacked.capacity() {
             if unpacked.len() >= UNPACKED_BYTES_MAX {
                 return Err(Malformed("a batch is too large"));
             }
-            unpacked.reserve(1);
+            if unpacked.len() == unpacked.capacity() {
+                unpacked.reserve_exact(unpacked.len().min(UNPACKED_BYTES_MAX - unpacked.len()));
+            }
             let filled = unpacked.len();
             stream.run(&mut input, &mut raw::OutBuffer::around_pos(&mut unpacked, filled)).map_err(damaged)?;
         }

@@ -7,6 +7,7 @@ use cellmesh_crdt::{Border, Closing, Frame, KeyDelta, Knowledge, Span, Vector, o
 use super::Malformed;
 use super::column::{Column, Cursor};
 use super::items::{self, COLUMNS, Memory};
+use super::meter::Meter;
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
 use crate::sketch::Summary;
 
@@ -89,18 +90,25 @@ impl FrameCodec {
 
     /// Reads the columns of [`Self::encode`], laid end to end.
     pub fn decode(&mut self, bytes: &[u8]) -> Result<Vec<Parcel>, Malformed> {
-        let mut input = Cursor(bytes);
+        self.decode_weighing(bytes, 0)
+    }
+
+    /// The same for frames of a known weight, which may be more than any batch has.
+    pub fn decode_weighing(&mut self, bytes: &[u8], weight: usize) -> Result<Vec<Parcel>, Malformed> {
+        let (mut input, mut meter) = (Cursor(bytes), Meter::new(weight));
         let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
         let mut parcels = Vec::new();
         for _ in 0..input.count()? {
+            meter.charge(size_of::<Parcel>())?;
             let span = get_span(&self.span, &mut input)?;
             let (last_here, first_here) = (self.uptos.at(&span.start), self.first_known.0.at(&span.start));
-            let base = get_vector(&[&last_here, &self.base, &first_here], &mut self.actors, &mut input)?;
-            let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input)?;
+            let base = get_vector(&[&last_here, &self.base, &first_here], &mut self.actors, &mut input, &mut meter)?;
+            let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input, &mut meter)?;
             let ((swept, summary), mut closings) = (input.get()?, Vec::new());
             for _ in 0..input.count()? {
                 let (span, round, dot) = input.get()?;
-                let known = get_vector(&[&upto], &mut self.actors, &mut input)?;
+                let known = get_vector(&[&upto], &mut self.actors, &mut input, &mut meter)?;
+                meter.charge(size_of::<(Span, Closing)>())?;
                 closings.push((span, Closing { round, dot, known }));
             }
             let frame = Frame { span, base, upto, swept, keys: Vec::new() };
@@ -111,7 +119,7 @@ impl FrameCodec {
         for (column, length) in columns.iter_mut().zip(lengths) {
             *column = Cursor(input.bytes(length)?);
         }
-        let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items)?;
+        let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items, &mut meter)?;
         for (Parcel { frame, closings, .. }, keys) in parcels.iter_mut().zip(keys) {
             frame.keys = keys;
             check(frame, closings)?;

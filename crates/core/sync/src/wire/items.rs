@@ -9,14 +9,19 @@ use smallvec::SmallVec;
 
 use super::Malformed;
 use super::column::{Column, Cursor, NameCursor, Names, after_step, step};
+use super::meter::Meter;
 use super::recent::{Recent, Word};
 use super::vectors::Actors;
+use crate::weight::OVERHEAD_BYTES;
 
 /// How many columns the items take.
 pub(crate) const COLUMNS: usize = 20;
 
 /// Payloads from this length on are mostly text, and shorter ones mostly numbers. Each kind has a column.
 const LONG_PAYLOAD_BYTES: usize = 48;
+
+/// A count is only the peer's word, so no more room than this is made ahead.
+const KEYS_RESERVED_MAX: usize = 1 << 10;
 
 /// What many versions have in common.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -157,6 +162,7 @@ impl<'a> Writer<'a> {
 struct Reader<'a, 'b> {
     actors: &'b mut Actors,
     memory: &'b mut Memory,
+    meter: &'b mut Meter,
     key_shapes: Cursor<'a>,
     part_counts: Cursor<'a>,
     unit_ranks: Cursor<'a>,
@@ -178,6 +184,7 @@ pub(crate) fn decode(
     frames: usize,
     actors: &mut Actors,
     memory: &mut Memory,
+    meter: &mut Meter,
 ) -> Result<Vec<Vec<KeyDelta>>, Malformed> {
     let [
         ids,
@@ -204,6 +211,7 @@ pub(crate) fn decode(
     let mut input = Reader {
         actors,
         memory,
+        meter,
         key_shapes,
         part_counts,
         unit_ranks,
@@ -233,9 +241,10 @@ pub(crate) fn decode(
 impl Reader<'_, '_> {
     fn get_keys(&mut self) -> Result<Vec<KeyDelta>, Malformed> {
         let count = self.key_shapes.count()?;
-        let mut keys = Vec::with_capacity(count.min(self.key_shapes.0.len()));
+        let mut keys = Vec::with_capacity(count.min(KEYS_RESERVED_MAX));
         for _ in 0..count {
             let (key, shape) = (self.keys.get()?, self.key_shapes.count()?);
+            self.meter.charge(2 * OVERHEAD_BYTES + key.len())?;
             let mut delta = KeyDelta { position: Position::of(&key), key, whole: shape & 1 == 1, ..Default::default() };
             for _ in 0..shape >> 1 {
                 delta.units.push(self.get_unit()?);
@@ -251,9 +260,11 @@ impl Reader<'_, '_> {
 
     fn get_unit(&mut self) -> Result<Unit, Malformed> {
         let mut unit = Unit::named(self.memory.units.get(&mut self.unit_ranks, || self.units.get())?);
+        self.meter.charge(OVERHEAD_BYTES + unit.name.len())?;
         for _ in 0..self.part_counts.count()? {
             let (name, forms) =
                 self.memory.parts.get(&mut self.part_ranks, || Ok((self.parts.get()?, self.forms.get()?)))?;
+            self.meter.charge(OVERHEAD_BYTES + name.len() + forms.len().saturating_sub(1) * size_of::<Version>())?;
             let mut part = Part { name, ..Part::default() };
             for form in forms {
                 part.versions.push(self.get_version(form)?);
@@ -277,6 +288,7 @@ impl Reader<'_, '_> {
             }
             None => Blob::from(self.long_payloads.bytes(self.long_lengths.count()?)?),
         };
+        self.meter.charge(payload.len())?;
         Ok(Version { dot: *last, time_ms: is_timed.into(), payload })
     }
 }

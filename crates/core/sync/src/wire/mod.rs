@@ -8,6 +8,8 @@ mod compress;
 mod effort;
 mod frames;
 mod items;
+mod meter;
+mod oversize;
 mod recent;
 #[cfg(test)]
 mod tests;
@@ -23,6 +25,8 @@ use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
+use meter::short_list;
+pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 
 use crate::sketch::{Evidence, Need};
 use crate::{Backlog, Error};
@@ -44,7 +48,7 @@ pub(crate) struct FrameId {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Batch(Batch),
+    Batch(Delivery),
     ToSender(ToSender),
     ToReceiver(ToReceiver),
     /// Those of the writes in the batches that follow on the bulk lane.
@@ -58,6 +62,19 @@ pub(crate) struct Batch {
     pub bytes: Bytes,
 }
 
+/// A batch on the bulk lane. With a piece of an oversize frame, it holds that piece's given bytes instead of frames.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub piece: Option<Piece>,
+    pub batch: Batch,
+}
+
+impl Delivery {
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.batch.bytes.len() + self.piece.as_ref().map_or(0, |piece| size_of_val(&piece.runs[..]))
+    }
+}
+
 /// Makes a link's batches, each of which builds on the ones before it.
 #[derive(Default)]
 pub(crate) struct Packer {
@@ -69,8 +86,17 @@ impl Packer {
     /// The whole message.
     pub fn pack(&mut self, parcels: &[Parcel], first: &FirstKnown, effort: Effort) -> Bytes {
         self.codec.first_known = first.clone();
-        let (packing, bytes) = self.compressor.pack(&self.codec.encode(parcels), effort);
-        encode(&Message::Batch(Batch { packing, bytes: bytes.into() }))
+        let columns = self.codec.encode(parcels);
+        self.compress(None, &columns, effort)
+    }
+
+    pub fn pack_piece(&mut self, piece: Piece, given: Vec<u8>, effort: Effort) -> Bytes {
+        self.compress(Some(piece), &[Column(given)], effort)
+    }
+
+    fn compress(&mut self, piece: Option<Piece>, columns: &[Column], effort: Effort) -> Bytes {
+        let (packing, bytes) = self.compressor.pack(columns, effort);
+        encode(&Message::Batch(Delivery { piece, batch: Batch { packing, bytes: bytes.into() } }))
     }
 }
 
@@ -84,7 +110,12 @@ pub(crate) struct Unpacker {
 impl Unpacker {
     pub fn unpack(&mut self, batch: &Batch, first: &FirstKnown) -> Result<Vec<Parcel>, Malformed> {
         self.codec.first_known = first.clone();
-        self.codec.decode(&self.decompressor.unpack(batch.packing, &batch.bytes)?)
+        let bytes = self.decompress(batch)?;
+        self.codec.decode(&bytes)
+    }
+
+    pub fn decompress(&mut self, batch: &Batch) -> Result<Vec<u8>, Malformed> {
+        self.decompressor.unpack(batch.packing, &batch.bytes)
     }
 }
 
@@ -93,18 +124,25 @@ impl Unpacker {
 pub(crate) enum ToSender {
     /// Send me these spans. I durably know this much of them.
     Want {
+        #[serde(deserialize_with = "short_list")]
         spans: Vec<Span>,
         #[serde(with = "Packed")]
         knowledge: Knowledge,
     },
     /// Send me these spans no more. I may drop them, so forget what my first `batches_sent` batches showed of them.
-    Stop { spans: Vec<Span>, batches_sent: u64 },
+    Stop {
+        #[serde(deserialize_with = "short_list")]
+        spans: Vec<Span>,
+        batches_sent: u64,
+    },
     /// I did not merge all of this frame.
     Reject(FrameId),
     /// All else in the first `batches` batches is on my disk, and this much more may be under way.
     Ack { batches: u64, credit_bytes: usize },
     /// I need more to find the removals of this chunk.
     Need(FrameId, Need),
+    /// The answer to the [`Offer`] with this id.
+    Response(u64, Response),
 }
 
 /// What a sending half says, besides batches.
@@ -116,6 +154,8 @@ pub(crate) enum ToReceiver {
     Evidence(FrameId, Evidence),
     /// About this much is still to come, besides the open window.
     Backlog(Backlog),
+    /// This frame is too large for a batch.
+    Offer(Offer),
 }
 
 /// A message's bytes.

@@ -161,7 +161,7 @@ fn the_first_header_refers_to_what_the_receiver_said_first() {
     let (mut packer, mut unpacker) = (Packer::default(), Unpacker::default());
     let sizes = [frame(&left, vector(7)), frame(&right, vector(7)), frame(&right, Vector::default())].map(|parcels| {
         let bytes = packer.pack(&parcels, &heard, Effort::Light);
-        let Ok(Message::Batch(batch)) = decode(&bytes) else { panic!("it is no batch") };
+        let Ok(Message::Batch(Delivery { batch, .. })) = decode(&bytes) else { panic!("it is no batch") };
         assert_eq!(unpacker.unpack(&batch, &said).unwrap(), parcels);
         bytes.len()
     });

@@ -6,6 +6,10 @@ use cellmesh_crdt::{Actor, Dot, Span, Vector};
 
 use super::Malformed;
 use super::column::{Column, Cursor, after_step, step};
+use super::meter::Meter;
+
+/// Each run of a cell is an actor, so this is a thousand restarts each of a thousand cells.
+const ACTORS_MAX: usize = 1 << 20;
 
 /// The actors that a stream has named so far, numbered in order of first use. Both ends keep the same table.
 #[derive(Default)]
@@ -32,7 +36,7 @@ impl Actors {
 
     /// The last dot of a number from the wire. The next unused number takes its id from `ids`.
     pub fn read(&mut self, number: usize, ids: &mut Cursor) -> Result<&mut Dot, Malformed> {
-        if number == self.last_dots.len() {
+        if number == self.last_dots.len() && number < ACTORS_MAX {
             self.last_dots.push(Dot { actor: ids.get()?, sequence: 0 });
         }
         self.last_dots.get_mut(number).ok_or(Malformed("an actor was never named"))
@@ -60,10 +64,16 @@ pub(crate) fn put_vector(vector: &Vector, references: &[&Vector], actors: &mut A
 }
 
 /// Reads what [`put_vector`] wrote.
-pub(crate) fn get_vector(references: &[&Vector], actors: &mut Actors, input: &mut Cursor) -> Result<Vector, Malformed> {
+pub(crate) fn get_vector(
+    references: &[&Vector],
+    actors: &mut Actors,
+    input: &mut Cursor,
+    meter: &mut Meter,
+) -> Result<Vector, Malformed> {
     let head = input.count()?;
     let (changes, reference) = (head / references.len(), references[head % references.len()]);
     let (mut changed, mut unread) = (Vec::new(), reference.dots());
+    meter.charge(changes.saturating_mul(size_of::<Dot>()))?;
     for _ in 0..changes {
         let name = input.count()?;
         changed.push(match name & 1 {
@@ -74,7 +84,9 @@ pub(crate) fn get_vector(references: &[&Vector], actors: &mut Actors, input: &mu
     for dot in &mut changed {
         dot.sequence = after_step(dot.sequence, input.get()?);
     }
-    Ok(reference.changed(changed))
+    let vector = reference.changed(changed);
+    meter.charge(vector.memory_bytes_beside(reference).saturating_sub(changes * size_of::<Dot>()))?;
+    Ok(vector)
 }
 
 /// Writes a span. One that starts where the last one ended, or repeats it, costs less.

@@ -117,7 +117,7 @@ impl Background for Starved {
 fn a_link_that_waits_for_a_processor_keeps_its_place_in_history() {
     let mut net = Net::new(2, 1 << 20);
     net.cells[0].budget =
-        Budget::with_background(64 << 20, Arc::new(Starved(net.cells[0].replica.clone(), net.clock())));
+        Budget::with(64 << 20, Arc::new(Starved(net.cells[0].replica.clone(), net.clock())), Default::default());
     net.connect(0, 1);
     net.run(Duration::from_secs(1));
     fill(&mut net, 0, "key", 100, 5000);

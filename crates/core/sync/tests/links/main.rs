@@ -8,5 +8,6 @@ mod keeping_up;
 mod moves;
 mod net;
 mod oracle;
+mod oversize;
 mod receipts;
 mod recovery;

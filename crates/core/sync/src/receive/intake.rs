@@ -1,0 +1,139 @@
+//! Turns what comes on the bulk lane into frames: it unpacks batches, and joins the pieces of oversize frames.
+//!
+//! Pieces go to the cell's [`Spool`], so a frame takes memory only from its last piece until it is merged.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Position, Spans, probe};
+use cellmesh_replica::Replica;
+
+use crate::difference::{self, Signature};
+use crate::spool::{Partial, Reserved, Spool};
+use crate::wire::{Delivery, FirstKnown, Malformed, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, Unpacker};
+use crate::{Background, Error};
+
+/// More than the longest key, with the start of a unit's name.
+const NAME_BYTES_MAX: usize = 128 << 10;
+
+pub(super) struct Intake {
+    unpacker: Unpacker,
+    spool: Arc<Spool>,
+    /// Those that wait for a response.
+    offers: VecDeque<Offer>,
+    arriving: BTreeMap<u64, Arriving>,
+    /// The memory of whole frames, each with the number of its batch.
+    reserved: VecDeque<(u64, Reserved)>,
+}
+
+struct Arriving {
+    partial: Partial,
+    left_bytes: u64,
+    bytes: usize,
+    weight: usize,
+}
+
+impl Intake {
+    pub fn new(spool: Arc<Spool>) -> Self {
+        let (unpacker, offers, arriving, reserved) = Default::default();
+        Self { unpacker, spool, offers, arriving, reserved }
+    }
+
+    pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
+        let is_modest = self.offers.len() < OFFERS_MAX && offer.key.len() + offer.unit.len() <= NAME_BYTES_MAX;
+        is_modest.then(|| self.offers.push_back(offer)).ok_or(Malformed("too much is on offer"))
+    }
+
+    pub fn has_offers(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
+    /// Responds to the next offer, if there is room for it. A signature shows data, so only `wanted` spans get one.
+    pub fn respond(
+        &mut self,
+        wanted: &Spans,
+        now: Duration,
+        replica: &Replica,
+        threads: &(dyn Background + 'static),
+    ) -> Result<Option<(u64, Response)>, Error> {
+        let has_room = self.arriving.len() < OFFERS_MAX;
+        let Some(offer) = self.offers.pop_front_if(|_| has_room && replica.check_writable().is_ok()) else {
+            return Ok(None);
+        };
+        let Offer { id, key, unit, dot, bytes, weight } = offer;
+        if bytes.max(weight) > self.spool.frame_bytes_max() {
+            return Ok(Some((id, Response::TooLarge)));
+        }
+        let seed = now.subsec_micros() ^ id as u32;
+        let is_wanted = wanted.contains(&Border::at(Position::of(&key), &key, &unit));
+        let shelved = is_wanted.then(|| self.spool.unshelve(&key, &unit)).flatten();
+        let own = if is_wanted && shelved.is_none() { replica.unit(&key, &unit)? } else { None };
+        let (basis, signature) = threads.get(|| {
+            let mut basis = match shelved {
+                Some(Partial { mut basis, mut arrived, .. }) => {
+                    // What lies beyond may be from an attempt that got further, or from this cell's own version.
+                    basis.rewind()?;
+                    arrived.rewind()?;
+                    io::copy(&mut arrived, &mut basis)?;
+                    basis
+                }
+                None => self.spool.scratch()?,
+            };
+            let mut versions = own.iter().flat_map(|unit| &unit.parts).flat_map(|part| &part.versions);
+            let mut buffered = io::BufWriter::new(&mut basis);
+            versions.try_for_each(|version| io::Write::write_all(&mut buffered, &version.payload))?;
+            buffered.into_inner()?;
+            Signature::of(&mut basis, seed).map(|signature| (basis, signature))
+        })?;
+        let partial = Partial { key, unit, dot, basis, arrived: self.spool.scratch()? };
+        self.arriving.insert(id, Arriving { partial, left_bytes: bytes as u64, bytes, weight });
+        Ok(Some((id, Response::Send { seed, signature })))
+    }
+
+    /// Whether the cell has the memory to unpack this batch now. If so, it is kept until [`Self::note_merged`].
+    pub fn admits(&mut self, delivery: &Delivery, number: u64) -> bool {
+        let Some(Piece { offer, then: Then::Done(_), .. }) = &delivery.piece else { return true };
+        let Some(Arriving { bytes, weight, .. }) = self.arriving.get(offer) else { return true };
+        self.spool.reserve(bytes + weight).map(|reserved| self.reserved.push_back((number, reserved))).is_some()
+    }
+
+    /// The first so many batches are through.
+    pub fn note_merged(&mut self, batches: u64) {
+        self.reserved.retain(|(number, _)| *number >= batches);
+    }
+
+    /// The frames of the next batch, or none if its one frame came out wrong and must be rejected.
+    pub fn unpack(&mut self, delivery: &Delivery, first_known: &FirstKnown) -> Result<Option<Vec<Parcel>>, Error> {
+        let Some(Piece { offer, runs, then }) = &delivery.piece else {
+            return Ok(Some(self.unpacker.unpack(&delivery.batch, first_known)?));
+        };
+        let given = self.unpacker.decompress(&delivery.batch)?;
+        let unknown = Malformed("a piece belongs to no offer");
+        let Arriving { partial, left_bytes, .. } = self.arriving.get_mut(offer).ok_or(unknown)?;
+        *left_bytes -= difference::apply(runs, &given, &mut partial.basis, &mut partial.arrived, *left_bytes)?;
+        if *then == Then::More {
+            return Ok(Some(Vec::new()));
+        }
+        let Arriving { mut partial, bytes, weight, .. } = self.arriving.remove(offer).ok_or(unknown)?;
+        let Then::Done(checksum) = then else {
+            self.spool.shelve(partial);
+            return Ok(Some(Vec::new()));
+        };
+        let mut whole = Vec::with_capacity(bytes);
+        partial.arrived.rewind()?;
+        partial.arrived.read_to_end(&mut whole)?;
+        if difference::checksum(&whole) != *checksum {
+            probe!("sync: a block matched falsely");
+            return Ok(None);
+        }
+        Ok(Some(vec![Parcel::from_bytes(&whole, weight)?]))
+    }
+}
+
+impl Drop for Intake {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.arriving).into_values().for_each(|arriving| self.spool.shelve(arriving.partial));
+    }
+}

@@ -1,0 +1,249 @@
+//! Frames that are too large for a batch: each is set aside, and crosses in pieces while other frames pass it.
+//!
+//! Its span is neither swept nor followed meanwhile. Once the last piece has left, the span is started anew from what
+//! the peer will then know.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, Dot, Frame, KeyDelta, Span, Spans, overlap, probe};
+use cellmesh_replica::Replica;
+
+use super::Sender;
+use super::outlet::Load;
+use crate::difference::{self, Matcher};
+use crate::peer::SentFrame;
+use crate::spans::Priorities;
+use crate::wire::{Message, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, ToReceiver};
+use crate::{Lane, Step, weight};
+
+/// Each span that is set aside cuts every window in two. With this many, other frames wait.
+const SET_ASIDE_MAX: usize = 64;
+/// The most of a frame that one piece stands for, which bounds the time that either end takes over it.
+const PASSED_BYTES_PER_PIECE: usize = 4 << 20;
+/// An offer names a unit by no more than this.
+const UNIT_NAME_BYTES_MAX: usize = 1 << 10;
+/// No key is as long, so such a border lies in a huge member's name.
+const BORDER_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Oversize {
+    offered: Vec<Outgoing>,
+    /// Spans whose frames were dropped for want of room, with their weights.
+    waiting: Vec<(Span, usize)>,
+    /// Spans that the peer has no memory for.
+    refused: Spans,
+    /// Offers that were given up, and whether the peer has responded, after which it can be told so.
+    withdrawn: Vec<(u64, bool)>,
+    offers_made: u64,
+    /// Whether a frame has ended since a waiting span was last started.
+    has_new_room: bool,
+}
+
+struct Outgoing {
+    id: u64,
+    key: Blob,
+    sent: SentFrame,
+    bytes: Vec<u8>,
+    checksum: [u8; 8],
+    /// None until the peer has responded.
+    matcher: Option<Matcher>,
+}
+
+impl Outgoing {
+    fn left_bytes(&self) -> usize {
+        self.bytes.len() - self.matcher.as_ref().map_or(0, Matcher::done_bytes)
+    }
+
+    fn priority(&self, priorities: &Priorities) -> Option<i64> {
+        self.matcher.as_ref()?;
+        priorities.pieces(&self.sent.span).into_iter().map(|(_, priority)| priority).max()
+    }
+}
+
+impl Oversize {
+    pub fn is_empty(&self) -> bool {
+        self.offered.is_empty() && self.waiting.is_empty() && self.withdrawn.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.offered.len() + self.waiting.len() >= SET_ASIDE_MAX
+    }
+
+    /// About the bytes that are still to be sent.
+    pub fn left_bytes(&self) -> usize {
+        self.offered.iter().map(Outgoing::left_bytes).chain(self.waiting.iter().map(|(_, weight)| *weight)).sum()
+    }
+
+    /// The priority of the next piece, if one can be sent.
+    pub fn priority(&self, priorities: &Priorities) -> Option<i64> {
+        let withdrawal = self.withdrawn.iter().any(|(_, has_response)| *has_response).then_some(i64::MAX);
+        withdrawal.or_else(|| self.offered.iter().filter_map(|outgoing| outgoing.priority(priorities)).max())
+    }
+
+    /// The largest frame is outside the share, so that any frame can be sent, and small ones can pass it.
+    fn has_room_for(&self, weight: usize, share_bytes: usize) -> bool {
+        let sizes = || self.offered.iter().map(|outgoing| outgoing.bytes.len()).chain([weight]);
+        self.offered.len() + self.withdrawn.len() < OFFERS_MAX
+            && sizes().sum::<usize>() - sizes().max().unwrap_or(0) <= share_bytes
+    }
+
+    /// Forgets all that reaches into the span, and returns the spans that it had.
+    pub fn withdraw(&mut self, span: &Span) -> Spans {
+        let mut freed = Spans::from_iter(self.refused.overlapping(span).cloned());
+        freed.iter().for_each(|span| self.refused.remove(span.clone()));
+        freed.extend(self.waiting.extract_if(.., |(other, _)| overlap(other, span).is_some()).map(|(span, _)| span));
+        for outgoing in self.offered.extract_if(.., |outgoing| overlap(&outgoing.sent.span, span).is_some()) {
+            self.withdrawn.push((outgoing.id, outgoing.matcher.is_some()));
+            freed.insert(outgoing.sent.span);
+        }
+        freed
+    }
+
+    pub fn handle_response(&mut self, id: u64, response: Response, step: &mut Step) {
+        let index = self.offered.iter().position(|outgoing| outgoing.id == id);
+        match (response, index) {
+            (Response::Send { seed, signature }, Some(index)) => {
+                self.offered[index].matcher.get_or_insert_with(|| Matcher::new(signature, seed));
+            }
+            (Response::TooLarge, Some(index)) => {
+                let Outgoing { key, sent, bytes, .. } = self.offered.remove(index);
+                step.warnings.push(format!(
+                    "the peer's --memory is too small for the {} bytes of key {}, so it is not sent",
+                    bytes.len(),
+                    key.escape_ascii()
+                ));
+                self.refused.insert(sent.span);
+            }
+            (Response::Send { .. }, None) => {
+                self.withdrawn.iter_mut().for_each(|(other, has_response)| *has_response |= *other == id)
+            }
+            (Response::TooLarge, None) => self.withdrawn.retain(|(other, _)| *other != id),
+        }
+    }
+}
+
+impl Sender {
+    /// Takes the oversize frames out of a load.
+    pub(super) fn set_aside(&mut self, load: Load, replica: &Replica, step: &mut Step) -> Load {
+        let bytes_max = self.config.oversize_bytes;
+        if !load.frames().any(|frame| has_long_border(frame) || oversize_spans(frame, bytes_max).next().is_some()) {
+            return load;
+        }
+        let (mut rest, mut taken) = (Load::default(), Spans::new());
+        for (parcel, sent) in load.into_parts() {
+            let frame = &parcel.frame;
+            let spans = Spans::from_iter(oversize_spans(frame, bytes_max));
+            // A chunk's summary speaks of all its span.
+            if has_long_border(frame) || (parcel.summary.is_some() && !spans.is_empty()) {
+                taken.insert(frame.span.clone());
+                self.offer(parcel, sent, replica, step);
+            } else if parcel.summary.is_some() || (spans.is_empty() && !taken.overlaps(&frame.span)) {
+                rest.add_part(parcel, sent);
+            } else {
+                for span in spans.iter().flat_map(|span| taken.gaps(span)).collect::<Vec<_>>() {
+                    let piece = frame.within(&span).expect("the span lies in the frame");
+                    taken.insert(span);
+                    let sent = SentFrame::of(&piece);
+                    self.offer(piece.into(), sent, replica, step);
+                }
+                for piece in taken.gaps(&frame.span).filter_map(|gap| frame.within(&gap)) {
+                    let sent = SentFrame::of(&piece);
+                    rest.add_part(piece.into(), sent);
+                }
+            }
+        }
+        rest
+    }
+
+    fn offer(&mut self, mut parcel: Parcel, sent: SentFrame, replica: &Replica, step: &mut Step) {
+        let (frame, weight) = (&parcel.frame, weight::of_frame(&parcel.frame));
+        self.stop_reading(&frame.span);
+        if !self.oversize.has_room_for(weight, self.share.bytes(&self.config)) {
+            probe!("sync: an oversize frame waited for room");
+            return self.oversize.waiting.push((sent.span, weight));
+        }
+        probe!("sync: an oversize frame was offered");
+        let (key, unit, dot) = subject(frame);
+        parcel.closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
+        let (bytes, checksum) = self.share.threads_for(true).get(|| {
+            let bytes = { parcel }.to_bytes();
+            let checksum = difference::checksum(&bytes);
+            (bytes, checksum)
+        });
+        let id = self.oversize.offers_made;
+        self.oversize.offers_made += 1;
+        let offer = Offer { id, key: key.clone(), unit, dot, bytes: bytes.len(), weight };
+        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Offer(offer)));
+        self.oversize.offered.push(Outgoing { id, key, sent, bytes, checksum, matcher: None });
+    }
+
+    /// The next piece of the most urgent frame, and of those the nearest to its end.
+    pub(super) fn load_piece(&mut self, weight_max: usize, replica: &Replica) -> Load {
+        let Oversize { offered, withdrawn, has_new_room, .. } = &mut self.oversize;
+        if let Some((offer, _)) = withdrawn.extract_if(.., |(_, has_response)| *has_response).next() {
+            return Load::of_piece(Piece { offer, runs: Vec::new(), then: Then::Withdrawn }, Vec::new(), None);
+        }
+        let rank = |outgoing: &Outgoing| (outgoing.priority(&self.tail.priorities), usize::MAX - outgoing.left_bytes());
+        let Some(index) = (0..offered.len()).max_by_key(|index| rank(&offered[*index])) else { return Load::default() };
+        let Outgoing { id, bytes, matcher: Some(matcher), checksum, .. } = &mut offered[index] else {
+            return Load::default();
+        };
+        // A batch's weight goes by how earlier ones compressed, and these bytes may not compress at all.
+        let bytes_max = weight_max.clamp(self.config.oversize_bytes / 4, self.config.oversize_bytes / 2);
+        let (runs, given) = matcher.advance(bytes, bytes_max, PASSED_BYTES_PER_PIECE);
+        let is_done = matcher.done_bytes() == bytes.len();
+        *has_new_room |= is_done;
+        let piece = Piece { offer: *id, runs, then: if is_done { Then::Done(*checksum) } else { Then::More } };
+        let finished = is_done.then(|| offered.remove(index).sent);
+        if let Some(SentFrame { span, upto, .. }) = &finished {
+            self.told.raise(span, upto);
+            self.restart(span, replica);
+        }
+        Load::of_piece(piece, given, finished)
+    }
+
+    /// Starts the spans again that have room now, or whose frames the peer has got another way.
+    pub(super) fn review_oversize(&mut self, replica: &Replica, now: Duration, step: &mut Step) {
+        if self.oversize.is_empty() {
+            return;
+        }
+        let peer = self.peer.lock();
+        let sent = self.oversize.offered.iter().map(|outgoing| &outgoing.sent);
+        let had = sent.filter(|sent| peer.confirmed.covers(&sent.span, &sent.upto)).map(|sent| sent.span.clone());
+        let mut spans = Vec::from_iter(had);
+        drop(peer);
+        let share_bytes = self.share.bytes(&self.config);
+        // A span that is started takes its room only once its frame is read again, which may be behind a backlog.
+        let is_idle = self.sweep.is_done() && self.tail.queue.weight() == 0;
+        if std::mem::take(&mut self.oversize.has_new_room) || is_idle {
+            let fits =
+                self.oversize.waiting.iter().find(|(_, weight)| self.oversize.has_room_for(*weight, share_bytes));
+            spans.extend(fits.map(|(span, _)| span.clone()));
+        }
+        for span in spans {
+            step.again_at(now);
+            self.oversize.withdraw(&span).iter().for_each(|span| self.restart(span, replica));
+        }
+    }
+}
+
+/// The positions at which a frame has a unit of more than this weight. A key's small units stay with it.
+fn oversize_spans(frame: &Frame, bytes_max: usize) -> impl Iterator<Item = Span> {
+    let is_oversize = move |delta: &&KeyDelta| delta.units.iter().any(|unit| weight::of_unit(unit) > bytes_max);
+    let around = |delta: &KeyDelta| overlap(&frame.span, &Border::around(delta.position..=delta.position));
+    frame.keys.iter().filter(is_oversize).filter_map(around)
+}
+
+fn has_long_border(frame: &Frame) -> bool {
+    let is_long = |border: &Border| matches!(border, Border::At { unit, .. } if unit.len() > BORDER_BYTES_MAX);
+    is_long(&frame.span.start) || is_long(&frame.span.end)
+}
+
+/// The key and name of a frame's heaviest unit, and a write in it that the peer lacks.
+fn subject(frame: &Frame) -> (Blob, Blob, Option<Dot>) {
+    let units = frame.keys.iter().flat_map(|delta| delta.units.iter().map(move |unit| (delta, unit)));
+    let Some((delta, unit)) = units.max_by_key(|(_, unit)| weight::of_unit(unit)) else { return Default::default() };
+    let mut dots = unit.parts.iter().flat_map(|part| &part.versions).map(|version| version.dot);
+    let name = &unit.name[..unit.name.len().min(UNIT_NAME_BYTES_MAX)];
+    (delta.key.clone(), name.into(), dots.find(|dot| !frame.base.has(*dot)))
+}

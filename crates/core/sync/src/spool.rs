@@ -1,0 +1,111 @@
+//! Where a cell keeps oversize frames while they arrive, and what has arrived of those whose link was cut.
+
+use std::collections::VecDeque;
+use std::io::{self, Cursor, Read, Seek, Write};
+use std::sync::Arc;
+
+use cellmesh_crdt::{Blob, Border, Dot, Position};
+use cellmesh_replica::Replica;
+use parking_lot::Mutex;
+
+/// Each takes two files. The oldest gives way.
+const SHELVED_MAX: usize = 64;
+
+/// Bytes outside the cell's memory, which are gone once this is dropped.
+pub trait Scratch: Read + Write + Seek + Send {}
+
+impl<T: Read + Write + Seek + Send> Scratch for T {}
+
+type NewScratch = Box<dyn Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync>;
+
+/// The room for oversize frames, over all the links of one cell.
+pub struct Spool {
+    new_scratch: NewScratch,
+    frame_bytes_max: usize,
+    unpacked_bytes_max: usize,
+    unpacked_bytes: Arc<Mutex<usize>>,
+    shelf: Mutex<VecDeque<Partial>>,
+}
+
+/// What has arrived of the frame for one unit.
+pub(crate) struct Partial {
+    pub key: Blob,
+    pub unit: Blob,
+    /// A write that the frame brings.
+    pub dot: Option<Dot>,
+    pub basis: Box<dyn Scratch>,
+    pub arrived: Box<dyn Scratch>,
+}
+
+/// Memory for one oversize frame, from its unpacking until it is merged.
+pub(crate) struct Reserved {
+    bytes: usize,
+    total: Arc<Mutex<usize>>,
+}
+
+impl Drop for Reserved {
+    fn drop(&mut self) {
+        *self.total.lock() -= self.bytes;
+    }
+}
+
+impl Default for Spool {
+    /// For a driver with no disk.
+    fn default() -> Self {
+        Self::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 64 << 20, 1 << 30)
+    }
+}
+
+impl Spool {
+    /// Whole frames are taken into memory up to `unpacked_bytes_max` together, or else one at a time. One of more than
+    /// `frame_bytes_max` is refused.
+    pub fn new(
+        new_scratch: impl Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync + 'static,
+        unpacked_bytes_max: usize,
+        frame_bytes_max: usize,
+    ) -> Self {
+        let (unpacked_bytes, shelf) = Default::default();
+        Self { new_scratch: Box::new(new_scratch), frame_bytes_max, unpacked_bytes_max, unpacked_bytes, shelf }
+    }
+
+    pub(crate) fn scratch(&self) -> io::Result<Box<dyn Scratch>> {
+        (self.new_scratch)()
+    }
+
+    pub(crate) fn frame_bytes_max(&self) -> usize {
+        self.frame_bytes_max
+    }
+
+    pub(crate) fn reserve(&self, bytes: usize) -> Option<Reserved> {
+        let mut total = self.unpacked_bytes.lock();
+        (*total == 0 || *total + bytes <= self.unpacked_bytes_max).then(|| {
+            *total += bytes;
+            Reserved { bytes, total: self.unpacked_bytes.clone() }
+        })
+    }
+
+    pub(crate) fn shelve(&self, partial: Partial) {
+        let mut shelf = self.shelf.lock();
+        if shelf.len() == SHELVED_MAX {
+            shelf.pop_front();
+        }
+        shelf.push_back(partial);
+    }
+
+    /// Whichever link brought it, since the next may lead to another home.
+    pub(crate) fn unshelve(&self, key: &[u8], unit: &[u8]) -> Option<Partial> {
+        let mut shelf = self.shelf.lock();
+        let index = shelf.iter().rposition(|partial| (&*partial.key, &*partial.unit) == (key, unit))?;
+        shelf.remove(index)
+    }
+
+    /// Frees what the replica has got another way, or no longer wants.
+    pub(crate) fn tidy(&self, replica: &Replica) {
+        self.shelf.lock().retain(|Partial { key, unit, dot, .. }| {
+            let position = Position::of(key);
+            let place = Border::at(position, key, unit);
+            let is_lacked = |dot| !replica.latest(&Border::around_key(position, key)).0.at(&place).has(dot);
+            replica.accepted().contains(&place) && dot.is_some_and(is_lacked)
+        });
+    }
+}
