@@ -2,6 +2,7 @@
 
 use itertools::{EitherOrBoth, Itertools};
 
+use crate::item::seek;
 use crate::{KeyDelta, Part, Span, Unit, Vector, Version, Versions, overlap};
 
 /// All that changed in a span between two states of knowledge.
@@ -51,24 +52,24 @@ impl Frame {
     /// every listed part, changed or not, and every other part that lost a version.
     pub fn merge_unit(&self, known: &Vector, mine: &mut Unit, listed: &Unit, reach: Reach) -> Unit {
         let mut touched = Unit::named(listed.name.clone());
-        for part in &listed.parts {
-            let versions = self.merge_versions(known, mine.versions(&part.name), &part.versions);
-            touched.parts.push(Part { name: part.name.clone(), versions });
-        }
+        let mut at = 0;
+        touched.parts.extend(listed.parts.iter().map(|part| {
+            let own = seek(&mine.parts, &mut at, &part.name).map_or(&[][..], |own| &own.versions);
+            Part { name: part.name.clone(), versions: self.merge_versions(known, own, &part.versions) }
+        }));
         if reach != Reach::Listed {
             let removed = |version: &Version| {
                 self.upto.has(version.dot) && (reach == Reach::Whole || !self.base.has(version.dot))
             };
-            for part in &mine.parts {
-                if listed.find(&part.name).is_err() && part.versions.iter().any(removed) {
-                    let versions = part.versions.iter().filter(|version| !removed(version)).cloned().collect();
-                    touched.list(Part { name: part.name.clone(), versions });
-                }
-            }
+            let mut at = 0;
+            let loses =
+                |part: &&Part| part.versions.iter().any(removed) && seek(&listed.parts, &mut at, &part.name).is_none();
+            touched.list_all(mine.parts.iter().filter(loses).map(|part| {
+                let versions = part.versions.iter().filter(|version| !removed(version)).cloned().collect();
+                Part { name: part.name.clone(), versions }
+            }));
         }
-        for part in &touched.parts {
-            mine.set(part.clone());
-        }
+        mine.set_all(touched.parts.iter().cloned());
         touched
     }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -34,6 +35,20 @@ pub struct Part {
     pub name: Blob,
     /// Its live versions. Only a delta lists a part with none, to say that it was removed.
     pub versions: Versions,
+}
+
+/// Parts to be inserted, each with the index of the old part that will follow it.
+type NewParts = SmallVec<[(usize, Part); 1]>;
+
+/// Moves an index on to where a part is or belongs among sorted ones. The nearer that is, the less it costs.
+pub(crate) fn seek<'a>(parts: &'a [Part], at: &mut usize, name: &[u8]) -> Option<&'a Part> {
+    let is_before = |part: &Part| compare_names(&part.name, name).is_lt();
+    let mut stride = 1;
+    while parts.get(*at + stride - 1).is_some_and(is_before) {
+        (*at, stride) = (*at + stride, stride * 2);
+    }
+    *at += parts[*at..parts.len().min(*at + stride - 1)].partition_point(is_before);
+    parts.get(*at).filter(|part| compare_names(&part.name, name).is_eq())
 }
 
 /// Items that only make sense together, such as one member with its score or one document.
@@ -82,6 +97,61 @@ impl Unit {
         }
     }
 
+    /// Replaces parts of a state, which come in order of name. It moves the others once, not once for each.
+    pub fn set_all(&mut self, parts: impl IntoIterator<Item = Part>) {
+        let (mut new, mut first_emptied, mut at) = (NewParts::new(), None, 0);
+        for part in parts {
+            match self.seek(&mut at, &part.name) {
+                Some(old) => {
+                    first_emptied = first_emptied.or(part.versions.is_empty().then_some(at));
+                    old.versions = part.versions;
+                }
+                None => new.extend((!part.versions.is_empty()).then_some((at, part))),
+            }
+        }
+        self.insert_all(new);
+        if let Some(first) = first_emptied {
+            let mut kept = first;
+            for index in first..self.parts.len() {
+                if !self.parts[index].versions.is_empty() {
+                    self.parts.swap(kept, index);
+                    kept += 1;
+                }
+            }
+            self.parts.truncate(kept);
+        }
+    }
+
+    /// The same for a delta, which lists removed parts too.
+    pub fn list_all(&mut self, parts: impl IntoIterator<Item = Part>) {
+        let (mut new, mut at) = (NewParts::new(), 0);
+        for part in parts {
+            match self.seek(&mut at, &part.name) {
+                Some(old) => *old = part,
+                None => new.push((at, part)),
+            }
+        }
+        self.insert_all(new);
+    }
+
+    /// Moves an index on to where a part is or belongs, and gives the part if it is there.
+    fn seek(&mut self, at: &mut usize, name: &[u8]) -> Option<&mut Part> {
+        seek(&self.parts, at, name).is_some().then(|| &mut self.parts[*at])
+    }
+
+    fn insert_all(&mut self, mut new: NewParts) {
+        if let [_] = *new {
+            return new.into_iter().for_each(|(at, part)| self.parts.insert(at, part));
+        }
+        let mut end = self.parts.len();
+        self.parts.resize_with(end + new.len(), Part::default);
+        while let Some((at, part)) = new.pop() {
+            let shift = new.len() + 1;
+            (at..end).rev().for_each(|index| self.parts.swap(index, index + shift));
+            (self.parts[at + shift - 1], end) = (part, at);
+        }
+    }
+
     /// The bytes of its names and payloads.
     pub fn content_bytes(&self) -> usize {
         let payloads = |part: &Part| part.versions.iter().map(|version| version.payload.len()).sum::<usize>();
@@ -114,12 +184,14 @@ impl KeyDelta {
             *self = later;
             return;
         }
-        for unit in later.units {
-            match self.units.binary_search_by(|candidate| candidate.name.cmp(&unit.name)) {
-                Ok(index) => unit.parts.into_iter().for_each(|part| self.units[index].list(part)),
-                Err(index) => self.units.insert(index, unit),
-            }
-        }
+        let Some(first) = later.units.first() else { return };
+        let overlapping = Vec::from_iter(self.units.drain(self.units.partition_point(|unit| unit.name < first.name)..));
+        let pairs = overlapping.into_iter().merge_join_by(later.units, |earlier, later| earlier.name.cmp(&later.name));
+        let overlay = |mut earlier: Unit, later: Unit| {
+            earlier.list_all(later.parts);
+            earlier
+        };
+        self.units.extend(pairs.map(|pair| pair.reduce(overlay)));
     }
 
     /// The part of this delta that lies in the span, unless that is nothing.

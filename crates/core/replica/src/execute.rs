@@ -136,6 +136,7 @@ impl Replica {
 
     /// Logs what the command changed, if anything.
     fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: R) -> Outcome<'_, R> {
+        open.iter_mut().for_each(OpenKey::catch_up);
         self.health.check_readable()?;
         if let Some(token) = notes.receipt {
             notes.written.extend(changed(open).map(|key| self.receipt_note(token, key.entry.position)));

@@ -4,15 +4,18 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{
-    Actor, Blob, Border, Closings, Dot, Index, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version,
+    Actor, Blob, Border, Closings, Dot, Gathered, Index, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version,
 };
 use smallvec::{SmallVec, smallvec};
 
 use crate::cache::Epoch;
-use crate::cache::entry::Entry;
+use crate::cache::entry::{Changing, Entry};
 use crate::scope::Served;
 use crate::store::put;
 use crate::{Lsn, Replica, StorageError};
+
+/// A command's changes are made one by one until there are this many.
+const UNGATHERED_MAX: usize = 4;
 
 pub(crate) struct OpenKey<'a> {
     replica: &'a Replica,
@@ -22,13 +25,15 @@ pub(crate) struct OpenKey<'a> {
     clock_ms: u64,
     /// The unit and part of each item that was changed.
     touched: SmallVec<[(Blob, Blob); 1]>,
+    gathered: Gathered,
     cleared: bool,
 }
 
 impl<'a> OpenKey<'a> {
     pub fn new(replica: &'a Replica, entry: &'a mut Entry, served: Served, epoch: Epoch, now: Now) -> Self {
         entry.usage.count_use();
-        Self { replica, entry, served, epoch, clock_ms: now.unix_ms, touched: SmallVec::new(), cleared: false }
+        let (touched, gathered) = Default::default();
+        Self { replica, entry, served, epoch, clock_ms: now.unix_ms, touched, gathered, cleared: false }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -37,11 +42,36 @@ impl<'a> OpenKey<'a> {
 
     /// Changes one item's versions.
     fn change(&mut self, unit: &[u8], part: &[u8], change: impl FnOnce(&mut Unit)) {
-        let changed = self.entry.change_part(&self.replica.cache.backing, self.epoch, (unit, Some(part)), |unit| {
+        let changing = (unit, Changing::One(part));
+        let changed = self.entry.change_parts(&self.replica.cache.backing, self.epoch, changing, |unit| {
             change(unit);
             self.touched.push((unit.name.clone(), part.into()));
         });
         or_stop(self.replica, changed);
+    }
+
+    /// Whether the next change to this unit is put off.
+    #[inline]
+    fn gathers(&mut self, unit: &[u8]) -> bool {
+        self.touched.len() >= UNGATHERED_MAX
+            && or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, unit))
+                .flatten()
+                .is_some_and(Gathered::suits)
+    }
+
+    fn gather(&mut self, unit: &[u8], part: Part) {
+        self.touched.push((unit.into(), part.name.clone()));
+        self.gathered.set(unit, part);
+    }
+
+    /// Makes the changes that were put off. The entry may be used only after this.
+    #[inline]
+    pub fn catch_up(&mut self) {
+        if !self.gathered.is_empty() {
+            for listed in self.gathered.take() {
+                or_stop(self.replica, self.entry.set_parts(&self.replica.cache.backing, self.epoch, &listed));
+            }
+        }
     }
 
     /// Appends the state of every touched item, exactly as a [`KeyDelta`](cellmesh_crdt::KeyDelta) is encoded.
@@ -90,15 +120,20 @@ fn or_stop<T>(replica: &Replica, result: Result<T, StorageError>) -> Option<T> {
 
 impl Key for OpenKey<'_> {
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.catch_up();
         or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, name)).flatten()
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.catch_up();
         or_stop(self.replica, self.entry.scan(&self.replica.cache.backing, from, visit));
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
         let version = Version { dot: Dot::pending(self.served.actor), time_ms, payload };
+        if self.gathers(unit) {
+            return self.gather(unit, Part { name: part.into(), versions: smallvec![version] });
+        }
         self.change(unit, part, |unit| match unit.find(part) {
             Ok(index) => match &mut unit.parts[index].versions[..] {
                 [only] => *only = version,
@@ -109,28 +144,35 @@ impl Key for OpenKey<'_> {
     }
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
-        let versions = self.unit(unit).map_or(&[][..], |unit| unit.versions(part));
-        if !versions.iter().all(keep) {
-            let versions = versions.iter().filter(|version| keep(version)).cloned().collect();
-            self.change(unit, part, |unit| unit.set(Part { name: part.into(), versions }));
+        let stored = or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, unit)).flatten();
+        let versions = stored.map_or(&[][..], |unit| self.gathered.versions(unit, part));
+        if versions.iter().all(keep) {
+            return;
         }
+        let left =
+            Part { name: part.into(), versions: versions.iter().filter(|version| keep(version)).cloned().collect() };
+        if self.gathers(unit) { self.gather(unit, left) } else { self.change(unit, part, |unit| unit.set(left)) }
     }
 
     fn clear(&mut self) {
         self.entry.clear(self.epoch);
         self.touched.clear();
+        self.gathered = Gathered::default();
         self.cleared = true;
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        self.catch_up();
         &mut self.entry.memo
     }
 
     fn index(&mut self) -> Option<&mut dyn Index> {
+        self.catch_up();
         self.entry.index().is_some().then_some(self)
     }
 
     fn ensure_index(&mut self) {
+        self.catch_up();
         or_stop(self.replica, self.entry.ensure_index(&self.replica.cache.backing, self.epoch));
     }
 

@@ -184,14 +184,28 @@ fn coalesce(mut deltas: Vec<KeyDelta>) -> Vec<KeyDelta> {
         delta.units.dedup_by(|later: &mut Unit, earlier| {
             let same_unit = later.name == earlier.name;
             if same_unit {
-                later.parts.drain(..).for_each(|part| earlier.list(part));
+                earlier.parts.append(&mut later.parts);
             }
             same_unit
         });
+        delta.units.iter_mut().filter(|unit| unit.parts.len() > 1).for_each(keep_last_states);
         delta.units.shrink_to_fit();
     }
     deltas.shrink_to_fit();
     deltas
+}
+
+/// Sorts parts that are in the order of their writes.
+fn keep_last_states(unit: &mut Unit) {
+    unit.parts.sort_by(|left, right| left.name.cmp(&right.name));
+    unit.parts.dedup_by(|later, earlier| {
+        let same_part = later.name == earlier.name;
+        if same_part {
+            std::mem::swap(earlier, later);
+        }
+        same_part
+    });
+    unit.parts.shrink_to_fit();
 }
 
 impl Replica {

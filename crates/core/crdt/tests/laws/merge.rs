@@ -41,6 +41,25 @@ proptest! {
     #![proptest_config(crate::seeded())]
 
     #[test]
+    fn parts_that_change_together_end_as_they_would_one_by_one(
+        rounds in prop::collection::vec(prop::collection::btree_map(0..60u8, 0..3u64, 0..40), 0..6),
+    ) {
+        let [mut state, mut delta, mut plain_state, mut plain_delta]: [Unit; 4] = Default::default();
+        for changes in rounds {
+            let parts = changes.into_iter().map(|(name, sequence)| {
+                let version = Version { dot: Dot { actor: Actor(1), sequence }, time_ms: 0, payload: Blob::default() };
+                Part { name: [name].into(), versions: (sequence > 0).then_some(version).into_iter().collect() }
+            });
+            let parts = Vec::from_iter(parts);
+            parts.iter().for_each(|part| plain_state.set(part.clone()));
+            parts.iter().for_each(|part| plain_delta.list(part.clone()));
+            state.set_all(parts.clone());
+            delta.list_all(parts);
+            prop_assert_eq!((&state, &delta), (&plain_state, &plain_delta));
+        }
+    }
+
+    #[test]
     fn merging_is_a_join_and_equals_a_set_with_tombstones(
         steps in prop::collection::vec((0..CELLS, 0..CELLS, 0..3u8, 0..3u8), 0..40),
         reach in prop::sample::select(vec![Reach::Whole, Reach::Swept]),

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::Merge;
 use crate::cache::Epoch;
-use crate::cache::entry::Entry;
+use crate::cache::entry::{Changing, Entry};
 use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Merged;
@@ -73,7 +73,8 @@ impl Merge<'_> {
         }
         for listed in &delta.units {
             let merge = |mine: &mut Unit| self.frame.merge_unit(&self.known, mine, listed, self.reach);
-            let unit = entry.change(backing, epoch, &listed.name, merge)?;
+            let changing = if self.reach == Reach::Listed { Changing::Listed(&listed.parts) } else { Changing::Any };
+            let unit = entry.change_parts(backing, epoch, (&listed.name, changing), merge)?;
             touched.units.extend((!unit.parts.is_empty()).then_some(unit));
         }
         Ok(touched)

@@ -25,14 +25,35 @@ pub(crate) fn weight(unit: &Unit) -> usize {
     frame_weight(unit) + unit.content_bytes()
 }
 
-/// The same, but without the names and payloads of other parts than this one, if there is one. A document may have
-/// thousands, and the rest cancels out of a difference.
-fn weight_of_change(unit: &Unit, part: Option<&[u8]>) -> usize {
-    let Some(part) = part.filter(|_| !unit.parts.is_empty()) else {
-        return if unit.parts.is_empty() { 0 } else { weight(unit) };
+/// Which parts of a unit a change may touch.
+#[derive(Clone, Copy)]
+pub(crate) enum Changing<'a> {
+    Any,
+    One(&'a [u8]),
+    Listed(&'a [Part]),
+}
+
+impl Changing<'_> {
+    /// With more parts than this, it may be quicker to weigh the whole unit than to find each.
+    const LISTED_MAX: usize = 1024;
+}
+
+/// The same, but without the names and payloads of the parts that stay. A document may have thousands, and they cancel
+/// out of a difference.
+fn weight_of_change(unit: &Unit, changing: Changing) -> usize {
+    let of_part = |part: &[u8]| {
+        let payloads = unit.versions(part).iter().map(|version| version.payload.len());
+        payloads.reduce(|sum, bytes| sum + bytes).map_or(0, |sum| sum + part.len())
     };
-    let payloads = unit.versions(part).iter().map(|version| version.payload.len());
-    frame_weight(unit) + unit.name.len() + payloads.reduce(|sum, bytes| sum + bytes).map_or(0, |sum| sum + part.len())
+    let content_bytes = match changing {
+        _ if unit.parts.is_empty() => return 0,
+        Changing::One(part) => of_part(part),
+        Changing::Listed(parts) if parts.len() <= Changing::LISTED_MAX => {
+            parts.iter().map(|it| of_part(&it.name)).sum()
+        }
+        Changing::Listed(_) | Changing::Any => return weight(unit),
+    };
+    frame_weight(unit) + unit.name.len() + content_bytes
 }
 
 fn frame_weight(unit: &Unit) -> usize {
@@ -221,15 +242,15 @@ impl Entry {
         name: &[u8],
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
-        self.change_part(backing, epoch, (name, None), change)
+        self.change_parts(backing, epoch, (name, Changing::Any), change)
     }
 
-    /// The same, and quicker if the only part that changes is named.
-    pub fn change_part<R>(
+    /// The same, and quicker if the parts that change are named.
+    pub fn change_parts<R>(
         &mut self,
         backing: &Backing,
         epoch: Epoch,
-        (name, part): (&[u8], Option<&[u8]>),
+        (name, changing): (&[u8], Changing),
         change: impl FnOnce(&mut Unit) -> R,
     ) -> Result<R, StorageError> {
         let was_written = self.mark_changed(epoch);
@@ -252,13 +273,13 @@ impl Entry {
             }
         };
         let found = find(units, name);
-        let before_bytes = found.map_or(0, |index| weight_of_change(&units[index], part));
+        let before_bytes = found.map_or(0, |index| weight_of_change(&units[index], changing));
         let index = found.unwrap_or_else(|index| {
             units.insert(index, Unit::named(name.into()));
             index
         });
         let result = change(&mut units[index]);
-        let after_bytes = weight_of_change(&units[index], part);
+        let after_bytes = weight_of_change(&units[index], changing);
         if units[index].parts.is_empty() {
             units.remove(index);
         }
@@ -301,10 +322,13 @@ impl Entry {
                 names.iter().try_for_each(|name| self.change(backing, epoch, name, |unit| unit.parts.clear()))?;
             }
         }
-        delta.units.iter().try_for_each(|listed| {
-            self.change(backing, epoch, &listed.name, |unit| {
-                listed.parts.iter().for_each(|part| unit.set(part.clone()))
-            })
+        delta.units.iter().try_for_each(|listed| self.set_parts(backing, epoch, listed))
+    }
+
+    /// Takes on the state of the listed parts.
+    pub fn set_parts(&mut self, backing: &Backing, epoch: Epoch, listed: &Unit) -> Result<(), StorageError> {
+        self.change_parts(backing, epoch, (&listed.name, Changing::Listed(&listed.parts)), |unit| {
+            unit.set_all(listed.parts.iter().cloned());
         })
     }
 

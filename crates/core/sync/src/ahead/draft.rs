@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Actor, Blob, Closings, Dot, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
 use cellmesh_replica::Replica;
 
 use super::overlay::{Fetched, MergedKey};
@@ -48,6 +48,7 @@ type Edits = BTreeMap<(Blob, Blob), Edit>;
 struct Draft<'a> {
     under: &'a mut dyn Key,
     units: BTreeMap<Blob, Unit>,
+    gathered: Gathered,
     edits: Edits,
     time_ms: u64,
     /// The fresh names, which both drafts share, and how many of them this one has used.
@@ -64,30 +65,41 @@ impl<'a> Draft<'a> {
         names: &'a mut Vec<[u8; NAME_BYTES]>,
         command: impl Fn(&mut dyn Key) -> R,
     ) -> Option<(R, Edits)> {
-        let (units, edits, memo) = Default::default();
-        let mut draft = Self { under, units, edits, time_ms, names: (names, 0), is_cleared: false, memo };
+        let (units, gathered, edits, memo) = Default::default();
+        let mut draft = Self { under, units, gathered, edits, time_ms, names: (names, 0), is_cleared: false, memo };
         let reply = command(&mut draft);
         (!draft.is_cleared).then_some((reply, draft.edits))
     }
 
     fn edit(&mut self, name: &[u8], part: &[u8], change: impl FnOnce(&[Version]) -> Vec<Version>) {
-        let mut unit = self.unit(name).cloned().unwrap_or_else(|| Unit::named(name.into()));
-        let (before, after) = (unit.versions(part), change(unit.versions(part)));
+        let unit = self.units.entry(name.into()).or_insert_with(|| {
+            self.under.unit(name).filter(|_| !self.is_cleared).cloned().unwrap_or_else(|| Unit::named(name.into()))
+        });
+        let before = self.gathered.versions(unit, part);
+        let after = change(before);
         if before == after {
             return;
         }
         let before = before.iter().map(|version| version.dot).collect();
         let edit = self.edits.entry((name.into(), part.into())).or_insert(Edit { before, after: Vec::new() });
         edit.after.clone_from(&after);
-        self.memo.iter_mut().for_each(|memo| memo.before_change(&unit));
-        unit.set(Part { name: part.into(), versions: after.into() });
-        self.memo.iter_mut().for_each(|memo| memo.after_change(&unit));
-        self.units.insert(name.into(), unit);
+        self.gathered.set(name, Part { name: part.into(), versions: after.into() });
+    }
+
+    /// Makes the changes since the last read.
+    fn catch_up(&mut self) {
+        for changed in self.gathered.take() {
+            let unit = self.units.get_mut(&changed.name).expect("a unit is copied before it is changed");
+            self.memo.iter_mut().for_each(|memo| memo.before_change(unit));
+            unit.set_all(changed.parts);
+            self.memo.iter_mut().for_each(|memo| memo.after_change(unit));
+        }
     }
 }
 
 impl Key for Draft<'_> {
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.catch_up();
         match self.units.get(name) {
             Some(unit) => Some(unit).filter(|unit| !unit.parts.is_empty()),
             None if self.is_cleared => None,
@@ -96,6 +108,7 @@ impl Key for Draft<'_> {
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.catch_up();
         let mut changed = self.units.range(Blob::from(from)..).map(|(_, unit)| unit).peekable();
         let mut show = |unit: &Unit| if unit.parts.is_empty() { ControlFlow::Continue(()) } else { visit(unit) };
         let mut flow = ControlFlow::Continue(());
@@ -122,10 +135,12 @@ impl Key for Draft<'_> {
     }
 
     fn clear(&mut self) {
-        (self.is_cleared, self.units, self.memo) = (true, BTreeMap::new(), None);
+        (self.units, self.gathered, self.memo) = Default::default();
+        self.is_cleared = true;
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        self.catch_up();
         &mut self.memo
     }
 

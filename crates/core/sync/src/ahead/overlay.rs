@@ -81,15 +81,18 @@ impl Fetched {
         units.extend(self.delta().units.iter().map(|unit| (unit.name.clone(), unit.clone())));
         local.scan(&[], &mut |mine| {
             let listed = units.entry(mine.name.clone()).or_insert_with(|| Unit::named(mine.name.clone()));
+            let (mut same, mut removed) = (Vec::new(), Vec::new());
             for Part { name, versions } in &mine.parts {
                 let theirs = listed.versions(name);
                 let is_same = versions.iter().map(|it| it.dot).eq(theirs.iter().map(|it| it.dot));
                 if is_same && theirs.iter().all(|version| base.has(version.dot)) {
-                    listed.parts.retain(|part| part.name != *name);
+                    same.push(Part { name: name.clone(), versions: Versions::new() });
                 } else if theirs.is_empty() && versions.iter().any(|version| upto.has(version.dot)) {
-                    listed.list(Part { name: name.clone(), versions: Versions::new() });
+                    removed.push(Part { name: name.clone(), versions: Versions::new() });
                 }
             }
+            listed.set_all(same);
+            listed.list_all(removed);
             ControlFlow::Continue(())
         });
         let (KeyDelta { position, key, .. }, units) = (self.delta(), units.into_values());

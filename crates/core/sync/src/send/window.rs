@@ -98,11 +98,11 @@ impl Window {
             empty
         });
         let planted_out = |part: &Part| planted::on(Bug::RevivedRemoval) && part.versions.is_empty();
-        for part in unit.parts.into_iter().filter(|part| !planted_out(part)) {
-            self.weight += weight::of_part(&part);
+        for part in unit.parts.iter().filter(|part| !planted_out(part)) {
+            self.weight += weight::of_part(part);
             self.weight -= listed.find(&part.name).map_or(0, |index| weight::of_part(&listed.parts[index]));
-            listed.list(part);
         }
+        listed.list_all(unit.parts.into_iter().filter(|part| !planted_out(part)));
     }
 
     /// Closes the window over the span, and returns its frames.

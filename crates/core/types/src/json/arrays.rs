@@ -3,8 +3,10 @@
 use cellmesh_resp::Reply;
 
 use super::canonical::Canonical;
+use super::node::Node;
 use super::optional_path;
 use super::path::Path;
+use super::place::rank::{NEIGHBOURS, Opening};
 use super::select::{clamp_index, is_same};
 use super::text::Shape;
 use super::visit::{parse_path, parse_value, read_each, write_each};
@@ -17,7 +19,7 @@ pub fn append(entry: &mut Entry, args: Args) -> Outcome {
     let (path, values) = (parse_path(args[0])?, parse_values(&args[1..])?);
     write_each(entry, &path, Shape::Array, |array, edits| {
         let (length, last) = (array.length(), array.element(-1));
-        edits.insert(array, [last.as_ref(), None], &values)?;
+        edits.insert(array, Opening::between(last.as_ref().and_then(Node::step).as_slice(), &[]), &values)?;
         Ok(Reply::count(length + values.len()))
     })
 }
@@ -30,10 +32,12 @@ pub fn insert(entry: &mut Entry, args: Args) -> Outcome {
         if index.unsigned_abs() > length as u64 {
             return Err(Failure::new("ERR index out of bounds"));
         }
-        let at = clamp_index(index, length) as i64;
-        let [before, after] =
-            [at - 1, at].map(|index| (0..length as i64).contains(&index).then(|| array.element(index))?);
-        edits.insert(array, [before.as_ref(), after.as_ref()], &values)?;
+        let at = clamp_index(index, length);
+        let first = at.saturating_sub(NEIGHBOURS);
+        let neighbours =
+            Vec::from_iter(array.slots_in(first..length.min(at + NEIGHBOURS)).into_iter().map(|slot| slot.0));
+        let (before, after) = neighbours.split_at(neighbours.len().min(at - first));
+        edits.insert(array, Opening::between(before, after), &values)?;
         Ok(Reply::count(length + values.len()))
     })
 }
@@ -61,10 +65,11 @@ pub fn pop(entry: &mut Entry, args: Args) -> Outcome {
 pub fn trim(entry: &mut Entry, args: Args) -> Outcome {
     let (start, stop) = (integer(args[1])?, integer(args[2])?);
     write_each(entry, &parse_path(args[0])?, Shape::Array, |array, edits| {
-        let elements = array.children();
-        let kept = clamp_index(start, elements.len())..elements.len().min(clamp_index(stop, elements.len()) + 1);
-        let dropped = elements.iter().enumerate().filter(|(index, _)| !kept.contains(index));
-        dropped.for_each(|(_, element)| edits.remove(element));
+        let length = array.length();
+        let kept = clamp_index(start, length)..length.min(clamp_index(stop, length) + 1);
+        for dropped in [0..kept.start, kept.end.max(kept.start)..length] {
+            array.elements_in(dropped).for_each(|element| edits.remove(&element));
+        }
         Ok(Reply::count(kept.len()))
     })
 }
@@ -84,9 +89,9 @@ pub fn index(entry: &mut Entry, args: Args) -> Outcome {
     };
     let wanted = parse_value(args[1])?;
     read_each(entry, args[0], Shape::Array, |array| {
-        let elements = array.children();
-        let stop = if stop == 0 { elements.len() } else { clamp_index(stop, elements.len()) };
-        let is_wanted = |&index: &usize| is_same(&elements[index].json(), &wanted.text);
-        (clamp_index(start, elements.len())..stop).find(is_wanted).map_or(Reply::Integer(-1), Reply::count)
+        let length = array.length();
+        let (start, stop) = (clamp_index(start, length), if stop == 0 { length } else { clamp_index(stop, length) });
+        let found = array.elements_in(start..stop).position(|element| is_same(&element.json(), &wanted.text));
+        found.map_or(Reply::Integer(-1), |offset| Reply::count(start + offset))
     })
 }

@@ -5,7 +5,8 @@ use cellmesh_crdt::{Blob, Key};
 use super::canonical::{Canonical, DEPTH_MAX};
 use super::counts::Counts;
 use super::node::Node;
-use super::place::{Opening, Place, Step};
+use super::place::rank::Opening;
+use super::place::{END, Place, Step};
 use super::stored::{Role, Value};
 use super::text::{self, Shape};
 use super::{BYTES_MAX, UNIT};
@@ -26,10 +27,19 @@ pub struct Edits {
 }
 
 enum Edit {
-    Assign { order: u64, text: Vec<u8> },
-    Build { has_predecessor: bool, pieces: Vec<Piece> },
-    Remove { hidden_names: Vec<u8> },
-    Insert { opening: Opening, texts: Vec<Vec<u8>> },
+    Assign {
+        order: u64,
+        text: Vec<u8>,
+    },
+    /// An object, which is the first piece, and all that is in it.
+    Build(Vec<Piece>),
+    Remove {
+        hidden_names: Vec<u8>,
+    },
+    Insert {
+        opening: Opening,
+        texts: Vec<Vec<u8>>,
+    },
     Increment(Amount),
     Mark(Role),
 }
@@ -91,7 +101,9 @@ impl Edits {
             (Grain::Members, Shape::Object) => {
                 let mut pieces = Vec::new();
                 self.take_apart(place.clone(), order, &text, &mut pieces)?;
-                Edit::Build { has_predecessor: is_taken, pieces }
+                // Only an assignment can take the place of another value.
+                pieces[0].text = is_taken.then(|| b"{}".to_vec());
+                Edit::Build(pieces)
             }
             _ => Edit::Assign { order, text },
         };
@@ -119,15 +131,10 @@ impl Edits {
         members.try_for_each(|(order, (key, text))| self.take_apart(Step::Field(key).from(&place), order, text, pieces))
     }
 
-    /// Adds elements between two neighbours, either of which may be the array's end.
-    pub fn insert(
-        &mut self,
-        array: &Node<'_>,
-        [left, right]: [Option<&Node<'_>>; 2],
-        values: &[Canonical],
-    ) -> Outcome<()> {
+    /// Adds elements to an array.
+    pub fn insert(&mut self, array: &Node<'_>, opening: Opening, values: &[Canonical]) -> Outcome<()> {
         let texts = values.iter().map(|value| self.admit(array.depth + 1, value)).collect::<Result<_, _>>()?;
-        let opening = Opening::between(left.and_then(Node::step), right.and_then(Node::step));
+        self.count_bytes(values.len() * array.place.len())?;
         self.planned.push((array.place.clone(), Edit::Insert { opening, texts }));
         Ok(())
     }
@@ -175,29 +182,31 @@ impl Edits {
         Ok(())
     }
 
-    /// Makes the writes: inner places first, so that an outer write replaces what is under it.
+    /// Makes the writes. One that replaces a place overrules those under it.
     pub fn apply(mut self, entry: &mut Entry, counts: &mut Counts) {
         self.shortened.iter().for_each(|array| counts.change(array, |length| length - 1));
         for (object, order) in &self.new_members {
             counts.change(object, |next| next.max(order.saturating_add(1)));
         }
-        self.planned.sort_by(|left, right| right.0.cmp(&left.0));
+        // Of two writes that replace one place, the later comes first.
+        self.planned.reverse();
+        self.planned.sort_by(|(left, one), (right, other)| (left, !one.replaces()).cmp(&(right, !other.replaces())));
+        self.planned.dedup_by(|(inner, _), (outer, edit)| edit.replaces() && inner.starts_with(outer));
+
+        // All is read before the first write, so that the key can make its changes in one pass.
+        let replacing = self.planned.iter().filter(|(_, edit)| edit.replaces());
+        clear(entry, replacing.map(|(place, edit)| (&place[..], edit.spared())));
         for (place, edit) in self.planned {
-            match &edit {
-                Edit::Assign { .. } | Edit::Build { .. } | Edit::Remove { .. } => counts.forget(&place),
-                Edit::Insert { texts, .. } => counts.change(&place, |length| length + texts.len() as u64),
-                Edit::Increment(_) | Edit::Mark(_) => {}
+            if edit.replaces() {
+                counts.forget(&place);
             }
             match edit {
-                Edit::Assign { order, text } => assign(entry, &place, order, &text),
-                Edit::Build { has_predecessor, pieces } => build(entry, has_predecessor, &pieces),
-                Edit::Remove { hidden_names } => {
-                    clear(entry, &place, &[]);
-                    if !hidden_names.is_empty() {
-                        entry.put(UNIT, &Role::Absent.at(&place), 0, hidden_names.into());
-                    }
-                }
+                Edit::Assign { order, text } => put_value(entry, &Role::Assigned.at(&place), order, &text),
+                Edit::Build(pieces) => pieces.iter().for_each(|piece| piece.put(entry)),
+                Edit::Remove { hidden_names } if hidden_names.is_empty() => {}
+                Edit::Remove { hidden_names } => entry.put(UNIT, &Role::Absent.at(&place), 0, hidden_names.into()),
                 Edit::Insert { opening, texts } => {
+                    counts.change(&place, |length| length + texts.len() as u64);
                     let names: Vec<_> = texts.iter().map(|_| entry.fresh_name()).collect();
                     for (place, text) in opening.places(&place, &names).iter().zip(&texts) {
                         put_value(entry, &Role::Added.at(place), 0, text);
@@ -210,28 +219,39 @@ impl Edits {
     }
 }
 
-/// Replaces all that this cell has seen at and under a place.
-pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
-    let name = Role::Assigned.at(place);
-    clear(entry, place, &[&name, &Role::Added.at(place)]);
-    put_value(entry, &name, order, text);
-}
-
-/// Writes an object, which is the first piece, and all that is in it.
-fn build(entry: &mut Entry, has_predecessor: bool, pieces: &[Piece]) {
-    let [object, members @ ..] = pieces else { return };
-    if has_predecessor {
-        assign(entry, &object.place, object.order, b"{}");
-    } else {
-        // What was deleted here must stay so.
-        clear(entry, &object.place, &[&Role::Absent.at(&object.place)]);
+impl Edit {
+    /// Whether it takes away what was at and under its place.
+    fn replaces(&self) -> bool {
+        matches!(self, Self::Assign { .. } | Self::Build(_) | Self::Remove { .. })
     }
-    for Piece { place, order, text } in if has_predecessor { members } else { pieces } {
-        match text {
-            Some(text) => put_value(entry, &Role::Assigned.at(place), *order, text),
-            None => entry.put(UNIT, &Role::Kept.at(place), 0, payload::encode(order)),
+
+    /// The parts of its own place that it does not take away.
+    fn spared(&self) -> &'static [Role] {
+        match self {
+            Self::Remove { .. } => &[],
+            // What was deleted here must stay so.
+            Self::Build(pieces) if pieces[0].text.is_none() => &[Role::Absent],
+            _ => SPARED_BY_ASSIGNMENT,
         }
     }
+}
+
+impl Piece {
+    fn put(&self, entry: &mut Entry) {
+        match &self.text {
+            Some(text) => put_value(entry, &Role::Assigned.at(&self.place), self.order, text),
+            None => entry.put(UNIT, &Role::Kept.at(&self.place), 0, payload::encode(&self.order)),
+        }
+    }
+}
+
+/// An assignment replaces its own part anyway, and an added element stays one.
+const SPARED_BY_ASSIGNMENT: &[Role] = &[Role::Assigned, Role::Added];
+
+/// Replaces all that this cell has seen at and under a place.
+pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
+    clear(entry, [(place, SPARED_BY_ASSIGNMENT)]);
+    put_value(entry, &Role::Assigned.at(place), order, text);
 }
 
 fn put_value(entry: &mut Entry, part: &[u8], order: u64, text: &[u8]) {
@@ -239,15 +259,21 @@ fn put_value(entry: &mut Entry, part: &[u8], order: u64, text: &[u8]) {
     entry.put(UNIT, part, time_ms, payload);
 }
 
-fn clear(entry: &mut Entry, place: &[u8], spared: &[&[u8]]) {
-    let Some(unit) = entry.unit(UNIT) else { return };
-    let parts = parts_under(&unit.parts, place).iter().filter(|part| !number::is_number_part(part));
-    let names: Vec<Blob> = parts.map(|part| &part.name).filter(|name| !spared.contains(&&name[..])).cloned().collect();
-    let has_numbers = !number::parts_under(number::number_parts(unit), place).is_empty();
-    for name in names.iter().rev() {
-        entry.remove(UNIT, name);
+/// Removes what is at and under sorted places, of which none is under another, but for some of each place's own parts.
+fn clear<'a>(entry: &mut Entry, places: impl IntoIterator<Item = (&'a [u8], &'a [Role])>) {
+    let mut places = places.into_iter().peekable();
+    let Some(unit) = places.peek().and_then(|_| entry.unit(UNIT)) else { return };
+    let numbers = number::number_parts(unit);
+    let (mut names, mut numbered) = (Vec::new(), Vec::new());
+    for (place, spared) in places {
+        let parts = parts_under(&unit.parts[..unit.parts.len() - numbers.len()], place).iter();
+        let is_spared = |name: &Blob| spared.iter().any(|role| name[place.len()..] == [END, *role as u8]);
+        names.extend(parts.map(|part| &part.name).filter(|name| !is_spared(name)).cloned());
+        numbered.extend((!number::parts_under(numbers, place).is_empty()).then_some(place));
     }
-    if has_numbers {
-        number::reset(entry, UNIT, |number| number.starts_with(place));
+    names.iter().rev().for_each(|name| entry.remove(UNIT, name));
+    if !numbered.is_empty() {
+        let last_before = |number: &[u8]| numbered[..numbered.partition_point(|place| *place <= number)].last();
+        number::reset(entry, UNIT, |number| last_before(number).is_some_and(|place| number.starts_with(place)));
     }
 }

@@ -1,8 +1,11 @@
 //! What a document shows: its text with the edits laid over it, worked out only along the way that a command goes.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use cellmesh_crdt::{Part, Version};
+use smallvec::SmallVec;
 
 use super::canonical::{DEPTH_MAX, spell};
 use super::counts;
@@ -11,10 +14,12 @@ use super::stored::{Document, Region, Spot, Value, step_towards};
 use super::text::{self, Shape};
 use crate::number::Amount;
 
+/// Up to this many members or elements are each found by a pass of its own.
+pub const FEW_LOOKUPS: usize = 8;
 const EMPTY_OBJECT: &[u8] = b"{}";
 
 /// An element's step, what its array's text has for it, and its plain parts.
-type Slot<'a> = (Step<'a>, Option<&'a [u8]>, &'a [Part]);
+pub type Slot<'a> = (Step<'a>, Option<&'a [u8]>, &'a [Part]);
 
 /// One value that a document shows.
 #[derive(Clone)]
@@ -175,21 +180,57 @@ impl<'a> Node<'a> {
         found
     }
 
-    /// The member with this key, if it is an object that has one.
-    pub fn member(&self, key: &[u8]) -> Option<Self> {
-        let members = (self.shape() == Shape::Object).then(|| text::members(self.text))?;
-        let inherited = members.into_iter().find(|(candidate, _)| *candidate == key).map(|(_, value)| value);
-        self.looked_up(Step::Field(key), inherited)
+    /// Finds members by key, if it is an object. Told that there will be many keys, it reads the text only once.
+    pub fn member_finder(&self, key_count: usize) -> impl Fn(&[u8]) -> Option<Self> {
+        let object = (self.shape() == Shape::Object).then_some(self.text);
+        let by_key =
+            object.filter(|_| key_count > FEW_LOOKUPS).map(|object| BTreeMap::from_iter(text::members(object)));
+        move |key| {
+            let inherited = match &by_key {
+                Some(by_key) => by_key.get(key).copied(),
+                None => text::members(object?).find(|(candidate, _)| *candidate == key).map(|(_, value)| value),
+            };
+            self.looked_up(Step::Field(key), inherited)
+        }
     }
 
     /// The element at this index, which counts from the end if it is negative.
     pub fn element(&self, index: i64) -> Option<Self> {
         let index = if index < 0 { index + i64::try_from(self.length()).ok()? } else { index };
         let index = usize::try_from(index).ok()?;
-        let is_near_the_end = self.below.parts.len() >= counts::EDITS_MIN && index > self.length() / 2;
-        let from_the_end = is_near_the_end.then(|| self.appended().nth(self.length().checked_sub(index + 1)?));
-        let (step, text, parts) = from_the_end.flatten().or_else(|| self.slots().nth(index))?;
-        self.child(step, text, parts)
+        self.elements_in(index..index + 1).next()
+    }
+
+    /// The elements at these indexes.
+    pub fn elements_in(&self, indexes: Range<usize>) -> impl Iterator<Item = Self> {
+        self.slots_in(indexes).into_iter().filter_map(|(step, text, parts)| self.child(step, text, parts))
+    }
+
+    /// The same, not yet worked out. They are found by stepping from the nearer end.
+    pub fn slots_in(&self, indexes: Range<usize>) -> SmallVec<[Slot<'a>; 1]> {
+        if indexes.is_empty() {
+            return SmallVec::new();
+        }
+        if self.below.parts.len() >= counts::EDITS_MIN && indexes.start > self.length() / 2 {
+            let (length, wanted) = (self.length(), (indexes.start..indexes.end.min(self.length())).len());
+            let mut slots = SmallVec::from_iter(self.appended().skip(length.saturating_sub(indexes.end)).take(wanted));
+            if slots.len() == wanted {
+                slots.reverse();
+                return slots;
+            }
+        }
+        self.slots().skip(indexes.start).take(indexes.len()).collect()
+    }
+
+    /// The number of its members, if it is an object.
+    pub fn member_count(&self) -> usize {
+        let mut count = 0;
+        self.for_each_member(|key, text, edits| {
+            let is_assigned = || !Spot::take(&mut &*edits, &Step::Field(key).from(&self.place)).assigned.is_empty();
+            let shows = (text.is_some() && edits.is_empty()) || is_assigned();
+            count += usize::from(shows || self.child(Step::Field(key), text, edits).is_some());
+        });
+        count
     }
 
     /// Its members or elements, in order.
@@ -209,7 +250,7 @@ impl<'a> Node<'a> {
             || text::members(self.text).filter_map(|(key, text)| self.looked_up(Step::Field(key), Some(text)));
         let edited =
             || self.edited_steps().filter_map(|(step, edits)| self.child(Step::Field(step.key()?), None, edits));
-        in_text().nth(count).is_some() || edited().nth(count).is_some() || self.members().len() > count
+        in_text().nth(count).is_some() || edited().nth(count).is_some() || self.member_count() > count
     }
 
     /// Its elements, in order, if it is an array.
@@ -266,16 +307,23 @@ impl<'a> Node<'a> {
         })
     }
 
-    fn members(&self) -> Vec<Self> {
+    /// Visits each key that may be a member, with what its text has there and its plain parts.
+    fn for_each_member(&self, mut visit: impl FnMut(&'a [u8], Option<&'a [u8]>, &'a [Part])) {
         let mut edited: Vec<_> =
             self.edited_steps().filter_map(|(step, edits)| Some((step.key()?, Some(edits)))).collect();
-        let mut members = Vec::new();
         for (key, text) in text::members(self.text) {
             let found = edited.binary_search_by_key(&key, |(key, _)| key).ok();
-            let edits = found.and_then(|index| edited[index].1.take()).unwrap_or_default();
-            members.extend(self.child(Step::Field(key), Some(text), edits));
+            visit(key, Some(text), found.and_then(|index| edited[index].1.take()).unwrap_or_default());
         }
-        members.extend(edited.into_iter().filter_map(|(key, edits)| self.child(Step::Field(key), None, edits?)));
+        edited
+            .into_iter()
+            .filter_map(|(key, edits)| Some((key, edits?)))
+            .for_each(|(key, edits)| visit(key, None, edits));
+    }
+
+    fn members(&self) -> Vec<Self> {
+        let mut members = Vec::new();
+        self.for_each_member(|key, text, edits| members.extend(self.child(Step::Field(key), text, edits)));
         if !members.is_sorted_by_key(|member| member.order) {
             members.sort_by_key(|member| member.order);
         }

@@ -122,5 +122,5 @@ pub fn object_keys(entry: &mut Entry, args: Args) -> Outcome {
 
 /// `JSON.OBJLEN key [path]`
 pub fn object_length(entry: &mut Entry, args: Args) -> Outcome {
-    read_each(entry, optional_path(args)?, Shape::Object, |object| Reply::count(object.children().len()))
+    read_each(entry, optional_path(args)?, Shape::Object, |object| Reply::count(object.member_count()))
 }

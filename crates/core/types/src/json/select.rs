@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use regex::Regex;
 
-use super::node::Node;
+use super::node::{FEW_LOOKUPS, Node};
 use super::path::{Comparison, Filter, Operand, Segment, Selector};
 use super::text::Shape;
 use crate::number::Amount;
@@ -53,18 +53,27 @@ impl<'a> Search<'_, 'a> {
         if !node.shape().is_container() {
             return Ok(());
         }
+        let member = node.member_finder(segment.selectors.len());
+        let is_long_list = segment.selectors.len() > FEW_LOOKUPS && node.shape() == Shape::Array;
+        let elements = is_long_list.then(|| self.children(node)).transpose()?;
+        let element = |index: i64| match &elements {
+            Some(all) => {
+                all.get(usize::try_from(if index < 0 { index + all.len() as i64 } else { index }).ok()?).cloned()
+            }
+            None => node.element(index),
+        };
         for selector in &segment.selectors {
             self.visit(1)?;
             match selector {
-                Selector::Key(key) => matches.extend(node.member(key)),
-                Selector::Index(index) => matches.extend(node.element(*index)),
+                Selector::Key(key) => matches.extend(member(key)),
+                Selector::Index(index) => matches.extend(element(*index)),
                 Selector::All => matches.extend(self.children(node)?),
                 Selector::Slice { .. } if node.shape() != Shape::Array => {}
                 Selector::Slice { start, end, step } => {
-                    let elements = self.children(node)?;
-                    let (start, end) = (start.unwrap_or(0), end.unwrap_or(i64::MAX));
-                    let (start, end) = (clamp_index(start, elements.len()), clamp_index(end, elements.len()));
-                    matches.extend(elements.into_iter().take(end).skip(start).step_by(*step));
+                    let (length, start, end) = (node.length(), start.unwrap_or(0), end.unwrap_or(i64::MAX));
+                    self.visit(length)?;
+                    matches
+                        .extend(node.elements_in(clamp_index(start, length)..clamp_index(end, length)).step_by(*step));
                 }
                 Selector::Filter(filter) => {
                     for child in self.children(node)? {

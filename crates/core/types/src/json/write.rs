@@ -105,11 +105,10 @@ fn merge_into(node: &Node<'_>, patch: &[u8], edits: &mut Edits) -> Outcome<()> {
     match (node.shape(), Shape::of(patch)) {
         (_, Shape::Null) if node.key().is_some() => edits.remove(node),
         (Shape::Object, Shape::Object) => {
-            let children = node.children();
-            let members: BTreeMap<_, _> = children.iter().filter_map(|child| Some((child.key()?, child))).collect();
+            let member = node.member_finder(text::members(patch).count());
             for (order, (key, patch)) in (node.next_order()..).zip(text::members(patch)) {
-                match members.get(key) {
-                    Some(member) => merge_into(member, patch, edits)?,
+                match member(key) {
+                    Some(member) => merge_into(&member, patch, edits)?,
                     None if Shape::of(patch) == Shape::Null => {}
                     None => edits.add_member(node, (key, order), &without_nulls(patch)?, Grain::Members)?,
                 }

@@ -76,6 +76,8 @@ fn paths_select_slices_unions_and_filters() {
         JSON.GET d $.a-b["x.y"] -> [7]
         JSON.GET d $.l[1:].n -> [2.0,3]
         JSON.GET d $.l[::2].n -> [1,3]
+        JSON.GET d $.l[3,-1,9,-9,3,3,3,3,2] -> [4,4,4,4,4,4,{"n":3}]
+        JSON.GET d $['a','b','c','d','e','f','g','h','max'] -> [2]
         JSON.GET d $.l[-1,0].s -> ["ab"]
         JSON.GET d $.l.[0]['s','n'] -> ["ab",1]
         JSON.GET d $.l[?(@.n==2)].s -> ["cd"]

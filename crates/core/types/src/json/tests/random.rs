@@ -139,16 +139,31 @@ fn concurrent_histories_converge() {
 }
 
 #[test]
-fn any_pattern_of_inserts_keeps_its_order() {
-    for pick in [|_| 0, |length: usize| length.min(1), |length| length / 2, |length: usize| length.saturating_sub(1)] {
-        let ([mut cell], mut plain) = (cells(), Vec::new());
+fn any_pattern_of_inserts_keeps_its_order_and_short_ranks() {
+    type Pick = fn(usize, &mut StdRng) -> usize;
+    const COUNT: usize = 2_000;
+    let patterns: [(Pick, usize); 8] = [
+        (|_, _| 0, 40),
+        (|length, _| length.min(1), 70),
+        (|length, _| length / 2, 70),
+        (|length, _| length / 3, 70),
+        (|length, _| length * 2 / 5, 70),
+        (|length, _| length.saturating_sub(1), 70),
+        (|length, random| random.random_range(..=length), 70),
+        // With no pattern, an insert beside the last one must cost about a bit.
+        (|length, random| (length / 2 + random.random_range(..2_usize)).min(length), 70 + COUNT / 4),
+    ];
+    for (number, (pick, name_bytes_max)) in patterns.into_iter().enumerate() {
+        let ([mut cell], mut plain, mut random) = (cells(), Vec::new(), StdRng::seed_from_u64(0));
         cell.run("JSON.SET d $ []");
-        for element in 0..300 {
-            cell.run(&format!("JSON.ARRINSERT d $ {} {element}", pick(plain.len())));
-            plain.insert(pick(plain.len()), element);
+        for element in 0..COUNT {
+            let index = pick(plain.len(), &mut random);
+            cell.run(&format!("JSON.ARRINSERT d $ {index} {element}"));
+            plain.insert(index, element);
         }
         assert_eq!(cell.run("JSON.GET d"), json!(plain).to_string());
-        assert!(cell.units("d")[0].parts.iter().all(|part| part.name.len() < 300));
+        let longest = cell.units("d")[0].parts.iter().map(|part| part.name.len()).max().unwrap();
+        assert!(longest <= name_bytes_max, "pattern {number}: {longest}");
     }
 }
 
