@@ -1,0 +1,138 @@
+//! Units that are too large for a batch: they resume after a cut, small writes pass them, and only differences cross.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Position, Spans};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::net::{Net, everything};
+use crate::oracle::Change;
+
+/// With the first, history has the writes, and with the second they are swept.
+const HISTORIES: [usize; 2] = [64 << 20, 1];
+
+pub fn noise(seed: u64, bytes: usize) -> Vec<u8> {
+    let mut random = StdRng::seed_from_u64(seed);
+    Vec::from_iter((0..bytes).map(|_| random.random::<u8>()))
+}
+
+/// Two cells that share some data and are then cut off, on a link of 2 Mbit/s.
+fn apart(history_bytes: usize) -> Net {
+    let mut net = Net::new(2, history_bytes);
+    net.bytes_per_second = 250_000;
+    (0..50).for_each(|key| net.set(0, &format!("old:{key}"), b"value"));
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    net.take_bytes();
+    net
+}
+
+fn has(net: &Net, cell: usize, key: &str) -> bool {
+    net.cells[cell].replica.unit(key.as_bytes(), &0_u32.to_be_bytes()).expect("it is read").is_some()
+}
+
+/// Links the cells for three seconds at a time until they have caught up. Returns the bytes that arrived.
+fn flap(net: &mut Net, mut between: impl FnMut(&mut Net)) -> usize {
+    for _ in 0..20 {
+        net.connect(0, 1);
+        net.run(Duration::from_secs(3));
+        if net.is_caught_up() {
+            net.check();
+            return net.take_bytes();
+        }
+        net.cut(0, 1);
+        between(net);
+    }
+    panic!("the link never caught up");
+}
+
+#[test]
+fn values_resume_both_ways_and_small_writes_pass_them() {
+    for history_bytes in HISTORIES {
+        let mut net = apart(history_bytes);
+        for cell in [0, 1] {
+            net.set(cell, &format!("photo:{cell}"), &noise(cell as u64, 3_000_000));
+            (0..200).for_each(|key| net.set(cell, &format!("small:{cell}:{key}"), b"1"));
+        }
+        let bytes = flap(&mut net, |net| {
+            assert!(
+                (0..200).all(|key| has(net, 1, &format!("small:0:{key}")) && has(net, 0, &format!("small:1:{key}")))
+            );
+        });
+        assert!(bytes < 6_000_000 * 21 / 20, "{bytes}");
+    }
+}
+
+#[test]
+fn a_unit_of_many_parts_resumes_while_it_is_edited() {
+    for history_bytes in HISTORIES {
+        let mut net = apart(history_bytes);
+        (100..200).for_each(|part| net.write(0, "document", Change::Put(0, part, noise(part.into(), 30_000).into())));
+        let mut part = 100;
+        let bytes = flap(&mut net, |net| {
+            part -= 1;
+            net.write(0, "document", Change::Put(0, part, noise(part.into(), 1000).into()));
+        });
+        assert!(bytes < 3_000_000 * 11 / 10, "{bytes}");
+    }
+}
+
+#[test]
+fn a_value_that_is_replaced_in_mid_flight_still_arrives() {
+    let mut net = apart(1);
+    net.set(0, "photo", &noise(0, 3_000_000));
+    let mut spells = 0;
+    flap(&mut net, |net| {
+        spells += 1;
+        (spells == 3).then(|| net.set(0, "photo", &noise(1, 2_500_000)));
+    });
+}
+
+#[test]
+fn a_byte_added_to_a_huge_value_costs_little_even_if_both_ends_added_one() {
+    for history_bytes in HISTORIES {
+        let (mut net, value) = (apart(history_bytes), noise(0, 4_000_000));
+        net.set(0, "log", &value);
+        flap(&mut net, |_| ());
+        net.cut(0, 1);
+        (0..2).for_each(|cell| net.set(cell, "log", &[&value[..], &[cell as u8]].concat()));
+        let bytes = flap(&mut net, |_| ());
+        assert!(bytes < 40_000, "{bytes}");
+    }
+}
+
+#[test]
+fn more_values_than_a_link_has_room_for_arrive_once() {
+    for history_bytes in HISTORIES {
+        let mut net = apart(history_bytes);
+        (net.bytes_per_second, net.config.share_bytes_max) = (5_000_000, 1 << 20);
+        (0..100).for_each(|key| net.set(0, &format!("photo:{key}"), &noise(key, 200_000)));
+        let bytes = flap(&mut net, |_| ());
+        assert!(bytes < 20_000_000 * 21 / 20, "{bytes}");
+    }
+}
+
+#[test]
+fn huge_members_of_one_key_cross_a_link_that_drops() {
+    let mut net = apart(1);
+    (0..4).for_each(|unit| net.write(0, "album", Change::Put(unit, 0, noise(unit.into(), 1_000_000).into())));
+    let bytes = flap(&mut net, |_| ());
+    assert!(bytes < 4_000_000 * 11 / 10, "{bytes}");
+}
+
+#[test]
+fn a_span_that_goes_and_comes_back_carries_on() {
+    let mut net = apart(1);
+    net.set(0, "photo", &noise(0, 2_000_000));
+    net.connect(0, 1);
+    net.run(Duration::from_secs(4));
+    let position = Position::of(b"photo");
+    let others: Spans = Spans::from_iter([Border::around(position..=position)]).gaps(&cellmesh_crdt::RING).collect();
+    net.link(1, 0).set_spans(others);
+    net.run(Duration::from_secs(2));
+    net.link(1, 0).set_spans(everything());
+    net.catch_up();
+    assert!(net.take_bytes() < 2_200_000);
+}
