@@ -11,6 +11,7 @@ mod deadlines;
 mod disks;
 mod growth;
 mod links;
+mod longer_lives;
 mod merge_table;
 mod moves;
 mod notifications;

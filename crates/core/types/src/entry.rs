@@ -15,7 +15,7 @@ use crate::{index, removal, value};
 /// A locked key behind the rules of type and expiry.
 pub(crate) struct Entry<'a> {
     stored: &'a mut dyn Key,
-    /// What reads see in place of an expired key. The first write makes the stored key the same.
+    /// What reads see, if some of the stored key has expired.
     survivors: Option<Box<Survivors>>,
     tags: Tags,
     closings: Closings,
@@ -32,9 +32,9 @@ impl<'a> Entry<'a> {
     /// Runs one command's work on a key.
     pub(crate) fn with<T>(stored: &'a mut dyn Key, work: impl FnOnce(&mut Self) -> T) -> T {
         let (mut tags, closings) = (index::tags(stored), stored.closings());
-        let mut survivors = tags.has_expiry().then(|| expiry::survivors(stored)).flatten();
+        let mut survivors = tags.has_expiry().then(|| Survivors::take(stored)).flatten();
         if let Some(survivors) = &mut survivors {
-            tags = Tags::read(&mut survivors.key);
+            tags = Tags::read(survivors.shown(stored));
         }
         let mut entry = Self {
             stored,
@@ -70,11 +70,12 @@ impl<'a> Entry<'a> {
 
     /// Interprets one unit, if it is there.
     pub(crate) fn read<T>(&mut self, name: &[u8], read: impl FnOnce(&Unit, &[Closing]) -> Option<T>) -> Option<T> {
-        let key = match &mut self.survivors {
-            Some(survivors) => &mut survivors.key,
-            None => &mut *self.stored,
-        };
-        read(key.unit(name)?, &self.closings)
+        read(expiry::shown(self.stored, &mut self.survivors).unit(name)?, &self.closings)
+    }
+
+    /// One unit with what has expired of it.
+    pub(crate) fn stored_unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.stored.unit(name)
     }
 
     pub(crate) fn has_unit(&mut self, name: &[u8]) -> bool {
@@ -96,6 +97,7 @@ impl<'a> Entry<'a> {
     pub(crate) fn remove_unit(&mut self, name: &[u8]) -> bool {
         let was_there = self.has_unit(name);
         if was_there {
+            self.overwrite(name, b"");
             removal::remove_unit(self, name);
         }
         was_there
@@ -103,16 +105,14 @@ impl<'a> Entry<'a> {
 
     /// The units that reads see, for use with [`crate::index`]. Nothing may be written through it.
     pub(crate) fn shown(&mut self) -> &mut dyn Key {
-        match &mut self.survivors {
-            Some(survivors) => &mut survivors.key,
-            None => self.stored,
-        }
+        expiry::shown(self.stored, &mut self.survivors)
     }
 
     /// Removes the key in every type, with its expiry, and says whether it existed.
     pub(crate) fn delete(&mut self) -> bool {
         let existed = self.exists();
         if existed || self.tags.has_expiry() || self.survivors.is_some() {
+            self.delete_ended();
             self.begin_write();
             removal::remove_key(self.stored, self.tags);
             (self.tags, self.expiry, self.has_removed) = (index::tags(self.stored), None, false);
@@ -122,6 +122,7 @@ impl<'a> Entry<'a> {
 
     /// Makes way for a value that replaces the key whatever its type, as `SET` does. A value of this type stays.
     pub(crate) fn make_way_for(&mut self, kind: Kind, keeps_deadline: bool) {
+        self.delete_ended();
         if self.tags.has_only(kind) {
             return;
         }
@@ -148,7 +149,7 @@ impl<'a> Entry<'a> {
         self.begin_write();
         let clock_ms = self.clock_ms();
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
-        expiry::set_deadline(self.stored, self.tags, deadline_ms);
+        expiry::set_deadline(self.stored, self.survivors.as_deref_mut(), deadline_ms);
         self.tags.add(EXPIRY_UNIT);
         self.expiry = None;
     }
@@ -158,12 +159,48 @@ impl<'a> Entry<'a> {
         if std::mem::replace(&mut self.is_writing, true) {
             return;
         }
-        if self.survivors.take().is_some() {
-            let clock_ms = self.clock_ms();
-            expiry::delete_ended(self.stored, clock_ms);
-            self.tags = index::tags(self.stored);
+        if self.tags.has_expiry() || self.survivors.is_some() {
+            self.expiry = Some(Rc::new(expiry::read_for_write(self.stored, &mut self.survivors)));
         }
-        self.expiry = self.tags.has_expiry().then(|| Rc::new(expiry::read_for_write(self.stored)));
+    }
+
+    /// Deletes what has expired, for a write that replaces the whole key.
+    fn delete_ended(&mut self) {
+        if self.survivors.take().is_some() {
+            let (expiry, clock_ms) = (expiry::revise_lapse(self.stored), self.clock_ms());
+            expiry::delete_ended(self.stored, &expiry, clock_ms);
+            (self.tags, self.expiry) = (index::tags(self.stored), None);
+            if std::mem::take(&mut self.is_writing) {
+                self.begin_write();
+            }
+        }
+    }
+
+    /// Deletes what has expired at a place that is being assigned or removed. No longer life brings that back.
+    fn overwrite(&mut self, unit: &[u8], place: &[u8]) {
+        self.begin_write();
+        if let Some(survivors) = &mut self.survivors {
+            let (expiry, clock_ms) = (expiry::read(self.stored), self.stored.clock_ms());
+            expiry::expire_place(self.stored, unit, place, &expiry, clock_ms);
+            survivors.note_change(unit);
+        }
+    }
+
+    /// Ends a key that has lost its last member. What had expired before stays, for a longer life to keep.
+    fn end_emptied(&mut self) {
+        if self.survivors.is_none() {
+            self.delete();
+            return;
+        }
+        let (closings, emptied, mut hidden) = (self.closings.clone(), self.expected, Vec::new());
+        for kind in self.tags.kinds().filter(|kind| Some(*kind) != emptied) {
+            for_each_unit(self.shown(), &[kind.tag()], |unit| {
+                hidden.extend(value::is_visible(unit, &closings).then(|| unit.name.clone()));
+            });
+        }
+        hidden.iter().for_each(|name| _ = self.remove_unit(name));
+        expiry::leaving_traces(self.stored, expiry::remove_lives);
+        self.expiry = None;
     }
 
     /// The deadlines that a write falls under, after [`Self::begin_write`].
@@ -179,13 +216,16 @@ impl<'a> Entry<'a> {
         // A key ends with its last member. Its deadline goes too, and a hidden type must not surface.
         let emptied = self.expected.filter(|kind| self.has_removed && !self.tags.has_only(*kind));
         if emptied.is_some_and(|kind| !self.shows(kind)) {
-            self.delete();
+            self.end_emptied();
         }
         if let Some(expiry) = self.expiry.as_ref().filter(|_| self.has_added) {
             expiry::claim(self.stored, expiry);
         }
-        if self.survivors.is_some() {
-            index::of(self.stored).survivors = self.survivors.take();
+        if let Some(mut survivors) = self.survivors.take() {
+            if self.is_writing {
+                survivors.note_change(EXPIRY_UNIT);
+            }
+            index::of(self.stored).survivors = Some(survivors);
         }
     }
 }
@@ -200,7 +240,15 @@ impl Key for Entry<'_> {
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        if self.survivors.is_some() {
+            match value::assigned_place(unit, part) {
+                Some([]) if unit == [Kind::Document.tag()] => self.delete_ended(),
+                Some(place) => self.overwrite(unit, place),
+                None => {}
+            }
+        }
         self.begin_write();
+        self.survivors.iter_mut().for_each(|survivors| survivors.note_change(unit));
         self.tags.add(unit);
         self.has_added = true;
         self.stored.put(unit, part, time_ms, payload);
@@ -208,6 +256,7 @@ impl Key for Entry<'_> {
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
         self.begin_write();
+        self.survivors.iter_mut().for_each(|survivors| survivors.note_change(unit));
         self.has_removed = true;
         self.stored.retain(unit, part, keep);
     }

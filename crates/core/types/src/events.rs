@@ -56,6 +56,6 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     } else if has(Role::Run) {
         Some((incremented, false))
     } else {
-        (!has(Role::Fold) && !has(Role::Anchor) && !has(Role::Mark)).then_some((removed, true))
+        (!has(Role::Fold) && !has(Role::Anchor) && !has(Role::Mark) && !has(Role::Notch)).then_some((removed, true))
     }
 }

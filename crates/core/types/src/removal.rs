@@ -7,18 +7,23 @@ use smallvec::SmallVec;
 
 use crate::kind::{Kind, Tags, scan_prefix};
 use crate::memory_key::MemoryKey;
-use crate::{expiry, index, number};
+use crate::{expiry, index, number, payload};
 
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
-    remove_plain_versions(key, unit_name, |_| true);
+    remove_plain_versions(key, unit_name, b"", |_| true);
     number::reset(key, unit_name, |_| true);
 }
 
-/// Removes the chosen versions of those parts of a unit that belong to no number.
-pub(crate) fn remove_plain_versions(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(Dot) -> bool) {
+/// Removes the chosen versions of those parts at and under a place that belong to no number.
+pub(crate) fn remove_plain_versions(
+    key: &mut dyn Key,
+    unit_name: &[u8],
+    place: &[u8],
+    is_chosen: impl Fn(Dot) -> bool,
+) {
     let Some(unit) = key.unit(unit_name) else { return };
-    let plain_parts = unit.parts.iter().filter(|part| !number::is_number_part(part));
+    let plain_parts = payload::parts_under(&unit.parts, place).iter().filter(|part| !number::is_number_part(part));
     let chosen_parts = plain_parts.filter(|part| part.versions.iter().any(|version| is_chosen(version.dot)));
     for part in chosen_parts.map(|part| part.name.clone()).collect::<SmallVec<[Blob; 2]>>() {
         key.retain(unit_name, &part, &|version| !is_chosen(version.dot));

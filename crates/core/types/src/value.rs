@@ -18,6 +18,14 @@ pub(crate) fn assigned(unit: &Unit) -> Option<&Blob> {
     winner(unit.versions(ASSIGNMENT)).map(|version| &version.payload)
 }
 
+/// The place whose value a part replaces, if it is an assignment.
+pub(crate) fn assigned_place<'a>(unit_name: &[u8], part: &'a [u8]) -> Option<&'a [u8]> {
+    match unit_name == [Kind::Document.tag()] {
+        true => crate::json::assigned_place(part),
+        false => (part == ASSIGNMENT).then_some(WHOLE_UNIT),
+    }
+}
+
 /// Whether a read would show anything of the unit, were its type the key's.
 pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
     match Kind::of(unit) {

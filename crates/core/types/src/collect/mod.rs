@@ -43,14 +43,14 @@ pub struct Census {
     pub folds: usize,
 }
 
-/// Counts the parts of a key's numbers. A mark counts as a cut.
+/// Counts the parts of a key's numbers. A mark or a notch counts as a cut.
 pub fn census(key: &mut dyn Key) -> Census {
     let mut census = Census::default();
     for_each_unit(key, b"", |unit| {
         for item in Item::all(number::number_parts(unit)) {
             *match item.role {
                 Role::Run => &mut census.runs,
-                Role::Cut | Role::Mark => &mut census.cuts,
+                Role::Cut | Role::Mark | Role::Notch => &mut census.cuts,
                 Role::Stub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,
                 Role::Fold => &mut census.folds,
@@ -77,7 +77,7 @@ pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
 ///
 /// `expiry` is the key's unit of deadlines, if it has one.
 pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing]) -> Option<u64> {
-    let setting = Setting { closings, expiry: &expiry.map(Expiry::read).unwrap_or_default() };
+    let setting = Setting { closings, expiry: &expiry.map(|unit| Expiry::read(unit, u64::MAX)).unwrap_or_default() };
     let everything = Stable { round: u64::MAX, has: &|_| true };
     let mut plan = Plan::default();
     numbers::anchor(unit, &setting, everything.round, &mut plan);

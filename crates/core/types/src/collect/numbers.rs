@@ -32,7 +32,8 @@ fn common_fate(item: &Item, expiry: &Expiry) -> Option<Dot> {
 /// One such write for all that a fold would take in, if all of that ends together.
 fn fate_of_fold(number: &Number, round: u64, expiry: &Expiry) -> Option<Dot> {
     let items = old_runs(number, round).map(|run| &run.item).chain(number.counted_anchors());
-    items.map(|item| common_fate(item, expiry)).reduce(Option::and)?
+    let is_whole = old_runs(number, round).flat_map(|run| number.notched(run)).all(|dot| !expiry.has_own_end(dot));
+    items.map(|item| common_fate(item, expiry)).reduce(Option::and)?.filter(|_| is_whole)
 }
 
 pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, plan: &mut Plan) {
@@ -81,7 +82,7 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
         let is_garbage = |item: &Item| match item.role {
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
             // A run that is younger, or that some replica never saw, may go on somewhere and come back.
-            Role::Cut | Role::Mark => Cut::decode(*item)
+            Role::Cut | Role::Mark | Role::Notch => Cut::decode(*item)
                 .is_some_and(|cut| !live_runs.contains(&cut.run) && cut.round < stable.round && (stable.has)(cut.run)),
             Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
             Role::Anchor => !kept_anchors.contains(&item.version.dot),

@@ -1,10 +1,14 @@
 //! Expiry: a deadline is a deletion that waits, and that a longer life can still overrule.
 //!
 //! It covers what its setter saw and what was written under it. Once the longest life has ended, reads hide what is
-//! covered, and the first write deletes it. Writes that were concurrent with the deadline live on.
+//! covered. A write that replaces it deletes it, and one that only adds to the key leaves it hidden behind a [`lapse`].
+//! Writes that were concurrent with the deadline live on.
 
+mod lapse;
 mod retired;
 mod stored;
+mod stretches;
+mod survivors;
 mod traces;
 
 use std::ops::ControlFlow;
@@ -12,14 +16,16 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Closing, Key, Unit, probe};
 use itertools::Itertools;
 
+use self::lapse::LAPSES;
 pub use self::stored::deadline_ms;
 pub(crate) use self::stored::{DEADLINES, Expiry};
-pub(crate) use self::traces::{leaving_traces, note_bytes, remove_deadlines};
+pub(crate) use self::survivors::Survivors;
+pub(crate) use self::traces::{leaving_traces, note_bytes, remove_deadlines, remove_lives};
 use crate::index::{self, Writers};
-use crate::kind::{Kind, Tags, for_each_unit, scan_prefix};
+use crate::kind::{Kind, for_each_unit, scan_prefix};
 use crate::memory_key::MemoryKey;
 use crate::number::{self, Number};
-use crate::{removal, value};
+use crate::{payload, removal, value};
 
 /// The name of the unit that holds a key's deadlines. It sorts before every other unit.
 pub const EXPIRY_UNIT: &[u8] = &[0];
@@ -38,8 +44,10 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
     let settled_ms = settled_ms.min(key.clock_ms());
     let is_due = key.unit(EXPIRY_UNIT).and_then(deadline_ms).is_some_and(|deadline| has_passed(deadline, settled_ms));
     if is_due {
-        if read(key).ends_ms().any(|end_ms| has_passed(end_ms, settled_ms)) {
-            delete_ended(key, settled_ms);
+        let mut expiry = revise_lapse(key);
+        expiry.lapse.take_if(|lapse| !has_passed(lapse.past.ended_ms, settled_ms));
+        if !expiry.ended(settled_ms).is_empty() {
+            delete_ended(key, &expiry, settled_ms);
         }
         traces::forget_notes(key, settled_ms);
     }
@@ -47,47 +55,101 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
 }
 
 /// Replaces every deadline that this cell has seen. `None` is `PERSIST`.
-pub(crate) fn set_deadline(key: &mut dyn Key, tags: Tags, deadline_ms: Option<u64>) {
-    let replaced = read(key);
+pub(crate) fn set_deadline(key: &mut dyn Key, mut survivors: Option<&mut Survivors>, deadline_ms: Option<u64>) {
+    let (replaced, clock_ms) = (read(key), key.clock_ms());
+    let has_ended = |dot| replaced.has_ended(dot, clock_ms);
+    for unit_name in survivors.as_mut().map(|left| left.watched(key)).into_iter().flatten() {
+        number::renew_notches(key, unit_name, has_ended);
+    }
     let (seen, unmarked) = match deadline_ms {
         None => Default::default(),
-        Some(_) if tags.has_collection() => index::writers(key).summary(),
+        Some(_) if index::tags(key).has_collection() => index::writers(key).summary(),
         Some(_) => Writers::read(key).summary(),
     };
     for unit_name in unmarked {
-        number::mark(key, &unit_name);
+        number::mark(key, &unit_name, has_ended);
+        survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
     }
-    let payload = replaced.replacement(key.actor(), deadline_ms, seen);
+    let (began_ms, payload) = replaced.replacement(key.actor(), deadline_ms, seen, clock_ms);
     leaving_traces(key, |key| {
-        remove_deadlines(key);
-        key.put(EXPIRY_UNIT, DEADLINES, 0, payload);
+        remove_lives(key);
+        key.put(EXPIRY_UNIT, DEADLINES, began_ms, payload);
     });
 }
 
 pub(crate) fn read(key: &mut dyn Key) -> Expiry {
-    key.unit(EXPIRY_UNIT).map(Expiry::read).unwrap_or_default()
+    let clock_ms = key.clock_ms();
+    key.unit(EXPIRY_UNIT).map(|unit| Expiry::read(unit, clock_ms)).unwrap_or_default()
 }
 
-/// What a write falls under. Deadlines that cover nothing are removed first.
-pub(crate) fn read_for_write(key: &mut dyn Key) -> Expiry {
+/// Writes down what concurrent lives have made of the lapses, so that it stays when those lives are replaced.
+pub(crate) fn revise_lapse(key: &mut dyn Key) -> Expiry {
     let mut expiry = read(key);
+    if std::mem::take(&mut expiry.is_lapse_revised) {
+        probe!("a lapse met a concurrent life");
+        key.retain(EXPIRY_UNIT, DEADLINES, &|deadline| expiry.has_deadline(deadline.dot));
+        match &expiry.lapse {
+            Some(lapse) => key.put(EXPIRY_UNIT, LAPSES, 0, payload::encode(lapse)),
+            None => key.remove(EXPIRY_UNIT, LAPSES),
+        }
+    }
+    expiry
+}
+
+/// Replaces deadlines that have passed by a lapse, so that new writes do not fall under them.
+fn start_anew(key: &mut dyn Key, expiry: &Expiry, survivors: &mut Survivors) {
+    let (clock_ms, closings, mut anchors) = (key.clock_ms(), key.closings(), Vec::new());
+    if expiry.is_pending() {
+        return delete_ended(key, expiry, clock_ms);
+    }
+    probe!("an expired key started anew");
+    for name in survivors.watched(key) {
+        match key.unit(name).map(|unit| number::anchors_at_end(unit, &closings, expiry, clock_ms)) {
+            Some(None) => expire_unit(key, name, expiry, clock_ms),
+            ended => anchors.extend(ended.flatten().unwrap_or_default()),
+        }
+    }
+    let lapse = payload::encode(&expiry.next_lapse(anchors, clock_ms));
+    leaving_traces(key, |key| {
+        expiry.spent_parts(clock_ms, true).for_each(|part| key.remove(EXPIRY_UNIT, part));
+        key.put(EXPIRY_UNIT, LAPSES, 0, lapse);
+    });
+}
+
+/// What a write falls under. Deadlines that have passed or cover nothing are removed first.
+pub(crate) fn read_for_write(key: &mut dyn Key, survivors: &mut Option<Box<Survivors>>) -> Expiry {
+    let mut expiry = revise_lapse(key);
+    if let Some(left) = survivors.as_mut().filter(|_| expiry.has_deadline_passed(key.clock_ms())) {
+        start_anew(key, &expiry, left);
+        left.note_change(EXPIRY_UNIT);
+        // Deleting, where that was needed, has ended less than before.
+        (expiry, *survivors) = (read(key), Survivors::renew(survivors.take(), key));
+    }
     if expiry.deadline_ms().is_some() {
-        if covers_anything(key, &expiry) {
+        if covers_anything(shown(key, survivors), &expiry) {
             return expiry;
         }
         probe!("a deadline that covers nothing removed");
-        let spent = expiry.spent_parts(key.clock_ms(), true);
-        leaving_traces(key, |key| spent.for_each(|part| key.remove(EXPIRY_UNIT, part)));
+        leaving_traces(key, |key| expiry.line_parts().for_each(|part| key.remove(EXPIRY_UNIT, part)));
+        survivors.iter_mut().for_each(|left| left.note_change(EXPIRY_UNIT));
         expiry = read(key);
     }
     // `TTL` shows this time, so a write must keep it.
     if expiry.ends_ms().next().is_some()
-        && let Some(end_ms) = own_end_of_key_ms(key, &expiry)
+        && let Some(end_ms) = end_of_key_ms(shown(key, survivors))
     {
         probe!("a write shares the time of one that outlived a deletion");
         expiry.join(key.actor(), end_ms);
     }
     expiry
+}
+
+/// The units that reads see.
+pub(crate) fn shown<'a>(key: &'a mut dyn Key, survivors: &'a mut Option<Box<Survivors>>) -> &'a mut dyn Key {
+    match survivors {
+        Some(survivors) => survivors.shown(key),
+        None => key,
+    }
 }
 
 /// Puts the present write under the deadlines.
@@ -163,42 +225,14 @@ fn covers_some_of(unit: &Unit, expiry: &Expiry, closings: &[Closing]) -> bool {
         || number::places(unit).into_iter().any(|place| Number::read(unit, place, closings).loses_to(is_covered))
 }
 
-/// A key as it is without what has expired.
-pub(crate) struct Survivors {
-    pub(crate) key: MemoryKey,
-    /// The latest time at which something ended, which tells whether this is still current.
-    last_end_ms: u64,
-}
-
-/// What is left of the key, if anything has expired. It is taken out of the key's indexes, if it was kept there.
-pub(crate) fn survivors(key: &mut dyn Key) -> Option<Box<Survivors>> {
-    let clock_ms = key.clock_ms();
-    let expiry = Expiry::read(key.unit(EXPIRY_UNIT).filter(|unit| stored::may_have_ended(unit, clock_ms))?);
-    let last_end_ms = expiry.ends_ms().filter(|end_ms| has_passed(*end_ms, clock_ms)).max()?;
-    let kept = index::of(key).survivors.take().filter(|kept| kept.last_end_ms == last_end_ms);
-    kept.or_else(|| {
-        let mut survivors = MemoryKey::beside(key);
-        let prefix = if has_all_ended(key, &expiry, clock_ms) { EXPIRY_UNIT } else { b"" };
-        for_each_unit(key, prefix, |unit| {
-            if may_survive(unit, &expiry, clock_ms) || *unit.name == *EXPIRY_UNIT {
-                survivors.replace_unit(unit.clone());
-                expire_unit(&mut survivors, &unit.name, &expiry, clock_ms);
-            }
-        });
-        survivors.surroundings.seen = key.seen();
-        Some(Box::new(Survivors { key: survivors, last_end_ms }))
-    })
-}
-
-/// Deletes all that had expired by this time, and the deadlines and claims that said so.
-pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
-    let expiry = read(key);
+/// Deletes all that had expired by this time, and the deadlines, claims and lapse that said so.
+pub(crate) fn delete_ended(key: &mut dyn Key, expiry: &Expiry, clock_ms: u64) {
     let survives = |unit: &Unit| {
-        if may_survive(unit, &expiry, clock_ms) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if may_survive(unit, expiry, clock_ms) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     };
     if expiry.ends_ms().all(|end_ms| has_passed(end_ms, clock_ms))
-        && expiry.has_deadline_passed(clock_ms)
-        && (has_all_ended(key, &expiry, clock_ms) || !scan_prefix(key, b"", survives))
+        && (expiry.has_deadline_passed(clock_ms) || expiry.lapse.is_some())
+        && (has_all_ended(key, expiry, clock_ms) || !scan_prefix(key, b"", survives))
     {
         let tags = index::tags(key);
         return removal::remove_key(key, tags);
@@ -206,7 +240,7 @@ pub(crate) fn delete_ended(key: &mut dyn Key, clock_ms: u64) {
     probe!("a write outlived a deadline");
     let mut unit_names = Vec::new();
     for_each_unit(key, b"", |unit| unit_names.push(unit.name.clone()));
-    leaving_traces(key, |key| unit_names.iter().for_each(|name| expire_unit(key, name, &expiry, clock_ms)));
+    leaving_traces(key, |key| unit_names.iter().for_each(|name| expire_unit(key, name, expiry, clock_ms)));
 }
 
 /// Whether a large key's index shows that nothing of it survives, so that it need not be read.
@@ -221,10 +255,16 @@ fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {
 }
 
 fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
-    if unit_name == EXPIRY_UNIT {
-        let has_deadline_passed = expiry.has_deadline_passed(clock_ms);
-        return expiry.spent_parts(clock_ms, has_deadline_passed).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    if unit_name != EXPIRY_UNIT {
+        return expire_place(key, unit_name, b"", expiry, clock_ms);
     }
-    removal::remove_plain_versions(key, unit_name, |dot| expiry.has_ended(dot, clock_ms));
-    number::expire(key, unit_name, expiry, clock_ms);
+    let spent = expiry.spent_parts(clock_ms, expiry.has_deadline_passed(clock_ms));
+    spent.chain(expiry.lapse.as_ref().map(|_| LAPSES)).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    key.retain(EXPIRY_UNIT, DEADLINES, &|deadline| expiry.has_deadline(deadline.dot));
+}
+
+/// Deletes what has expired at and under one place of a unit.
+pub(crate) fn expire_place(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: &Expiry, clock_ms: u64) {
+    removal::remove_plain_versions(key, unit_name, place, |dot| expiry.has_ended(dot, clock_ms));
+    number::expire(key, unit_name, place, expiry, clock_ms);
 }

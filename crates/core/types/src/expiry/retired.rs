@@ -18,7 +18,7 @@ const FIRST_TIER_NOTES: usize = 8;
 /// How many times as many each tier holds as the one before.
 const TIER_GROWTH: usize = 4;
 
-/// The first tier's part is named by a zero, and each other by a zero and its number. A claim's name is longer.
+/// The first tier's part is named by a zero, and each other by a zero and its number. Other parts' names are longer.
 pub(super) fn holds_notes(part: &Part) -> bool {
     matches!(part.name.len(), 1 | 2)
 }

@@ -1,14 +1,16 @@
 //! The stored form of a key's expiry, and which writes end when.
 //!
-//! The unit's first part holds the deadlines, and a few parts hold notes of [`Retired`] ones. Each other part is a
-//! *claim*: a stretch of one actor's writes that it made under deadlines which the claim names. A deadline and all that
+//! The unit's first part holds the deadlines, and a few parts hold notes of [`Retired`] ones, and one the [`Lapse`].
+//! Each other part is a *claim*: a stretch of one actor's writes that it made under deadlines which the claim names. A deadline and all that
 //! replace it, one after another, are a *line*, which is known by its first deadlines, its *roots*.
 
 use cellmesh_crdt::{Actor, Blob, Dot, Unit, Vector, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::has_passed;
+use super::lapse::{LAPSES, Lapse, Life, Past};
 use super::retired::{Retired, holds_notes};
+use super::stretches::{self, Stretches};
+use super::{LONG_AGO_MS, has_passed};
 use crate::payload::{self, Buffer};
 
 pub(crate) const DEADLINES: &[u8] = b"";
@@ -20,14 +22,17 @@ pub(super) type Dots = SmallVec<[Dot; 2]>;
 
 /// When the first of the key's writes will expire or the first of its notes can go, unless that is never.
 pub fn deadline_ms(expiry: &Unit) -> Option<u64> {
-    Expiry::read(expiry).ends_ms().chain(Retired::read_all(expiry).map(|note| note.needed_until_ms)).min()
+    let notes = Retired::read_all(expiry).map(|note| note.needed_until_ms);
+    let lapses = Lapse::read_all(expiry).map(|lapse| lapse.past.ended_ms);
+    Expiry::read(expiry, u64::MAX).ends_ms().chain(notes).chain(lapses).min()
 }
 
 /// Whether anything can have expired. It is cheaper than [`Expiry::read`], because every payload starts with its time.
 pub(super) fn may_have_ended(expiry: &Unit, clock_ms: u64) -> bool {
     let parts = expiry.parts.iter().filter(|part| !holds_notes(part));
     let mut times = parts.flat_map(|part| &part.versions).filter_map(payload::decode::<Option<u64>>);
-    times.any(|time_ms| time_ms.is_some_and(|time_ms| has_passed(time_ms, clock_ms)))
+    !expiry.versions(LAPSES).is_empty()
+        || times.any(|time_ms| time_ms.is_some_and(|time_ms| has_passed(time_ms, clock_ms)))
 }
 
 struct Deadline {
@@ -37,21 +42,43 @@ struct Deadline {
     roots: Dots,
     /// The highest dot of each other actor that its setter saw, among the key's writes and the deadlines of its line.
     seen: Dots,
-    /// The latest time in its line so far. It is stored, after the rest, only if that is not `at_ms`.
+    /// The latest time in its line so far. It is stored, after the rest, only if that is not `at_ms` or more follows.
     latest_ms: u64,
+    /// What its setter took for ended. It is stored last, if there was any.
+    past: Past,
+    /// When its line began. It is the version's time.
+    began_ms: u64,
 }
 
 impl Deadline {
     fn decode(version: &Version) -> Option<Self> {
         let ((at_ms, roots, seen), rest): ((Option<u64>, Dots, _), _) =
             postcard::take_from_bytes(&version.payload).ok()?;
+        let (latest_ms, rest) = postcard::take_from_bytes(rest).unwrap_or((at_ms.unwrap_or_default(), &[]));
         Some(Self {
             dot: version.dot,
             at_ms,
             roots: if roots.is_empty() { smallvec![version.dot] } else { roots },
             seen,
-            latest_ms: postcard::from_bytes(rest).ok().or(at_ms).unwrap_or_default(),
+            latest_ms,
+            past: postcard::from_bytes(rest).unwrap_or_default(),
+            began_ms: version.time_ms,
         })
+    }
+
+    fn life(&self) -> Life<'_> {
+        let seen = self.seen.iter().chain([&self.dot]).copied().collect();
+        Life { began_ms: self.began_ms, at_ms: self.at_ms, past: &self.past, seen }
+    }
+
+    /// Its own end, if that came before a concurrent lapse's new start.
+    fn lapse_before(&self, lapse: &Lapse, clock_ms: u64) -> Option<Lapse> {
+        let restarted_ms = lapse.past.restarted_ms;
+        let is_outrun = self.past.restarted_ms < restarted_ms && !lapse.is_outlasted_by(self.at_ms, clock_ms);
+        let ended_ms = self.at_ms.filter(|at_ms| is_outrun && *at_ms != LONG_AGO_MS)?;
+        let writes = self.life().seen.into_iter().map(|last| (1, last)).chain(self.past.writes.iter()).collect();
+        let past = Past { ended_ms, restarted_ms, writes };
+        Some(Lapse { past, earlier_ended_ms: self.past.ended_ms, ..Lapse::default() })
     }
 
     fn saw(&self, dot: Dot) -> bool {
@@ -76,12 +103,18 @@ struct Claim {
     last: Dot,
     named: Dots,
     roots: Dots,
+    /// When its line began, or 0 if that is not known.
+    began_ms: u64,
     fate: Fate,
 }
 
 impl Claim {
     fn decode(part: &Blob, version: &Version, deadlines: &[Deadline], unit: &Unit) -> Option<Self> {
-        let (at_ms, first_sequence, named, roots): (Option<u64>, u64, Dots, Dots) = payload::decode(version)?;
+        let ((at_ms, first_sequence, named, roots), rest): ((Option<u64>, u64, Dots, Dots), _) =
+            postcard::take_from_bytes(&version.payload).ok()?;
+        let began_ms = postcard::from_bytes(rest).unwrap_or_default();
+        // Such a life is concurrent with the claim's line, whoever has ended that since.
+        let is_older = |life: &Deadline| life.began_ms < began_ms && Some(life.past.ended_ms) < at_ms;
         let is_in_line = |theirs: &Dots| theirs.iter().any(|root| roots.contains(root));
         let line = || deadlines.iter().filter(|deadline| is_in_line(&deadline.roots));
         let is_live = |named: &Dot| line().any(|live| live.dot == *named);
@@ -96,18 +129,28 @@ impl Claim {
         let shared_end_ms = longest(deadlines.iter().map(|deadline| deadline.at_ms));
         let fate = if !named.is_empty() && named.iter().all(is_replaced) {
             Fate::Spared
-        } else if line().next().is_some() && longest([own_end_ms, shared_end_ms]) == shared_end_ms {
+        } else if (line().next().is_some() || deadlines.iter().any(is_older))
+            && longest([own_end_ms, shared_end_ms]) == shared_end_ms
+        {
             Fate::Shared
         } else {
             own_end_ms.map_or(Fate::Spared, Fate::Own)
         };
         let first_sequence = if first_sequence == OWN_SEQUENCE { version.dot.sequence } else { first_sequence };
         let last = Stretch::last_in_name(part).unwrap_or(version.dot);
-        Some(Self { part: part.clone(), first_sequence, last, named, roots, fate })
+        Some(Self { part: part.clone(), first_sequence, last, named, roots, began_ms, fate })
     }
 
     fn has(&self, dot: Dot) -> bool {
         self.last.actor == dot.actor && (self.first_sequence..=self.last.sequence).contains(&dot.sequence)
+    }
+
+    fn dots(&self) -> stretches::Stretch {
+        (self.first_sequence, self.last)
+    }
+
+    fn has_ended(&self, clock_ms: u64) -> bool {
+        self.own_end_ms().is_some_and(|end_ms| has_passed(end_ms, clock_ms))
     }
 
     /// Whether this actor made it for its own writes, and so may extend it.
@@ -130,6 +173,10 @@ pub(super) struct Stretch {
 }
 
 impl Stretch {
+    pub(super) fn dots(&self) -> stretches::Stretch {
+        (self.first_sequence, self.last)
+    }
+
     /// The name and payload of a claim that another actor makes for them. Its name goes on to give their last dot.
     pub(super) fn into_claim(self, clock_ms: u64) -> (Blob, Blob) {
         // Writes that have ended count as deleted, so no later life of their line may bring them back.
@@ -151,17 +198,93 @@ pub(crate) struct Expiry {
     claims: SmallVec<[Claim; 1]>,
     /// The claim whose time new writes share, because the key has no deadline and ends with that claim.
     joined: Option<usize>,
+    /// What the lapses still hide.
+    pub(super) lapse: Option<Box<Lapse>>,
+    /// Whether that rests on live deadlines or notes, so that it must be written down before they change.
+    pub(super) is_lapse_revised: bool,
 }
 
 impl Expiry {
-    pub(crate) fn read(unit: &Unit) -> Self {
-        let deadlines: SmallVec<_> = unit.versions(DEADLINES).iter().filter_map(Deadline::decode).collect();
-        let mut claims = SmallVec::new();
-        for part in unit.parts.iter().filter(|part| !part.name.is_empty() && !holds_notes(part)) {
-            let decode = |version| Claim::decode(&part.name, version, &deadlines, unit);
-            claims.extend(part.versions.iter().filter_map(decode));
+    pub(crate) fn read(unit: &Unit, clock_ms: u64) -> Self {
+        let deadlines = unit.versions(DEADLINES).iter().filter_map(Deadline::decode).collect();
+        let mut expiry = Self { deadlines, ..Self::default() };
+        Lapse::read_all(unit).for_each(|lapse| expiry.take_in(lapse, unit, clock_ms));
+        for part in unit.parts.iter().filter(|part| part.name.len() > LAPSES.len()) {
+            let decode = |version| Claim::decode(&part.name, version, &expiry.deadlines, unit);
+            expiry.claims.extend(part.versions.iter().filter_map(decode));
         }
-        Self { deadlines, claims, joined: None }
+        expiry
+    }
+
+    /// Weighs one lapse against the lives that its writer did not know of.
+    fn take_in(&mut self, stored: Lapse, unit: &Unit, clock_ms: u64) {
+        let overruled = |lapse: &Lapse| {
+            let lives = self.deadlines.iter().map(Deadline::life).filter(|life| lapse.is_overruled_by(life, clock_ms));
+            lives.fold(None, |left: Option<Lapse>, life| Some(left.as_ref().unwrap_or(lapse).overruled(&life)))
+        };
+        let revised = overruled(&stored).or_else(|| {
+            let (named, roots) = &stored.line;
+            let is_in_line = |note: &Retired| note.roots.iter().any(|root| roots.contains(root));
+            let spares = |note: Retired| {
+                is_in_line(&note)
+                    && stored.is_outlasted_by(note.at_ms, clock_ms)
+                    && named.iter().all(|named| note.replaced(*named))
+            };
+            let are_claims_spared = !stored.claimed.is_empty() && Retired::read_all(unit).any(spares);
+            are_claims_spared.then(|| Lapse { claimed: Stretches::default(), ..stored.clone() })
+        });
+        self.is_lapse_revised |= revised.is_some();
+        let mut lapse = revised.unwrap_or(stored);
+
+        // A life that had ended before the new start shares in none that follows it.
+        let ended = self.deadlines.iter().filter_map(|it| Some((it.dot, it.lapse_before(&lapse, clock_ms)?)));
+        for (dot, end) in ended.filter(|(_, end)| overruled(end).is_none()).collect::<Vec<_>>() {
+            self.deadlines.retain(|deadline| deadline.dot != dot);
+            (lapse, self.is_lapse_revised) = (lapse.join(end), true);
+        }
+        let lapse = self.lapse.take().into_iter().map(|other| *other).fold(lapse, Lapse::join);
+        self.lapse = (!lapse.past.writes.is_empty()).then(|| Box::new(lapse));
+    }
+
+    pub(super) fn has_deadline(&self, dot: Dot) -> bool {
+        self.deadlines.iter().any(|deadline| deadline.dot == dot)
+    }
+
+    /// The lapse that takes the place of these deadlines, which have passed, and of all that ended before them.
+    pub(super) fn next_lapse(&self, anchors: Vec<Dot>, clock_ms: u64) -> Lapse {
+        let claimed = |fate: fn(&Claim) -> bool| self.claims.iter().filter(move |claim| fate(claim)).map(Claim::dots);
+        let ended_claims = self.ended_claims(clock_ms).map(Claim::dots);
+        let seen = self.seen().map(|last| (1, *last)).chain(anchors.into_iter().map(|dot| (dot.sequence, dot)));
+        let earlier = self.lapse.as_ref().map(|lapse| lapse.to_past()).unwrap_or_default();
+        let ended_ms = self.deadline_ms().filter(|at_ms| *at_ms != LONG_AGO_MS).unwrap_or(clock_ms);
+        Lapse {
+            past: Past {
+                ended_ms,
+                restarted_ms: clock_ms.max(earlier.restarted_ms),
+                writes: seen.chain(ended_claims).chain(earlier.writes.iter()).collect(),
+            },
+            earlier_ended_ms: earlier.ended_ms,
+            claimed: claimed(|claim| claim.fate == Fate::Shared).collect(),
+            line: self.line(),
+        }
+    }
+
+    /// Every write that [`Self::has_ended`].
+    pub(super) fn ended(&self, clock_ms: u64) -> Stretches {
+        let is_over = self.has_deadline_passed(clock_ms);
+        let seen = self.seen().filter(|_| is_over).map(|last| (1, *last));
+        let shared = self.claims.iter().filter(|claim| is_over && claim.fate == Fate::Shared);
+        let lapsed = self.lapse.iter().flat_map(|lapse| lapse.past.writes.iter().chain(lapse.claimed.iter()));
+        seen.chain(shared.chain(self.ended_claims(clock_ms)).map(Claim::dots)).chain(lapsed).collect()
+    }
+
+    fn ended_claims(&self, clock_ms: u64) -> impl Iterator<Item = &Claim> {
+        self.claims.iter().filter(move |claim| claim.has_ended(clock_ms))
+    }
+
+    /// Whether a deadline or claim was written in the present transaction, whose writes all share one dot.
+    pub(super) fn is_pending(&self) -> bool {
+        self.seen().chain(self.claims.iter().map(|claim| &claim.last)).any(|dot| dot.is_pending())
     }
 
     /// Puts the actor's new writes under the time at which the last of the key's writes end.
@@ -187,10 +310,10 @@ impl Expiry {
 
     /// Whether the write surely ends with the deadlines and no sooner, or else the key has none.
     pub(crate) fn has_common_fate(&self, dot: Dot) -> bool {
-        !self.has_own_end(dot) && (self.covers(dot) || !self.may_end())
+        self.lapse.is_none() && !self.has_own_end(dot) && (self.covers(dot) || !self.may_end())
     }
 
-    fn has_own_end(&self, dot: Dot) -> bool {
+    pub(crate) fn has_own_end(&self, dot: Dot) -> bool {
         self.claims.iter().any(|claim| claim.own_end_ms().is_some() && claim.has(dot))
     }
 
@@ -224,15 +347,21 @@ impl Expiry {
     }
 
     pub(crate) fn has_ended(&self, dot: Dot, clock_ms: u64) -> bool {
-        let has_passed = |claim: &Claim| claim.own_end_ms().is_some_and(|end_ms| has_passed(end_ms, clock_ms));
         (self.has_deadline_passed(clock_ms) && self.covers(dot))
-            || self.claims.iter().any(|claim| claim.has(dot) && has_passed(claim))
+            || self.lapse.as_ref().is_some_and(|lapse| lapse.has(dot))
+            || self.ended_claims(clock_ms).any(|claim| claim.has(dot))
     }
 
     /// The claims whose own time has passed, and with `is_line_over` all parts but the claims whose time is to come.
     pub(super) fn spent_parts(&self, clock_ms: u64, is_line_over: bool) -> impl Iterator<Item = &[u8]> {
         let is_spent = move |claim: &&Claim| claim.own_end_ms().map_or(is_line_over, |end| has_passed(end, clock_ms));
         self.claims.iter().filter(is_spent).map(|claim| &*claim.part).chain(is_line_over.then_some(DEADLINES))
+    }
+
+    /// The deadlines, and the claims that have no time of their own.
+    pub(super) fn line_parts(&self) -> impl Iterator<Item = &[u8]> {
+        let claims = self.claims.iter().filter(|claim| claim.own_end_ms().is_none());
+        claims.map(|claim| &*claim.part).chain([DEADLINES])
     }
 
     pub(super) fn spared_parts(&self) -> impl Iterator<Item = &[u8]> {
@@ -250,23 +379,31 @@ impl Expiry {
         let seen = self.seen().filter_map(move |&last| {
             Some(Stretch { first_sequence: 1, last, end_ms: shared_end_ms?, line: self.line() })
         });
-        claimed.chain(seen).filter(|stretch| !stretch.last.is_pending())
+        let lapsed = self.lapse.iter().flat_map(|lapse| Vec::from_iter(lapse.writes().iter()));
+        let lapsed = lapsed.map(|(first_sequence, last)| Stretch {
+            first_sequence,
+            last,
+            end_ms: LONG_AGO_MS,
+            line: Default::default(),
+        });
+        claimed.chain(seen).chain(lapsed).filter(|stretch| !stretch.last.is_pending())
     }
 
-    /// The note that the actor leaves when it deletes the deadlines. The first and only one of a line needs none.
-    pub(super) fn retired(&self, actor: Actor) -> Option<Retired> {
+    /// The note that a cell leaves when it deletes the deadlines. The first and only one of a line needs none.
+    pub(super) fn retired(&self, last_write: impl FnOnce() -> Dot) -> Option<Retired> {
         if self.deadlines.len() <= 1 && self.deadlines.iter().all(|deadline| *deadline.roots == [deadline.dot]) {
             return None;
         }
         // A deadline of this very transaction came after all of the actor's others.
-        let numbered = |dot: &Dot| if dot.is_pending() { Dot { actor, sequence: u64::MAX } } else { *dot };
+        let own = self.seen().any(|dot| dot.is_pending()).then(last_write);
+        let seen = self.seen().copied().filter(|dot| !dot.is_pending()).chain(own);
         let (deadlines, roots) = self.line();
         Some(Retired {
             needed_until_ms: self.latest_ms()?,
             at_ms: self.deadline_ms(),
             roots,
             deadlines,
-            seen: Vector::from(self.seen().map(numbered).collect::<Vec<_>>()).dots().collect(),
+            seen: Vector::from(seen.collect::<Vec<_>>()).dots().collect(),
         })
     }
 
@@ -274,19 +411,43 @@ impl Expiry {
         self.deadlines.iter().all(|deadline| deadline.dot.is_pending() || is_seen(deadline.dot))
     }
 
-    /// The payload of the actor's deadline that replaces all this, given the dots that it sees in the rest of the key.
-    pub(super) fn replacement(&self, actor: Actor, at_ms: Option<u64>, mut seen: Vec<Dot>) -> Blob {
+    /// The time and payload of the actor's deadline that replaces all this, given the dots that it sees in the rest of
+    /// the key.
+    pub(super) fn replacement(
+        &self,
+        actor: Actor,
+        at_ms: Option<u64>,
+        mut seen: Vec<Dot>,
+        clock_ms: u64,
+    ) -> (u64, Blob) {
         // The notes of a line that spared a claim must not reach the writes under this deadline.
-        let ending_claims = || self.claims.iter().filter(|claim| claim.fate != Fate::Spared);
+        let ending_claims =
+            || self.claims.iter().filter(|claim| claim.fate != Fate::Spared && !claim.has_ended(clock_ms));
         seen.extend(self.seen().chain(ending_claims().flat_map(|claim| &claim.named)));
         seen.retain(|dot| dot.actor != actor);
         let claimed_roots = ending_claims().flat_map(|claim| &claim.roots);
         let seen = Vector::from(seen);
         let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen);
-        match self.latest_ms().filter(|latest_ms| *latest_ms > at_ms.unwrap_or_default()) {
-            Some(latest_ms) => payload::encode(&(deadline, latest_ms)),
+        let latest_ms = self.latest_ms().max(at_ms).unwrap_or_default();
+        let payload = match self.past(clock_ms) {
+            Some(past) => payload::encode(&(deadline, latest_ms, past)),
+            None if latest_ms > at_ms.unwrap_or_default() => payload::encode(&(deadline, latest_ms)),
             None => payload::encode(&deadline),
-        }
+        };
+        (self.began_ms().unwrap_or(clock_ms), payload)
+    }
+
+    fn began_ms(&self) -> Option<u64> {
+        self.deadlines.iter().map(|deadline| deadline.began_ms).min()
+    }
+
+    /// What this cell takes for ended, if anything.
+    fn past(&self, clock_ms: u64) -> Option<Past> {
+        let writes = Some(self.ended(clock_ms)).filter(|writes| !writes.is_empty())?;
+        let (ended_ms, restarted_ms) =
+            self.lapse.as_ref().map_or((0, 0), |it| (it.past.ended_ms, it.past.restarted_ms));
+        let ended_ms = self.ended_claims(clock_ms).filter_map(Claim::own_end_ms).fold(ended_ms, u64::max);
+        Some(Past { ended_ms, restarted_ms, writes })
     }
 
     /// The name and payload of the claim that puts the actor's present write under the deadlines, if it needs one.
@@ -308,7 +469,8 @@ impl Expiry {
         })?;
         let first_sequence = open.map(|claim| claim.first_sequence).filter(|first| *first != Dot::PENDING);
         let first_sequence = first_sequence.unwrap_or(OWN_SEQUENCE);
-        Some((name, payload::encode(&(end_ms, first_sequence, named, roots))))
+        let began_ms = self.joined.map(|joined| self.claims[joined].began_ms).or(self.began_ms());
+        Some((name, payload::encode(&(end_ms, first_sequence, named, roots, began_ms.unwrap_or_default()))))
     }
 
     fn has_time(&self) -> bool {

@@ -1,8 +1,9 @@
 //! What deadlines leave behind when they are removed, for the sake of writes that are not here yet.
 
-use cellmesh_crdt::{Blob, Key, Part, Unit, Vector, probe};
+use cellmesh_crdt::{Blob, Dot, Key, Part, Unit, Vector, probe};
 use smallvec::SmallVec;
 
+use super::lapse::LAPSES;
 use super::retired::{Retired, holds_notes};
 use super::{DEADLINES, EXPIRY_UNIT, has_passed, read};
 
@@ -15,7 +16,8 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     change(key);
     let is_line_over = key.unit(EXPIRY_UNIT).is_none_or(|unit| unit.versions(DEADLINES).is_empty());
 
-    let mut notes = Vec::from_iter(is_line_over.then(|| before.retired(actor)).flatten());
+    let last_write = || Dot { actor, sequence: key.seen().get(actor) };
+    let mut notes = Vec::from_iter(is_line_over.then(|| before.retired(last_write)).flatten());
     if key.unit(EXPIRY_UNIT).is_none() {
         notes.extend(Retired::read_all(&tiers));
     }
@@ -24,9 +26,11 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     }
 
     // A frame may have been cut inside the key, with some of the writes that were to end still to come.
-    let mut seen: Option<Vector> = None;
+    let (mut seen, mut after): (Option<Vector>, _) = (None, None);
     for stretch in before.ending_stretches(is_line_over).filter(|stretch| stretch.last.actor != actor) {
-        if !seen.get_or_insert_with(|| key.seen()).has(stretch.last) {
+        if !seen.get_or_insert_with(|| key.seen()).has(stretch.last)
+            && !after.get_or_insert_with(|| read(key).ended(key.clock_ms())).has_all(stretch.dots())
+        {
             probe!("a deadline removed ahead of its writes");
             let (name, payload) = stretch.into_claim(key.clock_ms());
             key.put(EXPIRY_UNIT, &name, 0, payload);
@@ -34,9 +38,16 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     }
 }
 
-/// Removes every deadline and claim, but not the notes.
+/// Removes every deadline, claim and lapse, but not the notes. What has ended must go too.
 pub(crate) fn remove_deadlines(key: &mut dyn Key) {
     remove_parts(key, |part| !holds_notes(part));
+}
+
+/// Removes the deadlines and claims, but for those that hide what has ended.
+pub(crate) fn remove_lives(key: &mut dyn Key) {
+    let (expiry, clock_ms) = (read(key), key.clock_ms());
+    let hides = |part: &Part| *part.name == *LAPSES || expiry.spent_parts(clock_ms, false).any(|it| *it == *part.name);
+    remove_parts(key, |part| !holds_notes(part) && !hides(part));
 }
 
 /// How much clearing the key would have to write again.

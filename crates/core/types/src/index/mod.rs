@@ -216,7 +216,7 @@ impl Indexes {
 
 impl Memo for Indexes {
     fn before_change(&mut self, unit: &Unit) {
-        self.survivors = None;
+        self.survivors.iter_mut().for_each(|survivors| survivors.note_change(&unit.name));
         self.document.take_if(|_| Kind::of(unit) == Some(Kind::Document));
         self.counter.take_if(|counter| counter.0 == unit.name);
         self.count_with(unit).into_iter().for_each(|count| *count -= 1);
@@ -249,6 +249,6 @@ impl Memo for Indexes {
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
             + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
-            + self.survivors.as_ref().map_or(0, |survivors| survivors.key.units().len() * size_of::<Unit>())
+            + self.survivors.as_ref().map_or(0, |survivors| survivors.unit_count() * size_of::<Unit>())
     }
 }

@@ -74,6 +74,11 @@ pub(crate) fn is_assignment(part: &Part) -> bool {
     *part.name == *stored::Role::Assigned.at(place::place_of(part))
 }
 
+/// The place of a part with this name, if it is an assignment.
+pub(crate) fn assigned_place(part_name: &[u8]) -> Option<&[u8]> {
+    part_name.strip_suffix(&*stored::Role::Assigned.at(&[])).filter(|_| !crate::number::is_number_name(part_name))
+}
+
 /// The length of the JSON that shows of a part, if it holds any.
 pub(crate) fn text_bytes(part: &Part) -> usize {
     let holds_text = is_assignment(part) || *part.name == *stored::Role::Added.at(place::place_of(part));

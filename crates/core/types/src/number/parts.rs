@@ -27,15 +27,18 @@ pub(crate) enum Role {
     Anchor = 4,
     /// Its id is the round.
     Fold = 5,
+    /// Its id is the run's first dot, and the sequence number that it notes.
+    Notch = 6,
 }
 
 impl Role {
-    const ALL: [Self; 6] = [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold];
+    const ALL: [Self; 7] = [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold, Self::Notch];
 
     fn id_bytes(self) -> usize {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
             Self::Cut | Self::Mark => size_of::<Dot>(),
+            Self::Notch => size_of::<Dot>() + size_of::<u64>(),
             Self::Stub => 0,
             Self::Anchor | Self::Fold => size_of::<u32>(),
         }
@@ -93,7 +96,11 @@ impl<'a> Item<'a> {
 }
 
 pub(crate) fn is_number_part(part: &Part) -> bool {
-    part.name.first() == Some(&NUMBER_PREFIX)
+    is_number_name(&part.name)
+}
+
+pub(crate) fn is_number_name(part_name: &[u8]) -> bool {
+    part_name.first() == Some(&NUMBER_PREFIX)
 }
 
 /// The parts of all the unit's numbers.
@@ -150,8 +157,12 @@ impl<'a> Run<'a> {
     }
 
     pub(super) fn cut_name(&self, role: Role) -> Buffer {
-        let id = payload::join(&[&self.first.actor.0.to_be_bytes(), &self.first.sequence.to_be_bytes()]);
-        role.part_name(self.item.place, &id)
+        role.part_name(self.item.place, &self.id())
+    }
+
+    /// What the parts about this run know it by.
+    pub(super) fn id(&self) -> Buffer {
+        payload::join(&[&self.first.actor.0.to_be_bytes(), &self.first.sequence.to_be_bytes()])
     }
 
     /// This run's cuts or its marks.
@@ -166,7 +177,7 @@ impl<'a> Run<'a> {
     }
 }
 
-/// A cut or a mark: how much of a run its writer had seen.
+/// A cut, a mark or a notch: how much of a run its writer had seen.
 #[derive(Clone, Debug)]
 pub(crate) struct Cut<'a> {
     pub(crate) item: Item<'a>,
@@ -181,10 +192,15 @@ pub(crate) struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
-        let (&[actor, sequence], []) = item.id.as_chunks() else { return None };
+        let (&[actor, sequence, ..], []) = item.id.as_chunks() else { return None };
         let run = Dot { actor: Actor(u64::from_be_bytes(actor)), sequence: u64::from_be_bytes(sequence) };
         let (round, seen_sequence, total) = payload::decode(item.version)?;
         Some(Self { item, run, round, seen_sequence, total })
+    }
+
+    /// The run's last increment that was seen.
+    pub(crate) fn seen(&self) -> Dot {
+        Dot { sequence: self.seen_sequence, ..self.run }
     }
 
     pub(super) fn highest(part: &'a Part) -> Option<Self> {

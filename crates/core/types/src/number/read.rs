@@ -34,7 +34,7 @@ impl<'a> Number<'a> {
                 Role::Anchor => number.anchors.push(item),
                 Role::Cut => number.has_cut = true,
                 Role::Stub => number.has_stub = true,
-                Role::Mark => {}
+                Role::Mark | Role::Notch => {}
             }
         }
         number
@@ -67,6 +67,11 @@ impl<'a> Number<'a> {
         self.counted().any(|(version, _)| is_covered(version.dot))
             || self.counted_anchors().any(|anchor| anchor.ends_with().any(&is_covered))
             || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
+    }
+
+    /// The last increment before each of the run's notches.
+    pub(crate) fn notched(&self, run: &Run<'a>) -> impl Iterator<Item = Dot> + use<'a> {
+        run.notches(self.unit).map(|notch| notch.seen())
     }
 
     /// What the run added beyond its highest cut, unless that cut had seen all of it.

@@ -17,17 +17,24 @@ pub(crate) fn increment(entry: &mut Entry, unit_name: &[u8], place: &[u8], amoun
     let amount = if planted::on(Bug::DoubledIncrement) { amount + amount } else { amount.clone() };
     entry.begin_write();
     let (actor, round) = (entry.actor(), entry.round());
-    let expiry = entry.expiry();
+    let (expiry, clock_ms) = (entry.expiry(), entry.clock_ms());
     let no_unit = Unit::default();
-    let unit = entry.unit(unit_name).unwrap_or(&no_unit);
+    let unit = entry.stored_unit(unit_name).unwrap_or(&no_unit);
     let own_items = || Item::at(unit, place, &actor.0.to_be_bytes());
     let own_runs = || own_items().filter_map(Run::decode);
 
     // What was added unseen by a deadline outlives it, so it must not share a run with what is added under it.
     let shares_fate = |run: &Run| expiry.as_ref().is_none_or(|expiry| expiry.is_like_a_new_write(run.item.version.dot));
-    let open_run = own_runs().find(|run| run.round == round && shares_fate(run));
-    if let Some(run) = open_run {
+    let has_ended = |run: &Run| expiry.as_ref().is_some_and(|expiry| expiry.has_ended(run.item.version.dot, clock_ms));
+    let open_runs = own_runs().filter(|run| run.round == round && (has_ended(run) || shares_fate(run)));
+    if let Some(run) = open_runs.min_by_key(has_ended) {
         let (name, payload) = (run.item.part.clone(), Run::payload(round, run.first, &(&run.total + &amount)));
+        if has_ended(&run) {
+            probe!("an expired run goes on");
+            let (spare, (notch, noted)) = (Vec::from_iter(run.spare_notches(unit)), run.notch(None));
+            spare.iter().for_each(|notch| entry.remove(unit_name, notch));
+            entry.put(unit_name, &notch, 0, noted);
+        }
         return entry.put(unit_name, &name, 0, payload);
     }
 
@@ -48,29 +55,25 @@ pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8
     edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
 }
 
-/// Takes away the runs that have expired by this time, and the marked stretch of those that went on.
+/// Takes away the runs at and under a place that have expired by this time, and the expired stretch of the others.
 ///
 /// A mark is due with the key's deadlines, or when its own write ends: its deadline may have been removed ahead of it.
-pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
+pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: &Expiry, clock_ms: u64) {
     let (has_ended, are_marks_due) = (|dot| expiry.has_ended(dot, clock_ms), expiry.has_deadline_passed(clock_ms));
     let closings = key.closings();
     edit(key, unit_name, |unit, actor| {
-        let numbers = Vec::from_iter(places(unit).into_iter().map(|place| Number::read(unit, place, &closings)));
-        let mut ended_anchors = BTreeSet::new();
-        for number in &numbers {
-            let ends = |anchor: &&Item| {
-                // A deadline from an old disk may have seen one run of a fold and not the others.
-                let saw_deadlines = |closing: &Closing| expiry.is_set_within(|dot| closing.known.has(dot));
-                has_ended(anchor.version.dot)
-                    || (anchor.ends_with().any(has_ended) && number.closing_over(anchor).is_none_or(saw_deadlines))
-            };
-            ended_anchors.extend(number.anchors.iter().filter(ends).map(|anchor| anchor.version.dot));
-        }
+        let places = places(unit).into_iter().filter(|own| own.starts_with(place));
+        let numbers = Vec::from_iter(places.map(|place| Number::read(unit, place, &closings)));
+        let ended_anchors = BTreeSet::from_iter(numbers.iter().flat_map(|it| ended_anchors(it, expiry, clock_ms)));
+        let notes_an_end = |item: &Item| Cut::decode(*item).is_some_and(|point| has_ended(point.seen()));
         let ends = |item: &Item| match item.role {
+            _ if !item.place.starts_with(place) => false,
             Role::Fold => Fold::decode(*item).is_some_and(|fold| ended_anchors.contains(&fold.anchor)),
             Role::Stub => false,
             Role::Anchor => ended_anchors.contains(&item.version.dot),
-            role => (role == Role::Mark && are_marks_due) || has_ended(item.version.dot),
+            Role::Notch => notes_an_end(item),
+            Role::Mark => are_marks_due || has_ended(item.version.dot) || notes_an_end(item),
+            _ => has_ended(item.version.dot),
         };
         let mut edits = Edits::ending(unit, actor, ends);
         // While an anchor stays, so does all that its fold takes in, and a stub would put that fold in doubt.
@@ -84,21 +87,48 @@ pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock
         }
         for run in runs(unit).filter(|run| !ends(&run.item)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
-            let due = run.all(Role::Mark, unit).filter(|mark| ends(&mark.item) && mark.seen_sequence > seen_by_cut);
-            if let Some(mark) = due.max_by_key(|mark| mark.seen_sequence) {
+            let points = run.all(Role::Mark, unit).chain(run.notches(unit));
+            let due = points.filter(|point| ends(&point.item) && point.seen_sequence > seen_by_cut);
+            if let Some(point) = due.max_by_key(|point| point.seen_sequence) {
                 probe!("a run outlived a deadline");
-                edits.puts.insert(run.cut_name(Role::Cut), mark.item.version.payload.clone());
+                edits.puts.insert(run.cut_name(Role::Cut), point.item.version.payload.clone());
             }
         }
         edits
     });
 }
 
-/// Notes how far other actors' runs have come, for a deadline that is being set.
-pub(crate) fn mark(key: &mut dyn Key, unit_name: &[u8]) {
-    edit(key, unit_name, |unit, actor| Edits {
-        puts: unmarked_runs(unit, actor).map(|run| run.cut(Role::Mark)).collect(),
-        ..Edits::default()
+fn ended_anchors(number: &Number, expiry: &Expiry, clock_ms: u64) -> impl Iterator<Item = Dot> {
+    let has_ended = move |dot| expiry.has_ended(dot, clock_ms);
+    let ends = move |anchor: &&Item| {
+        // A deadline from an old disk may have seen one run of a fold and not the others.
+        let saw_deadlines = |closing: &Closing| expiry.is_set_within(|dot| closing.known.has(dot));
+        has_ended(anchor.version.dot)
+            || (anchor.ends_with().any(has_ended) && number.closing_over(anchor).is_none_or(saw_deadlines))
+    };
+    number.anchors.iter().filter(ends).map(|anchor| anchor.version.dot)
+}
+
+/// The unit's anchors that end with deadlines that have passed, or `None` if a fold outlives them.
+pub(crate) fn anchors_at_end(unit: &Unit, closings: &[Closing], expiry: &Expiry, clock_ms: u64) -> Option<Vec<Dot>> {
+    let mut ended = Vec::new();
+    for number in places(unit).into_iter().map(|place| Number::read(unit, place, closings)) {
+        ended.extend(ended_anchors(&number, expiry, clock_ms));
+        number.counted_folds().all(|fold| ended.contains(&fold.anchor)).then_some(())?;
+    }
+    Some(ended)
+}
+
+/// Notes how far other actors' runs have come, for a deadline that is being set. A mark that this replaces becomes a
+/// notch, if what it notes has ended.
+pub(crate) fn mark(key: &mut dyn Key, unit_name: &[u8], has_ended: impl Fn(Dot) -> bool) {
+    edit(key, unit_name, |unit, actor| {
+        let mut edits = Edits::default();
+        for run in unmarked_runs(unit, actor) {
+            let ended_marks = run.all(Role::Mark, unit).filter(|mark| has_ended(mark.seen()));
+            edits.puts.extend(ended_marks.map(|mark| run.notch(Some(&mark))).chain([run.cut(Role::Mark)]));
+        }
+        edits
     });
 }
 
@@ -112,7 +142,7 @@ pub(crate) fn strongest_version(part: &Part) -> Option<&Version> {
     Cut::highest(part).map(|cut| cut.item.version).or(part.versions.first())
 }
 
-fn runs(unit: &Unit) -> impl Iterator<Item = Run<'_>> {
+pub(super) fn runs(unit: &Unit) -> impl Iterator<Item = Run<'_>> {
     Item::all(number_parts(unit)).filter_map(Run::decode)
 }
 
@@ -125,9 +155,9 @@ fn unmarked_runs(unit: &Unit, actor: Actor) -> impl Iterator<Item = Run<'_>> {
 
 /// Changes that are planned while a unit is borrowed, and made afterwards.
 #[derive(Default)]
-struct Edits {
-    removals: Vec<(Blob, Dot)>,
-    puts: BTreeMap<Buffer, Blob>,
+pub(super) struct Edits {
+    pub(super) removals: Vec<(Blob, Dot)>,
+    pub(super) puts: BTreeMap<Buffer, Blob>,
 }
 
 impl Edits {
@@ -155,7 +185,7 @@ impl Edits {
     }
 }
 
-fn edit(key: &mut dyn Key, unit_name: &[u8], plan: impl FnOnce(&Unit, Actor) -> Edits) {
+pub(super) fn edit(key: &mut dyn Key, unit_name: &[u8], plan: impl FnOnce(&Unit, Actor) -> Edits) {
     let actor = key.actor();
     let Some(unit) = key.unit(unit_name).filter(|unit| unit.parts.last().is_some_and(is_number_part)) else { return };
     let Edits { removals, puts } = plan(unit, actor);

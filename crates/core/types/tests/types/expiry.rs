@@ -106,7 +106,7 @@ fn a_write_that_outlives_a_deletion_keeps_the_deadline_it_was_made_under() {
 fn a_write_under_a_deadline_follows_the_lives_that_its_cell_did_not_know_of() {
     let start = "a: SADD k m; a: EXPIRE k 10; merge; b: SADD k n";
     play(&format!("{start}; a: EXPIRE k 20; a: EXPIRE k 30; wait 40; all: SMEMBERS k = [n]"));
-    play(&format!("{start}; c: PERSIST k; wait 11; a: SADD k fresh; all: SMEMBERS k = [fresh, n]"));
+    play(&format!("{start}; c: PERSIST k; wait 11; a: SADD k fresh; all: SMEMBERS k = [fresh, m, n]"));
     play(
         "a: SADD k m; a: EXPIRE k 5; merge; c: EXPIRE k 50; a: EXPIRE k 10; b hears a; b: SADD k n; wait 11; a: DEL k; \
          all: SMEMBERS k = [n]; wait 40; all: EXISTS k = 0",

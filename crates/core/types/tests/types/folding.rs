@@ -133,7 +133,7 @@ fn a_cell_that_has_only_an_earlier_deadline_takes_what_it_would_without_the_roun
     for step in writes.iter().chain(&[Run(0, "EXPIRE k 4"), Wait, Run(1, "INCR k"), Next, Hear(0, 1)]) {
         take(step, &mut cells, &mut round, true);
     }
-    assert_eq!(cells[0].run("GET k"), "1");
+    assert_eq!([cells[1].run("GET k"), cells[0].run("GET k")], ["1", "3"]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod expiry;
 mod folding;
 mod histories;
 mod kvrocks;
+mod longer_lives;
 mod merges;
 mod peer;
 mod script;

@@ -1,0 +1,184 @@
+//! Adding to a key that looks expired, while another cell has given it a longer life.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::Actor;
+use cellmesh_types::delete_expired;
+use cellmesh_types::testing::{Cell, cells, merge_all};
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::script::play;
+
+const LONGER_LIVES: [&str; 3] = ["a: PERSIST k", "a: EXPIRE k 500", "a: EXPIRE k 300; a: EXPIRE k 500"];
+
+#[test]
+fn a_longer_life_keeps_a_counter_that_went_on_after_the_shorter() {
+    for (life, start) in LONGER_LIVES.into_iter().cartesian_product(["a: SET k 100 EX 6", "b: SET k 100 EX 6"]) {
+        let dark = format!("{start}; merge; {life}; b: INCRBY k 10; wait 7; b: INCR k = 1; b: GET k = 1");
+        play(&format!("{dark}; all: GET k = 111; all: CONFLICTS k = []; c: INCR k = 112; b: INCR k; all: GET k = 113"));
+        play(&format!("{dark}; b: EXPIRE k 6; wait 7; b: INCR k = 1; b: EXPIRE k 6; wait 7; all: GET k = 112"));
+    }
+    play("a: INCRBY k 100; merge; b: EXPIRE k 6; wait 7; b: INCR k = 1; a: PERSIST k; all: GET k = 101");
+    play("a: SET k 100 EX 6; merge; a: EXPIRE k 50; wait 7; b: INCR k; all: GET k = 101; wait 50; all: GET k = 1");
+}
+
+#[test]
+fn a_longer_life_keeps_the_members_of_every_type() {
+    let types = [
+        ("SADD k # x", "SMEMBERS k = [1, 2, 3, x]"),
+        ("HSET k # v", "HGETALL k = [1, v, 2, v, 3, v]"),
+        ("HINCRBY k f #", "HGET k f = 6"),
+        ("ZADD k # #", "ZRANGE k 0 -1 = [1, 2, 3]"),
+        ("ZINCRBY k # m", "ZSCORE k m = 6"),
+        ("EDGE.ADD k # z 1", "EDGE.COUNT k = 3"),
+        (r##"JSON.MERGE k $ {"#":0}"##, "JSON.OBJLEN k = 3"),
+    ];
+    for (life, (add, check)) in LONGER_LIVES.into_iter().cartesian_product(types) {
+        let [first, second, third] = ["1", "2", "3"].map(|member| add.replace('#', member));
+        play(&format!("a: {first}; a: EXPIRE k 6; merge; {life}; b: {second}; wait 7; b: {third}; all: {check}"));
+        play(&format!(
+            "a: {first}; a: EXPIRE k 6; merge; {life}; wait 7; b: {second}; b: EXPIRE k 6; wait 7; b: {third}; \
+             b: EXPIRE k 6; all: {check}; wait 100; all: {check}"
+        ));
+    }
+}
+
+#[test]
+fn a_longer_life_brings_back_nothing_that_was_removed_or_replaced() {
+    let dark = "a: HSET k f 1 g 2; a: HINCRBY k f 10; a: EXPIRE k 6; merge; a: PERSIST k; wait 7";
+    play(&format!("{dark}; a: HDEL k g; b: HSET k h 3; all: HGETALL k = [f, 11, h, 3]"));
+    play(&format!("{dark}; b: HSET k f 5; all: HGETALL k = [f, 5, g, 2]; all: CONFLICTS k = []"));
+    play(&format!("{dark}; b: HINCRBY k f 5; b: HDEL k f; b: EXISTS k = 0; all: HGETALL k = [g, 2]"));
+    play(&format!("{dark}; b: HSET k h 3; b: DEL k; all: EXISTS k = 0"));
+    play(&format!("{dark}; b: HSET k h 3; b: SET k x; all: GET k = x; all: CONFLICTS k = []"));
+    let dark =
+        r#"a: JSON.SET k $ {"m":1,"n":1}; a: JSON.NUMINCRBY k $.n 1; a: EXPIRE k 6; merge; a: PERSIST k; wait 7"#;
+    play(&format!(r#"{dark}; b: JSON.MERGE k $ {{"n":5}}; all: JSON.GET k = {{"m":1,"n":5}}"#));
+    play(&format!(r#"{dark}; b: JSON.SET k $ {{"o":5}}; all: JSON.GET k = {{"o":5}}"#));
+}
+
+#[test]
+fn emptying_a_key_that_started_anew_ends_its_deadline_and_nothing_older() {
+    let emptied = "a: SADD k m; a: EXPIRE k 6; merge; a: PERSIST k; wait 7; b: SADD k n; b: EXPIRE k 6; b: SPOP k = n";
+    play(&format!("{emptied}; b: EXISTS k = 0; b: SADD k o; b: TTL k = -1; all: SMEMBERS k = [m, o]"));
+}
+
+#[test]
+fn an_assignment_that_lifted_the_deadline_keeps_what_was_added_under_it() {
+    play("a: SET k 7 EX 6; merge; a: SET k 100; b: DECRBY k 3; wait 7; b: INCR k = 1; all: GET k = 98");
+}
+
+#[test]
+fn a_longer_life_counts_for_a_key_that_two_cells_made_apart() {
+    play("a: SADD k m; a: EXPIRE k 500; b: SADD k n; b: EXPIRE k 6; wait 7; b: SADD k o; all: SMEMBERS k = [m, n, o]");
+}
+
+#[test]
+fn a_longer_life_keeps_a_write_under_a_deadline_that_a_third_cell_saw_end() {
+    play(
+        "a: SADD k m; merge; a: PERSIST k; b: EXPIRE k 6; c hears b; c: SADD k n; wait 7; b: SADD k o; \
+         all: SMEMBERS k = [m, n, o]",
+    );
+}
+
+#[test]
+fn a_rate_limit_starts_afresh_at_each_cell() {
+    let window = |cell: &str| format!("{cell}: INCR k = 1; {cell}: EXPIRE k 6; {cell}: INCR k = 2");
+    let (at_a, at_b) = (window("a"), window("b"));
+    for (a_windows, b_windows) in (0..4).cartesian_product(0..4) {
+        let earlier = format!("{at_a}; wait 7; ").repeat(a_windows) + &format!("{at_b}; wait 7; ").repeat(b_windows);
+        let start = format!("{at_a}; merge; a: INCR k; b: INCR k; wait 7; {earlier}");
+        play(&format!("{start}{at_a}; wait 3; {at_b}; all: GET k = 4; wait 7; all: GET k = nil"));
+    }
+    // Each slides the deadline in the dark, and both lives end.
+    let slid = "a: INCR k; b: INCR k; merge; a: EXPIRE k 6; merge; b: INCR k; b: EXPIRE k 6; wait 20";
+    play(&format!("{slid}; a: INCR k = 1; a: EXPIRE k 60; all: GET k = 1; b: INCR k = 2; all: GET k = 2"));
+}
+
+#[test]
+fn a_life_keeps_only_what_had_not_ended_when_it_was_set() {
+    let window = "a: INCR k; a: EXPIRE k 6; wait 7; ";
+    for (before, after) in (0..8).cartesian_product(0..8) {
+        let (before, later) = (window.repeat(before), window.repeat(after));
+        play(&format!(
+            "{before}a: INCRBY k 100; a: EXPIRE k 6; merge; b: PERSIST k; wait 7; {later}all: GET k = {}",
+            100 + after
+        ));
+    }
+}
+
+#[test]
+fn a_cell_whose_clock_is_ahead_ends_no_other_cells_life() {
+    let [mut a, mut b, _] = play("a: SADD k m; a: EXPIRE k 10; merge; a: SADD k n; a: EXPIRE k 20");
+    b.clock_ms += 10 * 365 * 86_400_000;
+    b.run("SADD k o");
+    a.hear(&b);
+    assert_eq!(a.run("SMEMBERS k"), "[m, n, o]");
+}
+
+fn stored_bytes(cell: &Cell) -> usize {
+    cell.units("k").iter().map(|unit| unit.content_bytes()).sum()
+}
+
+#[test]
+fn a_rate_limit_does_not_grow_with_its_windows() {
+    let window = "a: INCR k; a: EXPIRE k 1; merge; b: INCR k; a: INCR k; merge; wait 2";
+    let [few, many] = [130, 1_000].map(|count| stored_bytes(&play(&vec![window; count].join("; "))[0]));
+    assert!(many <= few + 16, "{few} B, then {many} B");
+}
+
+#[test]
+fn what_had_ended_is_deleted_once_it_is_settled() {
+    let [mut a, ..] = play("a: SADD k m; a: EXPIRE k 6; wait 7; a: SADD k n");
+    assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
+    assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
+}
+
+/// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.
+/// In the end it holds all that was added, but for what that cell saw as ended.
+#[test]
+fn an_endless_life_keeps_all_that_its_cell_had_not_seen_end() {
+    for (seed, is_counter) in (0..700).cartesian_product([false, true]) {
+        let (mut random, mut cells) = (StdRng::seed_from_u64(seed), cells::<3>());
+        let add = |cell: &mut Cell, step: u32| match is_counter {
+            true => cell.run(&format!("INCRBY k {}", 1_u64 << step)),
+            false => cell.run(&format!("SADD k {step}")),
+        };
+        let added = |cell: &mut Cell| -> BTreeSet<u32> {
+            let count: u64 = if is_counter { cell.run("GET k").parse().unwrap_or(0) } else { 0 };
+            let shows = |step: &u32| count >> step & 1 == 1 || cell.run(&format!("SISMEMBER k {step}")) == "1";
+            (0..60).filter(shows).collect()
+        };
+        let (dark_from, mut expected) = (random.random_range(0..30), BTreeSet::new());
+        for step in 0..60 {
+            cells.iter_mut().for_each(|cell| cell.clock_ms += 100);
+            let here = random.random_range(usize::from(step > dark_from)..3);
+            if step == dark_from {
+                merge_all(&mut cells);
+                add(&mut cells[0], step);
+                cells[0].run("PERSIST k");
+                expected = added(&mut cells[0]);
+                continue;
+            }
+            match random.random_range(0..20) {
+                0..8 => {
+                    add(&mut cells[here], step);
+                    expected.insert(step);
+                }
+                8..13 => _ = cells[here].run(&format!("PEXPIRE k {}", random.random_range(1..400))),
+                13 => cells[here].actor = Actor(10 + u64::from(step)),
+                _ if step < dark_from => merge_all(&mut cells),
+                _ => {
+                    let [listener, speaker] = cells.get_disjoint_mut([here, 3 - here]).unwrap();
+                    listener.hear(speaker);
+                }
+            }
+        }
+        merge_all(&mut cells);
+        for cell in &mut cells {
+            assert_eq!(added(cell), expected, "seed {seed}, {}", if is_counter { "counter" } else { "set" });
+        }
+    }
+}
