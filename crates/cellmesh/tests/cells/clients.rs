@@ -1,5 +1,7 @@
 //! The client port of a real cell: TLS, notifications, clients that misbehave, and a home that fails.
 
+mod signing_in;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;

@@ -48,6 +48,8 @@ async fn a_field_cell_with_edited_settings_gets_only_its_ranges_and_cannot_chang
         let reply = field.show(command).await?;
         assert!(reply.starts_with("NOPERM") || reply.starts_with("NOREPLICA"), "{command}: {reply}");
     }
+    let log = fs::read_to_string(dir.path().join("core-1.log"))?;
+    assert!(log.contains("a wrong password for the user default from field-1"), "{log}");
     assert_eq!(core.show("GET {west}stock").await?, "2");
     assert_eq!(core.locate("{west}stock").await?.replicas, ["core-1"]);
     up.stop().await

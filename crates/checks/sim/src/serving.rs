@@ -34,7 +34,7 @@ impl Surroundings {
         ahead: Arc<ReadAhead>,
         config: Config,
     ) -> Arc<Service> {
-        let users = Users::new(Vec::new()).expect("there are no rules to be wrong");
+        let users = Users::open();
         let setup =
             Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, ahead, users, host: self.clone() };
         Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
@@ -54,6 +54,10 @@ impl Wake for Alarm {
 }
 
 impl Host for Surroundings {
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
         unreachable!("simulated clients send no commands that change the map, such as {change:?}")
     }

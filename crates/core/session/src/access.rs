@@ -1,12 +1,15 @@
 //! Users and their rights, written in the words of Redis' `ACL SETUSER`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Waker, ready};
 
-use cellmesh_crdt::Blob;
+use cellmesh_crdt::{Blob, CellId};
 use cellmesh_types::{Command, glob_matches};
 use serde::{Deserialize, Serialize};
 
+use crate::Pending;
 use crate::commands::Builtin;
 
 /// The user that `AUTH` with only a password means, and that everyone is on a cell with no accounts.
@@ -18,11 +21,22 @@ pub struct Account {
     pub name: String,
     /// What the user may do, such as `~{stock}* +@read`.
     pub rules: String,
-    /// Checks a password.
-    pub verify: Box<Verify>,
 }
 
-type Verify = dyn Fn(&[u8]) -> bool + Send + Sync;
+/// Checks passwords. That may take long, by design, so it must not be done on the caller's thread.
+pub trait Passwords: Send + Sync {
+    /// Whether this is the user's password. `user` is `None` for a name that may not sign in, and `source` is a
+    /// client's address or the name of a cell that forwards the password.
+    fn check(&self, source: &str, user: Option<&str>, password: &[u8]) -> Pending<bool>;
+}
+
+struct AnyPassword;
+
+impl Passwords for AnyPassword {
+    fn check(&self, _: &str, _: Option<&str>, _: &[u8]) -> Pending<bool> {
+        Box::pin(async { true })
+    }
+}
 
 /// A word in a user's rules that means nothing here.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,25 +60,23 @@ impl fmt::Debug for Credentials {
 }
 
 /// All users of a cell.
-#[derive(Debug)]
 pub struct Users {
     all: Vec<Arc<User>>,
+    passwords: Arc<dyn Passwords>,
     is_open: bool,
 }
 
 impl Users {
-    /// With no accounts, anyone may do anything.
-    pub fn new(mut accounts: Vec<Account>) -> Result<Self, RulesError> {
-        let is_open = accounts.is_empty();
-        if is_open {
-            accounts.push(Account {
-                name: DEFAULT_USER.into(),
-                rules: "~* &* +@all".into(),
-                verify: Box::new(|_| true),
-            });
-        }
+    /// Clients must sign in as one of these.
+    pub fn new(accounts: Vec<Account>, passwords: Arc<dyn Passwords>) -> Result<Self, RulesError> {
         let all = (0..).zip(accounts).map(|(index, account)| User::new(index, account).map(Arc::new));
-        Ok(Self { all: all.collect::<Result<_, _>>()?, is_open })
+        Ok(Self { all: all.collect::<Result<_, _>>()?, passwords, is_open: false })
+    }
+
+    /// Anyone may do anything.
+    pub fn open() -> Self {
+        let account = Account { name: DEFAULT_USER.into(), rules: "~* &* +@all".into() };
+        Self { is_open: true, ..Self::new(vec![account], Arc::new(AnyPassword)).expect("these rules are valid") }
     }
 
     /// The user of a client that has not authenticated, if that is allowed.
@@ -72,16 +84,47 @@ impl Users {
         self.all.first().filter(|_| self.is_open).cloned()
     }
 
-    pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<Arc<User>> {
-        let user = self.all.iter().find(|user| user.account.name.as_bytes() == name)?;
-        (user.is_enabled && (user.account.verify)(password)).then(|| {
-            user.password.get_or_init(|| password.into());
-            user.clone()
+    pub(crate) fn authenticate(&self, source: &str, given: Credentials) -> Pending<Option<Arc<User>>> {
+        let user =
+            self.all.iter().find(|user| user.is_enabled && *user.account.name.as_bytes() == *given.name).cloned();
+        let is_right = self.passwords.check(source, user.as_ref().map(|user| &*user.account.name), &given.password);
+        Box::pin(async move {
+            let user = if is_right.await { user? } else { return None };
+            user.password.get_or_init(|| given.password);
+            Some(user)
         })
     }
 
     pub(crate) fn all(&self) -> impl Iterator<Item = &User> {
         self.all.iter().map(Arc::as_ref)
+    }
+}
+
+/// The passwords that other cells have forwarded and that are being checked, one at a time for each cell.
+#[derive(Default)]
+pub(crate) struct Checks(BTreeMap<CellId, Pending<Option<Arc<User>>>>);
+
+impl Checks {
+    /// The user, if the password is right. Until it is ready, it must be polled for that cell with the same credentials.
+    pub fn poll(
+        &mut self,
+        users: &Users,
+        peer: &CellId,
+        given: &Credentials,
+        waker: &Waker,
+    ) -> Poll<Option<Arc<User>>> {
+        let check = self.0.entry(peer.clone()).or_insert_with(|| users.authenticate(peer.as_str(), given.clone()));
+        let user = ready!(check.as_mut().poll(&mut Context::from_waker(waker)));
+        self.forget(peer);
+        Poll::Ready(user)
+    }
+
+    pub fn is_waiting(&self, peer: &CellId) -> bool {
+        self.0.contains_key(peer)
+    }
+
+    pub fn forget(&mut self, peer: &CellId) {
+        self.0.remove(peer);
     }
 }
 

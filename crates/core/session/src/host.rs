@@ -30,6 +30,9 @@ pub trait Host: Send + Sync {
     /// The fields of `MESH STATUS` that describe links and backlogs.
     fn status(&self) -> Map<String, Value>;
 
+    /// The memory that the cell's process uses.
+    fn memory_bytes(&self) -> u64;
+
     /// The linked cells that have confirmed all this as being on their disks.
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId>;
 

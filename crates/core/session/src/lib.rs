@@ -14,13 +14,14 @@ mod access;
 mod commands;
 mod config;
 mod connection;
+mod directory;
 mod forward;
 mod host;
 mod notify;
 mod service;
 mod work;
 
-pub use access::{Account, RulesError, Users};
+pub use access::{Account, Passwords, RulesError, Users};
 pub use config::Config;
 pub use connection::Connection;
 pub use forward::{Direction, Home, LinkFacts, STREAMS, Transmits, WireError};

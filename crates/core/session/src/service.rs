@@ -11,6 +11,7 @@ use cellmesh_sync::ReadAhead;
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
 
+use crate::directory::Directory;
 use crate::forward::{Answers, Letter, LockedRouter, Queue, Router};
 use crate::notify::Notifier;
 use crate::work::Executor;
@@ -42,6 +43,7 @@ pub struct Service {
     pub(crate) letters: Queue<Letter>,
     notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
+    pub(crate) directory: Arc<Directory>,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +69,7 @@ impl Service {
             router,
             letters: Queue::default(),
             counts: Counts::default(),
+            directory: Arc::default(),
         }))
     }
 

@@ -104,6 +104,10 @@ impl Host for CellHost {
             .collect()
     }
 
+    fn memory_bytes(&self) -> u64 {
+        process_memory_bytes().unwrap_or_default()
+    }
+
     fn cells_covering(&self, knowledge: &Knowledge) -> Vec<CellId> {
         let covering = knowledge.iter().map(|(span, vector)| self.syncer.peers_covering(span, vector));
         covering.reduce(|all, some| all.into_iter().filter(|cell| some.contains(cell)).collect()).unwrap_or_default()
@@ -118,16 +122,20 @@ impl Host for CellHost {
     }
 }
 
-/// Memory leaves out the program's own pages, which all cells on a machine share.
+/// It leaves out the program's own pages, which all cells on a machine share.
+fn process_memory_bytes() -> Option<u64> {
+    let status = read_to_string("/proc/self/status").ok()?;
+    let anonymous = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"))?;
+    Some(anonymous.parse::<u64>().ok()? << 10)
+}
+
 fn describe_process() -> [(&'static str, Value); 2] {
     const TICKS_PER_SECOND: f64 = 100.0;
-    let [status, stat] =
-        ["status", "stat"].map(|file| read_to_string(format!("/proc/self/{file}")).unwrap_or_default());
-    let anonymous = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB"));
+    let stat = read_to_string("/proc/self/stat").unwrap_or_default();
     // User and system time are the 12th and 13th fields after the program's name, which may hold spaces.
     let times = stat.rsplit_once(')').into_iter().flat_map(|(_, fields)| fields.split_whitespace().skip(11).take(2));
     [
-        ("memory_bytes", json!(anonymous.and_then(|kibibytes| Some(kibibytes.parse::<u64>().ok()? << 10)))),
+        ("memory_bytes", json!(process_memory_bytes())),
         ("cpu_seconds", json!(times.flat_map(str::parse::<f64>).sum::<f64>() / TICKS_PER_SECOND)),
     ]
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Secret;
 
-/// About 20 ms of a current core. A cell pays it for each guess, but only once for the right password.
+/// About 20 ms of a current core. A cell pays it for each guess until it has seen the right password.
 const ITERATIONS: NonZeroU32 = NonZeroU32::new(100_000).unwrap();
 
 /// One `[[user]]` table of the cluster file.
@@ -75,17 +75,24 @@ impl PasswordHash {
         Self { iterations: ITERATIONS, salt, hash, known: OnceLock::new() }
     }
 
-    /// Whether this is the password. It takes about 20 ms until the right one has been seen, and a microsecond after.
+    /// Whether this is the password. It takes about 20 ms until the right one has been seen.
     pub fn verify(&self, password: &[u8]) -> bool {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, &self.salt);
-        if let Some(known) = self.known.get() {
-            return hmac::verify(&key, password, known).is_ok();
-        }
-        let right =
-            pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, password, &self.hash).is_ok();
-        if right {
-            self.known.get_or_init(|| hmac::sign(&key, password).as_ref().to_vec());
-        }
-        right
+        self.verify_quickly(password).unwrap_or_else(|| {
+            let is_right =
+                pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, password, &self.hash).is_ok();
+            if is_right {
+                self.known.get_or_init(|| hmac::sign(&self.key(), password).as_ref().to_vec());
+            }
+            is_right
+        })
+    }
+
+    /// The same in a microsecond, once the right one has been seen.
+    pub fn verify_quickly(&self, password: &[u8]) -> Option<bool> {
+        Some(hmac::verify(&self.key(), password, self.known.get()?).is_ok())
+    }
+
+    fn key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, &self.salt)
     }
 }

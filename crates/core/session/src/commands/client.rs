@@ -2,11 +2,12 @@
 
 use cellmesh_crdt::{Blob, Now};
 use cellmesh_resp::{Protocol, Reply, parse_integer};
+use itertools::Itertools;
 
 use super::server::REDIS_VERSION;
 use super::{SYNTAX, error, integer, keyword, quoted, unknown_subcommand, wrong_arity};
-use crate::access::DEFAULT_USER;
-use crate::connection::{Next, Session};
+use crate::access::{Credentials, DEFAULT_USER};
+use crate::connection::{Ending, Next, Session};
 
 pub(super) fn ping(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     match args {
@@ -38,20 +39,29 @@ pub(super) fn reset(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, 
 
 pub(super) fn auth(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     match args {
-        [_] if session.service.executor.users.anonymous().is_some() => {
-            return Err(error("ERR AUTH <password> called without any password configured for the default user."));
-        }
-        [password] => authenticate(session, DEFAULT_USER.as_bytes(), password)?,
-        [name, password] => authenticate(session, name, password)?,
-        _ => return Err(SYNTAX),
+        [_] if session.service.executor.users.anonymous().is_some() => Err(error(
+            "ERR AUTH <password> called without any password configured for the default user. \
+             Are you sure your configuration is correct?",
+        )),
+        [password] => Ok(sign_in(session, [DEFAULT_USER.as_bytes(), password], |_| Reply::OK)),
+        [name, password] => Ok(sign_in(session, [name, password], |_| Reply::OK)),
+        _ => Err(SYNTAX),
     }
-    Ok(Reply::OK.into())
 }
 
-fn authenticate(session: &mut Session, name: &[u8], password: &[u8]) -> Result<(), Reply> {
-    let user = session.service.executor.users.authenticate(name, password);
-    session.user = Some(user.ok_or(error("WRONGPASS invalid username-password pair or user is disabled."))?);
-    Ok(())
+/// Waits for the password to be checked, and goes on with `then` if it is right.
+fn sign_in(session: &Session, given: [&[u8]; 2], then: impl FnOnce(&mut Session) -> Reply + Send + 'static) -> Next {
+    let [name, password] = given.map(Blob::from);
+    let user = session.service.executor.users.authenticate(&session.address, Credentials { name, password });
+    session.task(async |_| {
+        let user = user.await.ok_or("WRONGPASS invalid username-password pair or user is disabled.".to_owned())?;
+        Ok(Ending::Change(Box::new(|session| {
+            session.user = Some(user);
+            let reply = then(session);
+            update_listing(session);
+            reply
+        })))
+    })
 }
 
 pub(super) fn hello(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
@@ -63,9 +73,13 @@ pub(super) fn hello(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
         Some(None) => return Err(error("ERR Protocol version is not an integer or out of range")),
     };
     let (mut options, mut name) = (args.get(1..).unwrap_or_default(), session.name.clone());
+    let mut given = None;
     while let [option, rest @ ..] = options {
         options = match (&*keyword(option), rest) {
-            ("auth", [user, password, rest @ ..]) => authenticate(session, user, password).map(|()| rest)?,
+            ("auth", [user, password, rest @ ..]) => {
+                given = Some([*user, *password]);
+                rest
+            }
             ("setname", [new_name, rest @ ..]) => {
                 name = client_name(new_name)?;
                 rest
@@ -73,26 +87,27 @@ pub(super) fn hello(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
             _ => return Err(Reply::error(format!("ERR Syntax error in HELLO option '{}'", quoted(option)))),
         };
     }
-    if session.user.is_none() {
-        return Err(error(
-            "NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>",
-        ));
+    match given {
+        Some(given) => Ok(sign_in(session, given, move |session| greet(session, protocol, name))),
+        None if session.user.is_some() => Ok(greet(session, protocol, name).into()),
+        None => {
+            Err(error("NOAUTH HELLO must be called with the client already authenticated, or with AUTH <user> <pass>"))
+        }
     }
+}
+
+fn greet(session: &mut Session, protocol: Protocol, name: Option<Blob>) -> Reply {
     (session.protocol, session.name) = (protocol, name);
     let fields = [
         ("server", Reply::bulk("cellmesh")),
         ("version", Reply::bulk(REDIS_VERSION)),
-        ("proto", protocol_number(protocol).into()),
+        ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
         ("id", Reply::count(session.id as usize)),
         ("mode", Reply::bulk("standalone")),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),
     ];
-    Ok(Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect()).into())
-}
-
-fn protocol_number(protocol: Protocol) -> i64 {
-    if protocol == Protocol::Resp3 { 3 } else { 2 }
+    Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
 }
 
 fn client_name(name: &[u8]) -> Result<Option<Blob>, Reply> {
@@ -103,6 +118,7 @@ fn client_name(name: &[u8]) -> Result<Option<Blob>, Reply> {
 }
 
 pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
+    let directory = &session.service.directory;
     let reply = match (&*keyword(args[0]), &args[1..]) {
         ("id", []) => Reply::count(session.id as usize),
         ("getname", []) => session.name.clone().into(),
@@ -110,19 +126,49 @@ pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
             session.name = client_name(name)?;
             Reply::OK
         }
+        ("setinfo", [option, value]) => {
+            let value = as_text(client_name(value)?.as_ref());
+            match &*keyword(option) {
+                "lib-name" => session.listing.update(|line| line.library = value),
+                "lib-ver" => session.listing.update(|line| line.library_version = value),
+                _ => return Err(Reply::error(format!("ERR Unrecognized option '{}'", quoted(option)))),
+            }
+            Reply::OK
+        }
         // Libraries send these when they connect. They change nothing here.
-        ("setinfo", [_, _]) | ("no-evict" | "no-touch", [_]) | ("capa", [_, ..]) => Reply::OK,
-        ("info" | "list", []) => Reply::Text(format!(
-            "id={} addr={} name={} db=0 user={} resp={}\n",
-            session.id,
-            session.address,
-            session.name.as_deref().unwrap_or_default().escape_ascii(),
-            user_name(session),
-            protocol_number(session.protocol)
-        )),
+        ("no-evict" | "no-touch", [_]) | ("capa", [_, ..]) => Reply::OK,
+        ("info", []) => Reply::Text(directory.line(session.id).iter().join("")),
+        ("list", []) => Reply::Text(directory.lines().iter().join("")),
+        ("list", [word, kind]) if keyword(word) == "type" => {
+            let is_subscriber = match &*keyword(kind) {
+                "normal" => Some(false),
+                "pubsub" => Some(true),
+                "master" | "primary" | "replica" | "slave" => None,
+                _ => return Err(Reply::error(format!("ERR Unknown client type '{}'", quoted(kind)))),
+            };
+            Reply::Text(directory.lines().iter().filter(|line| Some(line.is_subscriber) == is_subscriber).join(""))
+        }
+        ("list", [word, ids @ ..]) if keyword(word) == "id" && !ids.is_empty() => {
+            let ids: Vec<_> = ids.iter().map(|id| parse_integer(id).ok_or(SYNTAX)).try_collect()?;
+            Reply::Text(ids.into_iter().unique().filter_map(|id| directory.line(id.try_into().ok()?)).join(""))
+        }
         _ => return Err(unknown_subcommand("CLIENT", args[0])),
     };
     Ok(reply.into())
+}
+
+/// Brings what `CLIENT LIST` tells of a session up to date.
+pub(super) fn update_listing(session: &Session) {
+    session.listing.update(|line| {
+        line.name = as_text(session.name.as_ref());
+        session.user.iter().for_each(|user| line.user.clone_from(&user.account.name));
+        line.is_resp3 = session.protocol == Protocol::Resp3;
+        line.is_subscriber = !session.subscriptions.is_empty();
+    });
+}
+
+fn as_text(name: Option<&Blob>) -> String {
+    name.map(|name| String::from_utf8_lossy(name).into_owned()).unwrap_or_default()
 }
 
 fn user_name(session: &Session) -> &str {

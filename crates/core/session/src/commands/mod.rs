@@ -71,6 +71,9 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("client", -2, CONNECTION, Timing::Anytime, client::client),
     Builtin::new("echo", 2, CONNECTION, Timing::Anytime, |_, args, _| Ok(Reply::bulk(args[0]).into())),
     Builtin::new("select", 2, CONNECTION, Timing::Anytime, client::select),
+    // Every cell takes reads and writes. Tools send these in case it is a replica.
+    Builtin::new("readonly", 1, CONNECTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
+    Builtin::new("readwrite", 1, CONNECTION, Timing::Anytime, |_, _, _| Ok(Reply::OK.into())),
     Builtin::new("quit", -1, CONNECTION, Timing::Control, client::quit),
     Builtin::new("reset", 1, CONNECTION, Timing::Control, client::reset),
     Builtin::new("acl", -2, ADMIN, Timing::Anytime, client::acl),
@@ -122,6 +125,7 @@ impl Builtin {
                 ["read"; 2]
             }
             ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
+            ("client", "list") => ADMIN,
             _ => self.categories,
         };
         Action { name: self.name, subcommand, categories }
@@ -158,9 +162,15 @@ pub(crate) fn run(session: &mut Session, data: Option<&'static Command>, args: &
         Ok(builtin) => builtin,
         Err(reply) => return transaction::refuse(session, reply).into(),
     };
-    let run = |session: &mut Session| (builtin.handler)(session, &args[1..], now).unwrap_or_else(Next::Reply);
+    let run = |session: &mut Session| {
+        let next = (builtin.handler)(session, &args[1..], now).unwrap_or_else(Next::Reply);
+        if builtin.categories == PUBSUB || ["client", "hello"].contains(&builtin.name) {
+            client::update_listing(session);
+        }
+        next
+    };
     match (builtin.timing, session.transaction.is_some()) {
-        (Timing::Alone, true) => transaction::refuse(session, transaction::NOT_ALLOWED).into(),
+        (Timing::Alone, true) => transaction::forbid(session, builtin.name).into(),
         (Timing::Alone, false) if !session.is_settled() => Next::Later,
         (Timing::Anytime, true) => match run(session) {
             Next::Reply(reply) => transaction::queue_reply(session, &reply).into(),

@@ -36,7 +36,7 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     let sections = [
         ("Server", server),
         ("Clients", format!("connected_clients:{}", counts.connections.load(Ordering::Relaxed))),
-        ("Memory", format!("used_memory:{}", executor.replica.cache_bytes())),
+        ("Memory", format!("used_memory:{}", executor.host.memory_bytes())),
         ("Persistence", "loading:0 aof_enabled:1".into()),
         ("Stats", stats),
         ("Replication", "role:master".into()),

@@ -59,7 +59,7 @@ fn job_of(script: Script, positions: Vec<Position>, is_write: bool) -> Job {
 
 pub(super) fn multi(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
     if session.transaction.is_some() {
-        return Err(error("ERR MULTI calls can not be nested"));
+        return Err(forbid(session, "multi"));
     }
     session.transaction = Some(Transaction::default());
     Ok(Reply::OK.into())
@@ -120,6 +120,11 @@ fn queue(session: &mut Session, add: impl FnOnce(&mut Transaction)) -> Reply {
         }
     }
     QUEUED
+}
+
+/// Refuses a command that has no place in a transaction.
+pub(super) fn forbid(session: &mut Session, name: &str) -> Reply {
+    refuse(session, Reply::error(format!("ERR Command '{name}' not allowed inside a transaction")))
 }
 
 /// Passes on a command's refusal, which spoils the transaction if there is one.

@@ -22,6 +22,7 @@ use super::task::{Ending, Port, Progress, Task};
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
+use crate::directory::Listing;
 use crate::forward::{
     Arrival, Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written,
 };
@@ -46,6 +47,7 @@ pub(crate) struct Session {
     pub service: Arc<Service>,
     pub id: SessionId,
     pub address: String,
+    pub listing: Listing,
     pub user: Option<Arc<User>>,
     pub protocol: Protocol,
     pub name: Option<Blob>,
@@ -86,8 +88,10 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(service: Arc<Service>, address: String) -> Self {
+        let id = service.executor.last_session.fetch_add(1, Ordering::Relaxed) + 1;
         Self {
-            id: service.executor.last_session.fetch_add(1, Ordering::Relaxed) + 1,
+            id,
+            listing: service.directory.add(id, address.clone()),
             address,
             user: service.executor.users.anonymous(),
             protocol: Protocol::default(),
@@ -337,6 +341,10 @@ impl Session {
             Ending::Encoded(reply, lsn) => {
                 self.replies.depend_on(lsn);
                 self.replies.append(|out| out.extend_from_slice(&reply));
+            }
+            Ending::Change(change) => {
+                let reply = change(self);
+                self.replies.push(&reply, self.protocol);
             }
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
         }

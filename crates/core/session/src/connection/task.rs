@@ -14,6 +14,7 @@ use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
+use super::Session;
 use super::split::Join;
 use crate::forward::{Failure, Job, Outcome};
 use crate::{Pending, Service};
@@ -21,6 +22,8 @@ use crate::{Pending, Service};
 /// How a task ends.
 pub(crate) enum Ending {
     Reply(Reply),
+    /// A change to the session, which gives the reply.
+    Change(Box<dyn FnOnce(&mut Session) -> Reply + Send>),
     /// A reply that is RESP already, and the place in the log that it waits for.
     Encoded(Blob, Lsn),
     /// The reply is made from those of these jobs, and later commands need not wait for them.

@@ -1,6 +1,6 @@
 //! The serving side of one link: it runs the peer's requests in order, and answers once the log is synced.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker};
@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::deferral::{Deferral, Lookahead};
 use super::job::Failure;
+use super::logins::Logins;
 use super::preload::Preload;
 use super::wire::{self, Answer, Ask, Item, Sight, WireError};
 use crate::access::User;
@@ -35,7 +36,7 @@ pub struct Home {
     asks: VecDeque<Ask<'static>>,
     deferral: Deferral,
     preload: Preload,
-    logins: BTreeMap<u16, Option<Arc<User>>>,
+    logins: Logins,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
     refused_epochs: BTreeSet<u64>,
@@ -146,6 +147,7 @@ impl Home {
         while self.outgoing_bytes < config.output_bytes_max * 4
             && !self.deferral.is_full()
             && !(is_disk_bound && self.preload.must_wait(&self.asks, &self.service.executor, waker))
+            && self.logins.is_ready_for(self.asks.front(), &self.service.executor.users, &self.peer, waker)
             && let Some(ask) = self.asks.pop_front()
         {
             self.preload.note_taken();
@@ -203,10 +205,7 @@ impl Home {
     fn run(&mut self, ask: &Ask, lookahead: Lookahead, batch: &mut Batch, now: Now) -> bool {
         let executor = &self.service.executor;
         let (number, answer) = match ask {
-            Ask::Login { login, credentials } => {
-                self.logins.insert(*login, executor.users.authenticate(&credentials.name, &credentials.password));
-                return true;
-            }
+            Ask::Login { .. } => return true,
             Ask::Withdraw(number) => (number, Some(Answer::Failed(Failure::late().to_string()))),
             Ask::Probe { number, stretch } => {
                 // Requests wait until the replicas agree.
@@ -257,7 +256,7 @@ impl Home {
         now: Now,
     ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core);
-        let user = login.and_then(|login| self.logins.get(&login)?.as_deref()).or(self.anonymous.as_deref());
+        let user = login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user };
         if let (Work::Change(args), false) = (work, executor.is_field()) {
             let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();

@@ -9,6 +9,7 @@ mod home;
 mod job;
 mod ledger;
 mod links;
+mod logins;
 mod mailbox;
 mod patience;
 mod peer;

@@ -15,7 +15,7 @@ mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use announcer::{Announcer, Feed, FeedId, own_spans};
@@ -27,12 +27,15 @@ use subscribers::Subscribers;
 pub(crate) use topic::Topic;
 use wire::{Ask, InterestId, Message, Outbox, Tell};
 
-use crate::access::User;
+use crate::access::{Checks, User};
 use crate::forward::SessionId;
 use crate::work::Executor;
 
 /// A home that the map lists may not have heard that map yet, and nothing says when it has.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+
+/// The asks that may wait behind a cell's passwords. More than this close its link.
+const WAITING_ASKS_MAX: usize = 1 << 16;
 
 /// What [`Notifier::poll`] wants from its driver.
 #[derive(Debug, Default)]
@@ -100,6 +103,7 @@ pub struct Notifier {
     retry_at: Option<Duration>,
     subscribers: Subscribers,
     post: Post,
+    checks: Checks,
     driver: Option<Waker>,
 }
 
@@ -121,6 +125,7 @@ impl Notifier {
             retry_at,
             subscribers,
             post,
+            checks: Checks::default(),
             driver,
         }
     }
@@ -190,6 +195,7 @@ impl Notifier {
         self.take_tells();
         self.post.links.remove(peer);
         self.post.asks.retain(|((listener, _), _)| listener != peer);
+        self.checks.forget(peer);
         self.announcer.handle_link_down(peer);
         self.interests.values_mut().for_each(|interest| interest.handle_ended(peer, None, None));
         self.unsettled.extend(self.interests.keys());
@@ -198,6 +204,9 @@ impl Notifier {
     /// Takes a message from a linked cell's notifier. After an error the link must be closed.
     pub fn handle_message(&mut self, peer: &CellId, batch: &[u8]) -> Result<(), postcard::Error> {
         let Some((_, outbox)) = self.post.links.get_mut(peer) else { return Ok(()) };
+        if self.checks.is_waiting(peer) && self.post.asks.len() > WAITING_ASKS_MAX {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        }
         for message in outbox.receive(batch)? {
             match message {
                 Message::Ask(id, ask) => self.post.asks.push_back(((peer.clone(), id), ask)),
@@ -224,14 +233,16 @@ impl Notifier {
                 self.unsettled.extend(self.interests.keys());
                 self.view = view.clone();
             }
-            self.take_asks(now);
+            self.take_asks(waker, now);
         }
         self.take_tells();
         let wanted = self.cover(now);
         if was_needed && self.announcer.is_idle() {
             replica.follow_history(false);
         }
-        if !self.post.asks.is_empty() || self.announcer.is_behind(&replica) {
+        if self.post.asks.iter().any(|((peer, _), _)| !self.checks.is_waiting(peer))
+            || self.announcer.is_behind(&replica)
+        {
             waker.wake_by_ref();
         }
         let links = self.post.links.iter_mut();
@@ -239,18 +250,28 @@ impl Notifier {
         NotifierOutput { messages, wanted, wake_at: self.retry_at, follows_history: !self.announcer.is_idle() }
     }
 
-    fn take_asks(&mut self, now: Now) {
+    fn take_asks(&mut self, waker: &Waker, now: Now) {
         let own = if self.post.asks.is_empty() { return } else { own_spans(&self.view) };
-        while let Some((id, ask)) = self.post.asks.pop_front() {
-            let (topic, login, asked, since) = match ask {
-                Ask::Listen { topic, login, spans, since } => (topic, login, spans, since),
+        let mut held_up = BTreeSet::new();
+        for (id, ask) in std::mem::take(&mut self.post.asks) {
+            let user = match &ask {
+                _ if held_up.contains(&id.0) => Poll::Pending,
+                Ask::Listen { login: Some(login), .. } => self.checks.poll(&self.executor.users, &id.0, login, waker),
+                _ => Poll::Ready(None),
+            };
+            let Poll::Ready(user) = user else {
+                held_up.insert(id.0.clone());
+                self.post.asks.push_back((id, ask));
+                continue;
+            };
+            let (topic, asked, since) = match ask {
+                Ask::Listen { topic, spans, since, .. } => (topic, spans, since),
                 Ask::Stop(spans) => {
                     self.announcer.stop(&id, &spans, &mut self.post);
                     continue;
                 }
             };
             let is_trusted = self.post.links.get(&id.0).is_none_or(|(tier, _)| *tier == Tier::Core);
-            let user = login.and_then(|login| self.executor.users.authenticate(&login.name, &login.password));
             let user = user.filter(|user| user.may_subscribe(&topic.name, topic.is_pattern));
             let is_full = self.announcer.bytes() > self.executor.config.notification_bytes_max;
             if id.0 != self.post.cell && (is_full || !is_trusted && user.is_none()) {

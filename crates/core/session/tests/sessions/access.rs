@@ -1,8 +1,8 @@
 //! Passwords, rights, and what a stolen field cell can reach.
 
-use cellmesh_session::{Account, Config, Users};
+use cellmesh_session::Config;
 
-use crate::world::{FIELD, UserPlan, World};
+use crate::world::{FIELD, UserPlan, World, planned_users};
 
 const ADMIN: UserPlan = ("default", "secret", "~* &* +@all");
 const CLERK: UserPlan =
@@ -33,6 +33,7 @@ fn rules_limit_commands_and_keys() {
         "MESH CONFLICTS pay:1",
         "MESH BALANCE OFF",
         "FLUSHALL",
+        "CLIENT LIST",
         "PSUBSCRIBE *",
     ];
     for command in refused {
@@ -43,13 +44,8 @@ fn rules_limit_commands_and_keys() {
 #[test]
 fn a_rule_that_names_nothing_is_an_error() {
     for word in ["+gett", "-@nothing", "%X~*", ">password", "é"] {
-        let account = Account { name: "u".into(), rules: format!("~* {word}"), verify: Box::new(|_| true) };
-        assert!(
-            Users::new(vec![account])
-                .unwrap_err()
-                .to_string()
-                .starts_with(&format!("user 'u': '{word}' is not a rule"))
-        );
+        let complaint = planned_users(&[("u", "", format!("~* {word}").leak())]).err().unwrap().to_string();
+        assert!(complaint.starts_with(&format!("user 'u': '{word}' is not a rule")));
     }
 }
 

@@ -11,7 +11,10 @@ use cellmesh_mesh::{ProposalError, View};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Replica, Source};
 use cellmesh_resp::{Reply, parse_reply};
-use cellmesh_session::{Account, Config, Connection, Direction, Home, Host, LinkFacts, Pending, Service, Setup, Users};
+use cellmesh_session::{
+    Account, Config, Connection, Direction, Home, Host, LinkFacts, Passwords, Pending, RulesError, Service, Setup,
+    Users,
+};
 use cellmesh_sync::ReadAhead;
 use itertools::Itertools;
 
@@ -25,7 +28,29 @@ pub type UserPlan = (&'static str, &'static str, &'static str);
 
 struct NoHost;
 
+struct PlainPasswords(Vec<UserPlan>);
+
+impl Passwords for PlainPasswords {
+    fn check(&self, _: &str, user: Option<&str>, given: &[u8]) -> Pending<bool> {
+        let is_right = self.0.iter().any(|(name, password, _)| user == Some(name) && given == password.as_bytes());
+        Box::pin(async move { is_right })
+    }
+}
+
+pub fn planned_users(plans: &[UserPlan]) -> Result<Users, RulesError> {
+    let accounts = plans.iter().map(|&(name, _, rules)| Account { name: name.into(), rules: rules.into() });
+    if plans.is_empty() {
+        Ok(Users::open())
+    } else {
+        Users::new(accounts.collect(), Arc::new(PlainPasswords(plans.into())))
+    }
+}
+
 impl Host for NoHost {
+    fn memory_bytes(&self) -> u64 {
+        0
+    }
+
     fn propose(&self, _: Change) -> Pending<Result<(), ProposalError>> {
         Box::pin(async { Ok(()) })
     }
@@ -117,11 +142,6 @@ impl World {
         let actor = Actor::of_cell(&name.into(), self.counter);
         let replica = Arc::new(disk.open(cellmesh_replica::Config::default(), actor).unwrap());
         replica.set_accepted(Spans::from_iter([RING.clone()]));
-        let accounts = users.iter().map(|&(name, password, rules)| Account {
-            name: name.into(),
-            rules: rules.into(),
-            verify: Box::new(move |given| given == password.as_bytes()),
-        });
         let ahead = Arc::new(ReadAhead::new(Default::default(), replica.clone()));
         let setup = Setup {
             cell: name.into(),
@@ -129,7 +149,7 @@ impl World {
             config: self.config,
             replica: replica.clone(),
             ahead: ahead.clone(),
-            users: Users::new(accounts.collect()).unwrap(),
+            users: planned_users(&users).unwrap(),
             host: Arc::new(NoHost),
         };
         let service = Service::new(setup).unwrap();

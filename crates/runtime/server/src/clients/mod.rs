@@ -1,6 +1,7 @@
 //! Drives client connections. Each belongs to one worker, which runs its commands and does its IO.
 
 mod client;
+mod passwords;
 mod socket;
 
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use arc_swap::ArcSwap;
 use cellmesh_session::{Account, Connection, Service, Users};
 use cellmesh_settings::{CellFolder, CellSettings, User};
 use client::Client;
+use passwords::PasswordChecker;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -28,12 +30,11 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Fails if a user's rules have a word that means nothing.
 pub fn users(users: &[User]) -> Result<Users> {
-    let accounts = users.iter().cloned().map(|user| Account {
-        name: user.name,
-        rules: user.rules,
-        verify: Box::new(move |password| user.password.verify(password)),
-    });
-    Ok(Users::new(accounts.collect())?)
+    if users.is_empty() {
+        return Ok(Users::open());
+    }
+    let accounts = users.iter().map(|user| Account { name: user.name.clone(), rules: user.rules.clone() });
+    Ok(Users::new(accounts.collect(), Arc::new(PasswordChecker::start(users)?))?)
 }
 
 /// What the cell shows to clients that use TLS.

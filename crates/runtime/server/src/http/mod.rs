@@ -12,7 +12,7 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cellmesh_map::Map;
 use cellmesh_mesh::View;
 use cellmesh_session::Service;
@@ -61,16 +61,17 @@ impl Site {
             .route("/metrics", get(metrics::scrape))
             .route("/health", get(health))
             .layer(axum::middleware::map_response(async |response: Response| (SAFETY_HEADERS, response)));
-        let service = TowerToHyperService::new(routes.with_state(Arc::new(self)));
+        let routes = routes.with_state(Arc::new(self));
         let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
         while let Ok(permit) = room.clone().acquire_owned().await {
-            let Ok((stream, _)) = listener.accept().await else {
+            let Ok((stream, address)) = listener.accept().await else {
                 tokio::time::sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
                 continue;
             };
+            let service = TowerToHyperService::new(routes.clone().layer(Extension(address)));
             // With a timer, hyper closes a connection that sends no request for 30 seconds.
             let connection =
-                http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service.clone());
+                http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service);
             tokio::spawn(async move { drop((connection.await, permit)) });
         }
     }

@@ -1,6 +1,6 @@
 //! The client session behind one HTTP request.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -45,7 +45,8 @@ impl FromRequestParts<Arc<Site>> for Visitor {
     type Rejection = Failure;
 
     async fn from_request_parts(request: &mut Parts, site: &Arc<Site>) -> Result<Self, Failure> {
-        let connection = Connection::new(site.service.clone(), "http".into());
+        let address = request.extensions.get().map(SocketAddr::to_string).unwrap_or_default();
+        let connection = Connection::new(site.service.clone(), address);
         let mut visitor = Self { site: site.clone(), connection };
         if site.has_users {
             let Authorization(given) =

@@ -1,0 +1,66 @@
+//! Who is connected to the cell, for `CLIENT LIST`.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+/// A line for each session, by its id.
+#[derive(Default)]
+pub(crate) struct Directory(Mutex<BTreeMap<u64, Line>>);
+
+/// What is told of one session.
+#[derive(Clone, Default)]
+pub(crate) struct Line {
+    id: u64,
+    address: String,
+    pub name: String,
+    pub user: String,
+    pub is_resp3: bool,
+    pub is_subscriber: bool,
+    pub library: String,
+    pub library_version: String,
+}
+
+/// A session's place in the directory, which it leaves when this is dropped.
+pub(crate) struct Listing {
+    directory: Arc<Directory>,
+    id: u64,
+}
+
+impl Directory {
+    pub fn add(self: &Arc<Self>, id: u64, address: String) -> Listing {
+        self.0.lock().insert(id, Line { id, address, user: crate::access::DEFAULT_USER.into(), ..Line::default() });
+        Listing { directory: self.clone(), id }
+    }
+
+    pub fn lines(&self) -> Vec<Line> {
+        self.0.lock().values().cloned().collect()
+    }
+
+    pub fn line(&self, id: u64) -> Option<Line> {
+        self.0.lock().get(&id).cloned()
+    }
+}
+
+impl Listing {
+    pub fn update(&self, change: impl FnOnce(&mut Line)) {
+        self.directory.0.lock().get_mut(&self.id).map(change);
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.directory.0.lock().remove(&self.id);
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, address, name, user, library, library_version, .. } = self;
+        let (flags, protocol) = (if self.is_subscriber { 'P' } else { 'N' }, if self.is_resp3 { 3 } else { 2 });
+        write!(out, "id={id} addr={address} name={name} flags={flags} db=0 user={user} resp={protocol} ")?;
+        writeln!(out, "lib-name={library} lib-ver={library_version}")
+    }
+}
