@@ -28,7 +28,7 @@ mod seal;
 mod view;
 
 pub use config::Config;
-pub use fleet::{Contact, Fleet, LinkBacklog, Loss, Objection, UNSENT_WRITES_KNOWN_AFTER};
+pub use fleet::{Contact, Fleet, LinkBacklog, Loss, Objection, Row, UNSENT_WRITES_KNOWN_AFTER};
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;

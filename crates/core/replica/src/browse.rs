@@ -90,6 +90,11 @@ impl Replica {
         self.cache.take_heat()
     }
 
+    /// Counts a command that another cell runs, so that its key can stand out here too. The balancer does not see it.
+    pub fn count_forwarded(&self, position: Position, key: &[u8], now: Now) {
+        self.cache.lock(position).ledger.hot.count_named_use(position, key, now.uptime.as_secs() as u32);
+    }
+
     /// The keys that stood out in the last whole second, the most used first, each with at least how often it was used.
     pub fn hot_keys(&self, now: Now) -> Vec<(Blob, u32)> {
         const USES_MIN: u32 = 10;

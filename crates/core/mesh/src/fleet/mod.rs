@@ -7,6 +7,7 @@ mod board;
 mod duties;
 mod links;
 mod report;
+mod rows;
 mod table;
 mod unsent;
 
@@ -24,6 +25,7 @@ use self::board::{Board, Facts};
 pub use self::links::LinkBacklog;
 use self::links::{Link, Parting};
 pub use self::report::{Contact, Fleet, Loss, Objection};
+pub use self::rows::Row;
 use self::unsent::own_writes_beyond;
 use crate::NotebookError;
 use crate::notebook::{read, write};

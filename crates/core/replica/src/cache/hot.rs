@@ -1,6 +1,6 @@
 //! Finds the key that has most of a shard's commands, by a majority vote that needs no table of keys.
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Blob, Position};
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -15,7 +15,12 @@ struct Tally {
 pub(crate) struct HotKey {
     earlier: Tally,
     latest: Tally,
+    /// The last leader that was counted by name, since no entry has the name of a key that is kept elsewhere.
+    named: Option<(Position, Blob)>,
 }
+
+/// A key that leads by less is not worth a copy of its name.
+const NAMED_LEAD_MIN: u32 = 4;
 
 impl HotKey {
     pub fn count_use(&mut self, position: Position, second: u32) {
@@ -27,6 +32,17 @@ impl HotKey {
             tally.leader = position;
         }
         tally.lead = if tally.leader == position { tally.lead + 1 } else { tally.lead - 1 };
+    }
+
+    pub fn count_named_use(&mut self, position: Position, key: &[u8], second: u32) {
+        self.count_use(position, second);
+        if self.latest.leader == position && self.latest.lead >= NAMED_LEAD_MIN && self.name_of(position).is_none() {
+            self.named = Some((position, key.into()));
+        }
+    }
+
+    pub fn name_of(&self, position: Position) -> Option<&Blob> {
+        self.named.as_ref().filter(|(named, _)| *named == position).map(|(_, key)| key)
     }
 
     /// The leader in that second, and its lead.

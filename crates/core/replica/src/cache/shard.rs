@@ -62,7 +62,7 @@ pub(crate) struct Ledger {
     /// The position of the last command, and the number of commands since that was last taken.
     pub heat: (Position, u32),
     pub use_count: u64,
-    hot: HotKey,
+    pub hot: HotKey,
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
@@ -138,7 +138,8 @@ impl Shard {
 
     pub fn hot_key(&self, second: u32) -> Option<(Blob, u32)> {
         let (position, uses) = self.ledger.hot.during(second)?;
-        Some((self.entries.find(hash(position), |entry| entry.position == position)?.key.clone(), uses))
+        let cached = self.entries.find(hash(position), |entry| entry.position == position).map(|entry| &entry.key);
+        Some((cached.or(self.ledger.hot.name_of(position))?.clone(), uses))
     }
 
     pub fn find(&self, position: Position, key: &[u8]) -> Option<&Entry> {

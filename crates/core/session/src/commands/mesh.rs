@@ -24,7 +24,7 @@ const CONFLICT_PAGE_KEYS: usize = 10_000;
 const HELP: &str =
     "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
 STATUS | FLEET | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
-CONFLICTS <key> | CONFLICTS [CURSOR <cursor>]
+CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
 READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
@@ -133,7 +133,9 @@ fn measure(session: &mut Session, key: &[u8], now: Now) -> Result<Reply, Reply> 
 }
 
 fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
-    let mut walk = Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)?;
+    let is_held_only = options.first().is_some_and(|word| keyword(word) == "held");
+    let options = &options[usize::from(is_held_only)..];
+    let mut walk = Walk { is_held_only, ..Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)? };
     walk.filter.has_conflicts = true;
     let mode = session.ahead.mode;
     Ok(session.task(async move |port| {

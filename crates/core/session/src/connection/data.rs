@@ -61,6 +61,9 @@ impl Session {
         if !command.is_write && !self.replies.has_room_for_read() {
             return Next::Later;
         }
+        if let ([key], [position]) = (&keys[..], &positions[..]) {
+            self.service.executor.replica.count_forwarded(*position, key, now);
+        }
         if !self.is_one_range(&positions) {
             if let Some(split) = Split::of(command, args, self.ahead.mode, &self.table) {
                 return self.run_split(split, command.is_write, now);

@@ -28,6 +28,7 @@ pub(super) struct Entry {
     #[serde(flatten)]
     pub(super) plan: CellPlan,
     pub(super) client: SocketAddr,
+    pub(super) http: Option<SocketAddr>,
     /// Where cells dial that were provisioned before this one, and so have no `via` for it.
     peer: SocketAddr,
     listen: SocketAddr,
@@ -37,7 +38,7 @@ pub(super) struct Entry {
 impl Entry {
     /// A cell that only clients reach from here.
     pub(super) fn unrouted(plan: CellPlan, client: SocketAddr) -> Self {
-        Self { plan, client, peer: client, listen: client, via: BTreeMap::new() }
+        Self { plan, client, http: None, peer: client, listen: client, via: BTreeMap::new() }
     }
 }
 
@@ -49,8 +50,9 @@ impl ClusterFile {
             let host = unused_loopback();
             let reserved = [TcpListener::bind((host, 0))?, TcpListener::bind((host, 0))?];
             let (client, listen) = (reserved[0].local_addr()?, reserved[1].local_addr()?);
+            let http = plan.has_page.then(|| TcpListener::bind((host, 0))?.local_addr()).transpose()?;
             let peer = if plan.is_relayed { relay.route("an earlier cell", &plan.name, listen)? } else { listen };
-            self.cells.push(Entry { plan, client, peer, listen, via: BTreeMap::new() });
+            self.cells.push(Entry { plan, client, http, peer, listen, via: BTreeMap::new() });
         }
         for index in first_new..self.cells.len() {
             let dialer = self.cells[index].plan.clone();

@@ -118,6 +118,13 @@ impl Cluster {
         Ok(file.cells.iter().find(|entry| entry.plan.name == cell).with_context(|| format!("no cell {cell}"))?.client)
     }
 
+    /// Where `cell` serves its status page and metrics.
+    pub fn page_address(&self, cell: &str) -> Result<SocketAddr> {
+        let file = self.file.lock();
+        let entry = file.cells.iter().find(|entry| entry.plan.name == cell);
+        entry.and_then(|entry| entry.http).with_context(|| format!("{cell} has no page"))
+    }
+
     /// Where the cluster file is.
     pub fn file_path(&self) -> PathBuf {
         self.directory.join("cluster.toml")

@@ -30,12 +30,16 @@ pub struct CellPlan {
     /// Whether the links that it dials go through the relay, which takes a socket for each cell that it may dial.
     #[serde(skip)]
     pub is_relayed: bool,
+    /// Whether it has an HTTP port.
+    #[serde(skip)]
+    pub has_page: bool,
 }
 
 impl CellPlan {
     /// A core cell.
     pub fn core(name: impl Into<String>) -> Self {
-        Self { name: name.into(), tier: Tier::Core, holds: Vec::new(), neighbors: Vec::new(), is_relayed: true }
+        let (holds, neighbors) = Default::default();
+        Self { name: name.into(), tier: Tier::Core, holds, neighbors, is_relayed: true, has_page: false }
     }
 
     /// A field cell.

@@ -1,0 +1,97 @@
+//! The reply to `MESH FLEET`: one row for each cell, from what is known of it and from the map.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{CellId, Position, Spans, Tier};
+use cellmesh_map::{Cell, Map, Standing, Status, Stretch};
+use serde::Serialize;
+
+use super::{Contact, Fleet};
+
+/// One cell of the fleet.
+#[derive(Clone, Debug, Serialize)]
+pub struct Row<'a> {
+    name: &'a CellId,
+    tier: Tier,
+    state: State,
+    /// In Unix milliseconds. There is none for a cell that was never heard.
+    last_heard: Option<u64>,
+    backlog_bytes: u64,
+    seconds_left: Option<u64>,
+    holds: Vec<String>,
+    unsent_writes: bool,
+    drain: Option<Drain>,
+    zone: Option<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum State {
+    Linked,
+    Merging,
+    Dark,
+    Draining,
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+enum Drain {
+    #[serde(rename = "under way")]
+    UnderWay,
+    #[serde(rename = "done")]
+    Done,
+}
+
+impl Fleet {
+    /// The cells in order of name.
+    pub fn rows<'a>(&self, map: &'a Map, now_ms: u64) -> Vec<Row<'a>> {
+        // A cell that is only leaving is listed, and holds nothing.
+        let mut listed: BTreeMap<&CellId, Spans> = BTreeMap::new();
+        for range in map.ranges() {
+            for member in range.members() {
+                listed
+                    .entry(&member.cell)
+                    .or_default()
+                    .extend((member.status != Status::Leaving).then(|| range.span()));
+            }
+        }
+        let row = |cell: &'a Cell| {
+            let (contact, held) = (self.cells.get(cell.name())?, listed.get(cell.name()));
+            let stretches = held.into_iter().flat_map(Spans::iter).filter_map(Stretch::around);
+            Some(Row {
+                name: cell.name(),
+                tier: cell.spec.tier,
+                state: state(cell, contact),
+                last_heard: if contact.is_linked { Some(now_ms - now_ms % 1000) } else { contact.heard_ms },
+                backlog_bytes: contact.backlog_bytes,
+                seconds_left: contact.is_linked.then_some(contact.seconds_left),
+                holds: stretches.map(|stretch| self.name_hold(stretch)).collect(),
+                unsent_writes: contact.has_unsent_writes,
+                drain: (cell.standing == Standing::Drained).then(|| held.map_or(Drain::Done, |_| Drain::UnderWay)),
+                zone: cell.spec.zone.as_deref(),
+            })
+        };
+        map.cells().filter_map(row).collect()
+    }
+
+    /// As it is written in `holds`, or else by its first and last position.
+    fn name_hold(&self, stretch: Stretch) -> String {
+        let (first, last) = (stretch.start.hash_slot(), stretch.end.hash_slot());
+        match self.tags.get(&stretch) {
+            Some(tag) => tag.clone(),
+            None if stretch == Stretch::RING => "*".into(),
+            None if stretch.positions() == Position::of_hash_slots(first..=last) => format!("{first}-{last}"),
+            None => format!("{}-{}", stretch.start, stretch.end),
+        }
+    }
+}
+
+fn state(cell: &Cell, contact: &Contact) -> State {
+    match cell.standing {
+        Standing::Retired => State::Retired,
+        _ if !contact.is_linked => State::Dark,
+        Standing::Drained => State::Draining,
+        Standing::Admitted if contact.is_merging => State::Merging,
+        Standing::Admitted => State::Linked,
+    }
+}
