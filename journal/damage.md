@@ -48,3 +48,26 @@ second path outside the replica, where the simulator could not reach it.
 The entries after a damaged log block are given up. They could be replayed for all positions that the lost block did not
 touch, if each block listed the positions of the one before. That costs about 9 bytes on an 80-byte entry for every
 write, to help only when a crash and damage meet in the last seconds of log, so it was left out.
+
+## Bad sectors, and disks with no room for a copy
+
+Two faults each stopped a cell for good beside sound replicas. A read that failed with `EIO` was a "failed disk", so every
+restart met it again. And the copy needed as much room as the store, so on a disk that was 60% full the cell exited at
+each start. `EIO` on a read is now damage. The copy reads everything again, so an error that passes costs nothing.
+
+| option for the room | why not |
+| --- | --- |
+| Copy what fits, and refill the rest | The disk layer cannot tell which ranges have unsent writes. |
+| Copy in ring order, and delete the old files behind | Works for sorted files. Blob files are in order of time, so none is free before the end. |
+| Delete the bad block with a range tombstone | A compaction still reads the block, and stops the database. |
+| **Share the blob files by hard links, copy only the items, and delete the old sorted files behind** | Chosen. |
+
+The new store starts as a checkpoint with its items dropped. Compacting its payload table rewrites the pointers without
+reading a blob, which also proves those small files sound. If that fails, the payloads are copied as before, and need room.
+
+Once an old file is gone, starting over would keep the knowledge and lose the rows, which would spread as removals. So a flag
+in the old store says that it is partial, and the copy then resumes from a note that was flushed first.
+
+A wrong guess: the first test had 90 MB in a cell with 1 GiB of memory, and ran out of room. All of it was in level 0, whose
+files each span the ring and cannot be deleted by range. That level is bounded by memory and not by the store, so the limit is
+documented and the test uses a store that is larger than memory.

@@ -11,10 +11,11 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use cellmesh_crdt::CellId;
-use cellmesh_server::{Channel, Report, Request};
+use cellmesh_server::{Archive, Channel, Report, Request};
 use cellmesh_settings::{CellFolder, FolderLock};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
 use walkdir::WalkDir;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -111,7 +112,7 @@ pub fn restore(arguments: &RestoreArguments) -> Result<()> {
     }
     // Root may restore for the cell's own user.
     let owner = fs::metadata(folder.path())?;
-    WalkDir::new(&data).into_iter().try_for_each(|entry| chown(entry?.path(), Some(owner.uid()), None))?;
+    contents(&data).try_for_each(|entry| chown(entry?.path(), Some(owner.uid()), None))?;
     File::open(&data)?.sync_all()?;
     stage.close()?;
     File::open(&data)?.sync_all()?;
@@ -128,6 +129,20 @@ pub fn restore(arguments: &RestoreArguments) -> Result<()> {
     Ok(())
 }
 
+/// Opens a backup for reading, as of when it was taken. The folder that is returned must outlast it.
+pub fn open(backup: &Path) -> Result<(Archive, TempDir, String)> {
+    let (manifest, scratch) = (read_manifest(backup)?, tempfile::tempdir()?);
+    let data = backup.join(DATA_FOLDER);
+    let is_whole = |file: &&FileEntry| fs::metadata(data.join(&file.path)).is_ok_and(|found| found.len() == file.bytes);
+    if let Some(file) = manifest.files.iter().find(|file| !is_whole(file)) {
+        bail!("{} is damaged: {} is not as its manifest says", backup.display(), file.path.display());
+    }
+    let unix_ms = manifest.taken.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
+    let archive = Archive::open(&data, scratch.path(), unix_ms);
+    let origin = format!("what {} held at {}", manifest.cell, humantime::format_rfc3339_seconds(manifest.taken));
+    Ok((archive.with_context(|| format!("cannot read {}", backup.display()))?, scratch, origin))
+}
+
 fn read_manifest(backup: &Path) -> Result<Manifest> {
     let read = || anyhow::Ok(serde_json::from_slice::<Manifest>(&fs::read(backup.join(MANIFEST_FILE))?)?);
     let manifest = read().with_context(|| format!("{} is not a finished backup: {MANIFEST_FILE}", backup.display()))?;
@@ -140,8 +155,18 @@ fn cluster_of(folder: &CellFolder) -> Result<String> {
     Ok(format!("{:016x}", xxh3_64(folder.credentials()?.authority_pem.as_bytes())))
 }
 
+/// A mount point has this folder, which belongs to its file system.
+fn is_foreign(entry: &walkdir::DirEntry) -> bool {
+    entry.depth() == 1 && entry.file_name() == "lost+found"
+}
+
+/// All that is in a folder, which may be a link or a mount point.
+fn contents(folder: &Path) -> impl Iterator<Item = walkdir::Result<walkdir::DirEntry>> {
+    WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter().filter_entry(|entry| !is_foreign(entry))
+}
+
 fn is_empty(folder: &Path) -> bool {
-    fs::read_dir(folder).map_or(!folder.exists(), |mut entries| entries.next().is_none())
+    !folder.exists() || (folder.is_dir() && contents(folder).nth(1).is_none())
 }
 
 fn size(files: &[FileEntry]) -> ByteSize {
@@ -150,7 +175,7 @@ fn size(files: &[FileEntry]) -> ByteSize {
 
 /// Copies durably, and returns what was read.
 fn copy_folder(from: &Path, to: &Path) -> Result<Vec<FileEntry>> {
-    let entries = WalkDir::new(from).sort_by_file_name().into_iter().collect::<Result<Vec<_>, _>>()?;
+    let entries = contents(from).collect::<Result<Vec<_>, _>>()?;
     let (folders, files): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.file_type().is_dir());
     let targets =
         folders.iter().map(|folder| Ok(to.join(folder.path().strip_prefix(from)?))).collect::<Result<Vec<_>>>()?;

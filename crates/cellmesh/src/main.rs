@@ -53,9 +53,9 @@ enum Command {
     /// Take a drained or lost cell off the map
     Retire(admin::RetireArguments),
     /// Load a CSV or JSON Lines file
-    Import(transfer::Arguments<cellmesh_transfer::ImportOptions>),
+    Import(transfer::ImportArguments),
     /// Write keys to a CSV or JSON Lines file
-    Export(transfer::Arguments<cellmesh_transfer::ExportOptions>),
+    Export(transfer::ExportArguments),
     /// Copy a cell's data, while it runs or not
     Backup(backup::BackupArguments),
     /// Put a backup into a cell's folder

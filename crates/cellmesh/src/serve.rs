@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{panic, process, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cellmesh_server::{Cell, Options};
 use cellmesh_settings::CellFolder;
@@ -64,6 +64,7 @@ pub fn parse_memory(text: &str) -> Result<ByteSize, String> {
 pub fn run(arguments: Arguments) -> Result<()> {
     start_logging(&arguments);
     stop_on_panic();
+    check_machine()?;
     raise_open_file_limit()?;
 
     let affordable =
@@ -82,6 +83,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // The links' threads run until the process ends, and must log nothing after the line that says how it ended.
     std::mem::forget(io::stderr().lock());
     result.inspect(|()| tracing::info!("stopped"))
+}
+
+/// Refuses a machine on which the cell would crash later.
+fn check_machine() -> Result<()> {
+    #[cfg(target_arch = "x86_64")]
+    ensure!(is_x86_feature_detected!("sse4.2"), "this processor lacks SSE4.2, which a cell needs");
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let version: Vec<u32> = release.split(['.', '-']).map_while(|number| number.parse().ok()).collect();
+    ensure!(version[..] >= [4, 6][..], "a cell needs Linux 4.6 or later, and this is {release}");
+    Ok(())
 }
 
 fn runtime(threads: usize) -> io::Result<Runtime> {

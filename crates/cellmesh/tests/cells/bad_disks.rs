@@ -1,12 +1,12 @@
 //! Disks that are full or damaged.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, Cut, Reply, command, render};
+use cellmesh_harness::{Cluster, ClusterPlan, Cut, Reply, command, render};
 use itertools::Itertools;
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
@@ -14,13 +14,17 @@ use tokio::process::{Child, Command};
 use crate::data::{Crates, noise, run_when_ready};
 use crate::{plan, start};
 
-/// Gives a provisioned cell a disk of 96 MiB, half of it taken by the file whose path is returned.
+async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBuf)> {
+    give_disk(cluster, cell, 96).await
+}
+
+/// Gives a provisioned cell a disk of so many MiB, 48 of them taken by the file whose path is returned.
 ///
 /// The disk is mounted in a namespace of its own, which needs no root, and lasts as long as the returned process.
-async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBuf)> {
+async fn give_disk(cluster: &Cluster, cell: &str, mebibytes: usize) -> Result<(Child, PathBuf)> {
     let (data, mount_point) = (cluster.folder(cell).join("data"), cluster.folder(cell).join("small"));
     fs::create_dir(&mount_point)?;
-    let script = "mount -t tmpfs -o size=96m none \"$0\" && echo && read -r _";
+    let script = &format!("mount -t tmpfs -o size={mebibytes}m none \"$0\" && echo && read -r _");
     let mut command = Command::new("unshare");
     command.args(["-rm", "sh", "-c", script]).arg(&mount_point).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut holder = command.spawn()?;
@@ -28,8 +32,8 @@ async fn give_small_disk(cluster: &Cluster, cell: &str) -> Result<(Child, PathBu
     let disk = PathBuf::from(format!("/proc/{}/root{}", holder.id().context("no process")?, mount_point.display()));
     _ = fs::remove_dir(&data);
     symlink(&disk, data)?;
-    fs::write(disk.join("ballast"), vec![0; 48 << 20])?;
-    Ok((holder, disk.join("ballast")))
+    fs::write(disk.join("filler"), vec![0; 48 << 20])?;
+    Ok((holder, disk.join("filler")))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -142,4 +146,94 @@ async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() ->
     };
     cluster.wait_for("the damage to be refilled", is_whole).await?;
     crates.wait_for_all(&cluster, "core-1").await
+}
+
+/// Flips a bit a third into the largest of a stopped cell's store files with this extension.
+fn damage_largest(cluster: &Cluster, cell: &str, extension: &str) -> Result<()> {
+    let files = files_under(&cluster.folder(cell).join("data/store"))?;
+    let files = files.into_iter().filter(|file| file.extension().is_some_and(|found| found == extension));
+    let file =
+        files.max_by_key(|file| file.metadata().map_or(0, |file| file.len())).context("there is no such file")?;
+    let mut bytes = fs::read(&file)?;
+    let index = bytes.len() / 3;
+    bytes[index] ^= 1;
+    Ok(fs::write(file, bytes)?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_is_repaired_on_a_disk_with_no_room_for_a_copy() -> Result<()> {
+    for (extension, size_bytes) in [("blob", 20_000), ("sst", 900)] {
+        // The store is then larger than memory, as one that fills most of a real disk is.
+        let serve_arguments = vec!["--threads=1".into(), "--memory=64MiB".into()];
+        let cluster = Cluster::provision(ClusterPlan { serve_arguments, ..plan(2, 0) }).await?;
+        let (_holder, ballast) = give_disk(&cluster, "core-1", 400).await?;
+        fs::remove_file(&ballast)?;
+        cluster.serve_all().await?;
+        let crates = Crates { count: 90_000_000 / size_bytes, size_bytes };
+        crates.write(&cluster, "core-1").await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.stop("core-1").await?;
+        damage_largest(&cluster, "core-1", extension)?;
+        let data = cluster.folder("core-1").join("data");
+        let store_bytes: u64 = files_under(&data.join("store"))?.iter().flat_map(fs::metadata).map(|it| it.len()).sum();
+        let disk = rustix::fs::statvfs(&data)?;
+        fs::write(ballast, vec![0; (disk.f_bavail * disk.f_frsize - store_bytes * 2 / 3) as usize])?;
+
+        cluster.serve("core-1").await?;
+        let is_repaired = async || {
+            crates.wait_for_all(&cluster, "core-1").await?;
+            ensure!(data.join("store.damaged/cause").exists(), "the damage was not met");
+            Ok(())
+        };
+        cluster.wait_for("the repair", is_repaired).await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.relay.isolate("core-1", Cut::Reset);
+        crates.wait_for_all(&cluster, "core-1").await?;
+    }
+    Ok(())
+}
+
+/// Makes reads of one page of one file fail, and has the kernel answer as Linux 4.10 does.
+const BAD_HOST: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *to, size_t count, off64_t at) {
+    struct stat about;
+    int is_bad = !fstat(file, &about) && about.st_ino == strtoul(getenv("BAD_INODE"), 0, 10);
+    if (is_bad && at <= about.st_size / 3 && about.st_size / 3 < at + (off64_t)count) return errno = EIO, -1;
+    return ((typeof(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, to, count, at);
+}
+ssize_t pread(int file, void *to, size_t count, off_t at) { return pread64(file, to, count, at); }
+int getsockopt(int socket, int level, int name, void *value, socklen_t *length) {
+    if (level == IPPROTO_TCP && name == TCP_INFO && *length > 192) *length = 192;
+    return ((typeof(&getsockopt))dlsym(RTLD_NEXT, "getsockopt"))(socket, level, name, value, length);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_on_an_old_kernel_gets_past_a_bad_sector() -> Result<()> {
+    let (cluster, scratch) = (start(2, 0).await?, tempfile::tempdir()?);
+    let crates = Crates { count: 5000, size_bytes: 200 };
+    crates.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.stop("core-1").await?;
+    let [source, library] = ["host.c", "host.so"].map(|name| scratch.path().join(name));
+    fs::write(&source, BAD_HOST)?;
+    ensure!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().await?.success());
+    let data = cluster.folder("core-1").join("data");
+    let tables =
+        files_under(&data.join("store"))?.into_iter().filter(|file| file.extension().is_some_and(|it| it == "sst"));
+    let largest = tables.flat_map(fs::metadata).max_by_key(|file| file.len()).context("there is no table")?;
+    let mut command = std::process::Command::new(crate::PROGRAM);
+    command.env("LD_PRELOAD", library).env("BAD_INODE", largest.ino().to_string());
+    cluster.spawn_through("core-1", command)?;
+    cluster.wait_for("the repair", || crates.wait_for_all(&cluster, "core-1")).await?;
+    assert!(fs::read_to_string(data.join("store.damaged/cause"))?.contains("Input/output error"));
+    cluster.wait_until_caught_up().await
 }

@@ -48,6 +48,54 @@ async fn a_backup_taken_under_load_has_every_earlier_write_and_merges_after_a_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_backup_and_a_restore_work_when_the_data_folder_is_a_link_to_a_mount_point() -> Result<()> {
+    let (cluster, drive) = (start(1, 0).await?, tempfile::tempdir()?);
+    let (dir, backup) = (text(cluster.folder("core-1")), text(drive.path().join("monday")));
+    cluster.run("core-1", "SET manifest insulin").await?;
+    cluster.stop("core-1").await?;
+    let (data, disk) = (cluster.folder("core-1").join("data"), cluster.folder("core-1").join("disk"));
+    std::fs::rename(&data, &disk)?;
+    std::os::unix::fs::symlink(&disk, &data)?;
+    std::fs::create_dir(disk.join("lost+found"))?;
+    output_of(&["backup", "--dir", &dir, "--to", &backup]).await?;
+
+    std::fs::remove_dir_all(&disk)?;
+    std::fs::create_dir_all(disk.join("lost+found"))?;
+    output_of(&["restore", "--dir", &dir, "--from", &backup]).await?;
+    cluster.serve("core-1").await?;
+    cluster.wait_for_reply("core-1", "GET manifest", "insulin").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleted_keys_come_back_from_the_backup_of_one_depot_among_five() -> Result<()> {
+    let (cluster, drive) = (start(5, 0).await?, tempfile::tempdir()?);
+    let home = &cluster.slot_of("core-1", "{east}").await?.homes[0];
+    let (backup, file) = (text(drive.path().join("monday")), text(drive.path().join("east.jsonl")));
+    let large = "x".repeat(5000);
+    for write in
+        [&format!("SET {{east}}note {large}"), "SADD {east}crew a b", "INCRBY {east}rice 7", "SET {east}:not 1"]
+    {
+        cluster.run(home, write).await?;
+    }
+    output_of(&["backup", "--dir", &text(cluster.folder(home)), "--to", &backup]).await?;
+    cluster.run(home, "DEL {east}note {east}crew {east}rice {east}:not").await?;
+
+    let said = output_of(&["export", &file, "--backup", &backup, "--match", "{east}[^:]*"]).await?;
+    assert!(said.starts_with(&format!("exported 4 rows, from what {home} held at")), "{said}");
+    let address = cluster.address(home)?;
+    output_of(&["import", &file, "--host", &address.ip().to_string(), "--port", &address.port().to_string()]).await?;
+    for (read, expected) in
+        [("GET {east}note", &*large), ("SCARD {east}crew", "2"), ("GET {east}rice", "7"), ("EXISTS {east}:not", "0")]
+    {
+        assert_eq!(cluster.run(home, read).await?, expected);
+    }
+    // The export has left the backup as it was.
+    cluster.stop(home).await?;
+    cluster.wipe(home)?;
+    output_of(&["restore", "--dir", &text(cluster.folder(home)), "--from", &backup]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_whole_cluster_comes_back_from_its_backups_and_can_change_its_map() -> Result<()> {
     let (cluster, drive) = (start(3, 0).await?, tempfile::tempdir()?);
     cluster.run("core-1", "SET manifest insulin").await?;

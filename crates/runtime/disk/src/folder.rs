@@ -9,15 +9,10 @@ use cellmesh_replica::{Config, LogDevice, Refusal, Replica, StorageError};
 
 use crate::StoreConfig;
 use crate::rocks::RocksStore;
+use crate::salvage::{flag_damage, salvage_if_flagged};
 use crate::segment_files::{SegmentFiles, sync_folder};
 
-const STORE: &str = "store";
-/// While this file is there, the store is known to be damaged.
-const DAMAGE_FLAG: &str = "store.is-damaged";
-/// The copy that a salvage makes. Once there is no store beside it, it is complete.
-const SALVAGED_STORE: &str = "store.salvaged";
-/// Where the last damaged store is kept for the operator.
-const DAMAGED_STORE: &str = "store.damaged";
+pub(crate) const STORE: &str = "store";
 /// A file that is deleted to make room when the store must be opened on a full disk.
 const BALLAST: &str = "ballast";
 const BALLAST_BYTES: usize = 1 << 20;
@@ -38,9 +33,7 @@ impl Disk {
         actor: Actor,
     ) -> Result<Self, StorageError> {
         let open = || Self::open_as_it_is(folder, config, store_config, actor);
-        if folder.join(DAMAGE_FLAG).exists() {
-            salvage(folder, store_config)?;
-        }
+        salvage_if_flagged(folder, store_config)?;
         match open() {
             Err(StorageError::Full) => {
                 ignore_missing(fs::remove_file(folder.join(BALLAST)))?;
@@ -48,7 +41,7 @@ impl Disk {
             }
             Err(StorageError::Damaged(cause)) => {
                 flag_damage(folder, &cause)?;
-                salvage(folder, store_config)?;
+                salvage_if_flagged(folder, store_config)?;
                 open()
             }
             opened => opened,
@@ -99,39 +92,6 @@ impl Disk {
     }
 }
 
-fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
+pub(crate) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
     result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-fn flag_damage(folder: &Path, cause: &str) -> io::Result<()> {
-    fs::write(folder.join(DAMAGE_FLAG), cause)?;
-    sync_folder(folder)
-}
-
-/// Replaces the store by a copy of what can be read. After a crash at any point, a second call finishes the job.
-fn salvage(folder: &Path, config: &StoreConfig) -> Result<(), StorageError> {
-    let [store, salvaged, damaged] = [STORE, SALVAGED_STORE, DAMAGED_STORE].map(|name| folder.join(name));
-    if store.exists() {
-        let cause = fs::read_to_string(folder.join(DAMAGE_FLAG)).unwrap_or_default();
-        tracing::error!(cause, "the store is damaged; copying what can be read of it");
-        let new_store = || {
-            ignore_missing(fs::remove_dir_all(&salvaged))?;
-            RocksStore::open(&salvaged, config)
-        };
-        ignore_missing(fs::remove_dir_all(&damaged))?;
-        match RocksStore::open_damaged(&store, config).and_then(|old| cellmesh_replica::salvage(&old, &new_store()?)) {
-            Ok(ranges) => tracing::warn!(?ranges, "these ranges could not be read, and wait to be refilled"),
-            Err(StorageError::Damaged(cause)) => {
-                tracing::error!(cause, "nothing in the store can be trusted; all ranges wait to be refilled");
-                cellmesh_replica::mark_all_damaged(&new_store()?)?;
-            }
-            Err(other) => return Err(other),
-        }
-        fs::rename(&store, &damaged)?;
-        tracing::warn!(folder = %damaged.display(), "the damaged store is kept here, and may be deleted");
-    }
-    ignore_missing(fs::rename(&salvaged, &store))?;
-    sync_folder(folder)?;
-    fs::remove_file(folder.join(DAMAGE_FLAG))?;
-    Ok(sync_folder(folder)?)
 }

@@ -7,6 +7,7 @@ mod options;
 mod progress;
 mod readers;
 mod rocks;
+mod salvage;
 mod segment_files;
 mod waits;
 

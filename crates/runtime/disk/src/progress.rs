@@ -4,12 +4,14 @@
 //! RocksDB has taken a damaged last record of its manifest for a torn one, and has opened without that flush.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use cellmesh_replica::{Lsn, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::segment_files::read_past_bad_sectors;
 
 const FILE: &str = "progress";
 const FORMAT_VERSION: u8 = 2;
@@ -22,11 +24,8 @@ pub(crate) struct Progress {
 
 impl Progress {
     pub fn open(folder: &Path) -> Result<Self, StorageError> {
-        let mut file =
-            OpenOptions::new().read(true).write(true).create(true).truncate(false).open(folder.join(FILE))?;
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let found = decode(&bytes)?;
+        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(folder.join(FILE))?;
+        let found = decode(&read_past_bad_sectors(&file)?)?;
         if found.is_none() {
             file.set_len(0)?;
         }

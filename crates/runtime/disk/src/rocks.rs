@@ -34,19 +34,22 @@ pub(crate) struct RocksStore {
     cleared: Mutex<Vec<(Table, Range<Vec<u8>>)>>,
 }
 
-fn storage_error(error: rocksdb::Error) -> StorageError {
+pub(crate) fn storage_error(error: rocksdb::Error) -> StorageError {
     let is_full = ["No space left on device", "Disk quota exceeded"].iter().any(|text| error.as_ref().contains(text));
     // A lost table file counts as corruption, but a lost manifest only as a failed read.
     let lacks_manifest = ["MANIFEST-", "No such file"].iter().all(|text| error.as_ref().contains(text));
+    // A bad sector, or any bit rot under a file system that checks its own sums.
+    let is_bad_read = error.as_ref().contains("Input/output error")
+        && ["While pread", "While reading"].iter().any(|text| error.as_ref().contains(text));
     match error.kind() {
-        ErrorKind::IOError if lacks_manifest => StorageError::Damaged(error.into_string()),
+        ErrorKind::IOError if lacks_manifest || is_bad_read => StorageError::Damaged(error.into_string()),
         ErrorKind::Corruption => StorageError::Damaged(error.into_string()),
         _ if is_full => StorageError::Full,
         _ => StorageError::Failed(error.into_string()),
     }
 }
 
-fn family(database: &DB, table: Table) -> &ColumnFamily {
+pub(crate) fn family(database: &DB, table: Table) -> &ColumnFamily {
     database.cf_handle(options::table_name(table)).expect("every table is made when the store is opened")
 }
 
@@ -82,15 +85,11 @@ impl RocksStore {
         Ok(Self::over(database.map_err(storage_error)?, config))
     }
 
-    /// Opens a damaged store, to read what still can be.
-    pub fn open_damaged(folder: &Path, config: &StoreConfig) -> Result<Self, StorageError> {
-        let (mut options, tables) = config.options();
-        options.set_paranoid_checks(false);
-        let database = DB::open_cf_descriptors_read_only(&options, folder, tables, false);
-        Ok(Self::over(database.map_err(|error| StorageError::Damaged(error.into_string()))?, config))
+    pub fn database(&self) -> &DB {
+        &self.database
     }
 
-    fn over(database: DB, config: &StoreConfig) -> Self {
+    pub fn over(database: DB, config: &StoreConfig) -> Self {
         Self {
             database: Arc::new(database),
             read_options: ReadOptions::default(),
@@ -124,20 +123,20 @@ impl RocksStore {
             .map_err(storage_error)
     }
 
-    fn clear(&self, batch: &mut WriteBatch, table: Table, keys: Range<&[u8]>) -> Result<(), StorageError> {
+    fn clear(&self, batch: &mut WriteBatch, table: Table, keys: Range<&[u8]>) {
         let family = family(&self.database, table);
         let mut rows = Vec::new();
-        self.scan(table, keys.clone(), &mut |key, _| {
+        let listed = self.scan(table, keys.clone(), &mut |key, _| {
             rows.push(key.to_vec());
             Ok(if rows.len() > ROW_DELETIONS_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        if rows.len() > ROW_DELETIONS_MAX {
+        });
+        // A salvage empties ranges that cannot be read.
+        if listed.is_err() || rows.len() > ROW_DELETIONS_MAX {
             batch.delete_range_cf(family, keys.start, keys.end);
             self.cleared.lock().push((table, keys.start.to_vec()..keys.end.to_vec()));
         } else {
             rows.iter().for_each(|row| batch.delete_cf(family, row));
         }
-        Ok(())
     }
 
     /// Has compactions move blobs out of old files only while much of them is garbage. RocksDB by itself would move
@@ -189,7 +188,7 @@ impl Store for RocksStore {
         self.written_bytes.iter().zip(bytes).for_each(|(total, bytes)| _ = total.fetch_add(bytes, Ordering::Relaxed));
         let mut rows = WriteBatch::with_capacity_bytes(bytes.iter().sum());
         for (table, keys) in &batch.cleared {
-            self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..])?;
+            self.clear(&mut rows, *table, &keys.start[..]..&keys.end[..]);
         }
         let families = Table::ALL.map(|table| family(&self.database, table));
         // Rows in order go into a memtable at a fraction of the cost.

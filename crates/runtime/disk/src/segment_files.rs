@@ -42,8 +42,10 @@ struct Writer {
 impl Writer {
     fn open(path: &Path, create: bool) -> io::Result<Self> {
         let file = OpenOptions::new().write(true).create(create).truncate(create).open(path)?;
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        // Some file systems, such as ZFS, take only whole pages of memory this way.
+        if rustix::param::page_size() == PAGE_BYTES {
+            let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        }
         Ok(Self { file, buffer: Vec::new() })
     }
 
@@ -61,6 +63,27 @@ impl Writer {
 
 pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
+}
+
+pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
+    Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
+}
+
+/// Reads a file, with zeros for each page that the disk cannot give. Checksums then tell whether those mattered.
+pub(crate) fn read_past_bad_sectors(file: &File) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    let is_read = |part: &mut [u8], offset: usize| match file.read_exact_at(part, offset as u64) {
+        Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Ok(false),
+        read => read.map(|()| true),
+    };
+    if !is_read(&mut bytes, 0)? {
+        for (index, page) in bytes.chunks_mut(PAGE_BYTES).enumerate() {
+            if !is_read(page, index * PAGE_BYTES)? {
+                page.fill(0);
+            }
+        }
+    }
+    Ok(bytes)
 }
 
 impl SegmentFiles {
@@ -108,7 +131,7 @@ impl LogDevice for SegmentFiles {
     }
 
     fn read(&self, segment: u64) -> Result<Vec<u8>, StorageError> {
-        Ok(fs::read(self.path(segment))?)
+        Ok(read_past_bad_sectors(&File::open(self.path(segment))?)?)
     }
 
     fn create(&self, segment: u64, bytes: usize) -> Result<(), StorageError> {

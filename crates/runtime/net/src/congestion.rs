@@ -45,8 +45,8 @@ struct Order {
 pub(crate) struct Bbr {
     started_at: Instant,
     full_at: Instant,
-    /// When this period began, and the segments delivered by then.
-    period: (Instant, u32),
+    /// When this period began, and the bytes delivered by then.
+    period: (Instant, u64),
     /// The best bytes a second before the last start, and since.
     best_rates: [f64; 2],
     is_capped: bool,
@@ -63,14 +63,8 @@ impl Bbr {
         Some(Self::new(Instant::now(), 0))
     }
 
-    fn new(now: Instant, delivered_segments: u32) -> Self {
-        Self {
-            started_at: now,
-            full_at: now,
-            period: (now, delivered_segments),
-            best_rates: [0.0; 2],
-            is_capped: false,
-        }
+    fn new(now: Instant, delivered_bytes: u64) -> Self {
+        Self { started_at: now, full_at: now, period: (now, delivered_bytes), best_rates: [0.0; 2], is_capped: false }
     }
 
     /// The socket has no room for a write, so the link is what holds the cell back.
@@ -88,14 +82,14 @@ impl Bbr {
     fn decide(&mut self, now: Instant, info: &TcpInfo) -> Option<Order> {
         let period = Some(info.least_round_trip).filter(|time| *time >= ROUND_TRIP_MIN)? + PERIOD_SLACK;
         if now - std::mem::replace(&mut self.full_at, now) >= period * REST_PERIODS {
-            *self = Self::new(now, info.delivered_segments);
+            *self = Self::new(now, info.delivered_bytes);
             return Some(Order { cap_bytes_per_second: None, restart: true });
         }
         if now - self.period.0 < period {
             return None;
         }
-        let (began_at, segments) = std::mem::replace(&mut self.period, (now, info.delivered_segments));
-        let bytes = f64::from(info.delivered_segments.wrapping_sub(segments)) * f64::from(info.segment_bytes);
+        let (began_at, before) = std::mem::replace(&mut self.period, (now, info.delivered_bytes));
+        let bytes = info.delivered_bytes.saturating_sub(before) as f64;
         let (rate, best) = (bytes / (now - began_at).as_secs_f64(), self.best_rates[0].max(self.best_rates[1]));
         let is_growing = rate >= best * GROWTH_MIN;
         let was_capped = std::mem::replace(&mut self.is_capped, !is_growing);
@@ -115,10 +109,10 @@ mod tests {
     /// The orders for a link that is found full at these seconds, having delivered so many kilobytes since the last.
     fn orders(round_trip_ms: u64, moments: &[(u64, u32)]) -> Vec<(Option<u32>, bool)> {
         let (start, least_round_trip) = (Instant::now(), Duration::from_millis(round_trip_ms));
-        let (mut bbr, mut delivered_segments) = (Bbr::new(start, 0), 0);
+        let (mut bbr, mut delivered_bytes) = (Bbr::new(start, 0), 0);
         let order = |&(second, kilobytes): &(u64, u32)| {
-            delivered_segments += kilobytes;
-            let info = TcpInfo { segment_bytes: 1000, least_round_trip, delivered_segments, ..TcpInfo::default() };
+            delivered_bytes += u64::from(kilobytes) * 1000;
+            let info = TcpInfo { least_round_trip, delivered_bytes, ..TcpInfo::default() };
             let order = bbr.decide(start + Duration::from_secs(second), &info)?;
             Some((order.cap_bytes_per_second.map(|cap| cap / 1000), order.restart))
         };

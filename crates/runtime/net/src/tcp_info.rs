@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::net::TcpStream;
 
-/// The start of the kernel's `tcp_info`, as words.
-type Words = [u32; 49];
+/// The start of the kernel's `tcp_info`, as words. Linux has had all of it since 4.6.
+type Words = [u32; 39];
 
 mod option {
     use nix::{getsockopt_impl, libc, sockopt_impl};
@@ -16,11 +16,10 @@ mod option {
 
 #[derive(Default)]
 pub(crate) struct TcpInfo {
-    pub(crate) segment_bytes: u32,
     pub(crate) least_round_trip: Duration,
-    /// The segments that have reached the peer, in order or not. It wraps around.
-    pub(crate) delivered_segments: u32,
-    /// The same for those that have come from it.
+    /// The bytes that have reached the peer, in order or not.
+    pub(crate) delivered_bytes: u64,
+    /// The segments that have come from it. It wraps around.
     pub(crate) received_segments: u32,
     /// Whether the peer has segments that wait behind a lost one.
     pub(crate) peer_has_gap: bool,
@@ -30,10 +29,11 @@ pub(crate) struct TcpInfo {
 impl TcpInfo {
     pub(crate) fn of(stream: &TcpStream) -> io::Result<Self> {
         let words = nix::sys::socket::getsockopt(stream, option::TcpInfo)?;
+        let [low, high] = if cfg!(target_endian = "little") { [30, 31] } else { [31, 30] };
+        let acknowledged_bytes = u64::from(words[high]) << 32 | u64::from(words[low]);
         Ok(Self {
-            segment_bytes: words[4],
             least_round_trip: Duration::from_micros(words[37].into()),
-            delivered_segments: words[48],
+            delivered_bytes: acknowledged_bytes + u64::from(words[7]) * u64::from(words[4]),
             received_segments: words[38],
             peer_has_gap: words[7] > 0,
             since_last_packet: Duration::from_millis(words[14].into()),

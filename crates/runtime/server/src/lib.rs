@@ -1,6 +1,7 @@
 //! Assembles one cell. The decisions are made in crates that do no IO; each module here drives one of them with
 //! threads, sockets and clocks, and [`Cell::start`] connects the drivers.
 
+mod archive;
 mod background;
 mod cell;
 mod clients;
@@ -21,6 +22,7 @@ mod storage;
 mod sync;
 mod workers;
 
+pub use archive::Archive;
 pub use cell::{Cell, Options};
 pub use clients::users;
 pub use clock::Clock;

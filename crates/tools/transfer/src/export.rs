@@ -51,6 +51,16 @@ impl Exported {
 
 /// Writes the keys to a file, with every write that is in the cell's reach, or fails.
 pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Result<Exported> {
+    ask(connection, &[request(&[b"MESH", b"READS", b"STRICT"])])?;
+    let mut darkness = Darkness::default();
+    darkness.look(connection)?;
+    let rows = export_as_it_is(options, connection)?;
+    darkness.look(connection)?;
+    Ok(Exported { rows, darkness })
+}
+
+/// Writes the keys that the connection shows to a file, and returns the number of rows.
+pub fn export_as_it_is(options: &ExportOptions, connection: &mut dyn Connection) -> Result<u64> {
     let (path, format) = (&options.file, Format::choose(options.format, &options.file)?);
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         bail!("{} is not a regular file", path.display());
@@ -60,9 +70,6 @@ pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Resul
     let style = ProgressStyle::with_template("{spinner} exported {human_pos} rows in {elapsed}")?;
     let progress = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
 
-    ask(connection, &[request(&[b"MESH", b"READS", b"STRICT"])])?;
-    let mut darkness = Darkness::default();
-    darkness.look(connection)?;
     let mut output = BufWriter::new(file.as_file());
     match format {
         Format::Jsonl => walk(connection, &options.pattern, &progress, &mut |row| {
@@ -78,10 +85,9 @@ pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Resul
             table.flush()?;
         }
     }
-    darkness.look(connection)?;
     output.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(Exported { rows: progress.position(), darkness })
+    Ok(progress.position())
 }
 
 type Output<'a> = &'a mut dyn FnMut(Row) -> Result<()>;

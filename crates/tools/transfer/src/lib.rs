@@ -17,7 +17,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 
 pub use connection::{Connection, Request};
-pub use export::{ExportOptions, Exported, export};
+pub use export::{ExportOptions, Exported, export, export_as_it_is};
 pub use import::{ImportOptions, Imported, import};
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]

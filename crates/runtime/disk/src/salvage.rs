@@ -1,0 +1,146 @@
+//! Replaces a damaged store by what can be read of it, also on a disk with no room for a second copy.
+//!
+//! The new store shares the old one's large payloads by hard links, and gets a copy of everything else. If room is short,
+//! the old store's files are deleted as the copy passes them.
+
+use std::fs;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use cellmesh_replica::{Positions, StorageError, Store, Table};
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
+
+use crate::StoreConfig;
+use crate::folder::{STORE, ignore_missing};
+use crate::options::table_name;
+use crate::rocks::{RocksStore, family, storage_error};
+use crate::segment_files::{free_bytes, sync_folder};
+
+/// While this file is there, the store is known to be damaged.
+const DAMAGE_FLAG: &str = "store.is-damaged";
+/// The new store. Once there is no old one beside it, it is complete.
+const SALVAGED_STORE: &str = "store.salvaged";
+/// Where the cause of the last damage is kept for the operator, with the damaged store if there is room.
+const DAMAGED_STORE: &str = "store.damaged";
+/// In the old store: it lacks some of what the new one has, so the copy must never start over.
+const PARTLY_MOVED_FLAG: &str = "partly-moved";
+
+/// Has the next start salvage the store in this data folder.
+pub(crate) fn flag_damage(folder: &Path, cause: &str) -> io::Result<()> {
+    fs::write(folder.join(DAMAGE_FLAG), cause)?;
+    sync_folder(folder)
+}
+
+/// Salvages the store if it is flagged. After a crash at any point, a second call finishes the job.
+pub(crate) fn salvage_if_flagged(folder: &Path, config: &StoreConfig) -> Result<(), StorageError> {
+    let [flag, store, salvaged, damaged] =
+        [DAMAGE_FLAG, STORE, SALVAGED_STORE, DAMAGED_STORE].map(|name| folder.join(name));
+    if !flag.exists() {
+        return Ok(());
+    }
+    if store.exists() {
+        let cause = fs::read_to_string(&flag).unwrap_or_default();
+        tracing::error!(cause, "the store is damaged; copying what can be read of it");
+        ignore_missing(fs::remove_dir_all(&damaged))?;
+        match rebuild(&store, &salvaged, config) {
+            Ok(ranges) => tracing::warn!(?ranges, "these ranges could not be read, and wait to be refilled"),
+            Err(StorageError::Damaged(cause)) => {
+                tracing::error!(cause, "nothing in the store can be trusted; all ranges wait to be refilled");
+                ignore_missing(fs::remove_dir_all(&salvaged))?;
+                cellmesh_replica::mark_all_damaged(&RocksStore::open(&salvaged, config)?)?;
+            }
+            Err(other) => return Err(other),
+        }
+        fs::rename(&store, &damaged)?;
+        sync_folder(folder)?;
+    }
+    ignore_missing(fs::rename(&salvaged, &store))?;
+    if damaged.join(PARTLY_MOVED_FLAG).exists() {
+        fs::remove_dir_all(&damaged)?;
+    }
+    fs::create_dir_all(&damaged)?;
+    sync_folder(folder)?;
+    fs::rename(flag, damaged.join("cause"))?;
+    tracing::warn!(folder = %damaged.display(), "what is left of the damaged store is kept here, and may be deleted");
+    Ok(sync_folder(folder)?)
+}
+
+/// Returns the ranges that are not whole.
+fn rebuild(old_folder: &Path, new_folder: &Path, config: &StoreConfig) -> Result<Vec<Positions>, StorageError> {
+    let old = open_damaged(old_folder, config)?;
+    let flag = old_folder.join(PARTLY_MOVED_FLAG);
+    let is_short_of_room = flag.exists() || free_bytes(old_folder)? < 2 * folder_bytes(old_folder)?;
+    let new = match flag.exists() {
+        true => RocksStore::open(new_folder, config)?,
+        false => start_new_store(&old, new_folder, config)?,
+    };
+    let mut release = |rows: Range<&[u8]>| {
+        if !is_short_of_room {
+            return Ok(());
+        }
+        new.flush()?;
+        fs::write(&flag, "")?;
+        sync_folder(old_folder)?;
+        let items = family(old.database(), Table::Items);
+        old.database().delete_file_in_range_cf(items, rows.start, rows.end).map_err(storage_error)
+    };
+    let ranges = cellmesh_replica::salvage(&old, &new, flag.exists(), &mut release)?;
+    // No compaction may ever follow a pointer to a damaged payload.
+    compact_payloads(&new)?;
+    Ok(ranges)
+}
+
+/// Opens a damaged store, to read what still can be.
+fn open_damaged(folder: &Path, config: &StoreConfig) -> Result<RocksStore, StorageError> {
+    let (mut options, tables) = config.options();
+    options.create_if_missing(false);
+    options.set_paranoid_checks(false);
+    let database = DB::open_cf_descriptors(&options, folder, tables).map_err(|error| match storage_error(error) {
+        StorageError::Failed(cause) => StorageError::Damaged(cause),
+        other => other,
+    })?;
+    for table in Table::ALL {
+        database
+            .set_options_cf(family(&database, table), &[("disable_auto_compactions", "true")])
+            .map_err(storage_error)?;
+    }
+    Ok(RocksStore::over(database, config))
+}
+
+/// A store with no items. It shares the old one's payloads, unless the files that list those are damaged.
+fn start_new_store(old: &RocksStore, folder: &Path, config: &StoreConfig) -> Result<RocksStore, StorageError> {
+    let share = || {
+        Checkpoint::new(old.database()).and_then(|it| it.create_checkpoint(folder)).map_err(storage_error)?;
+        let (mut options, tables) = config.options();
+        options.set_paranoid_checks(false);
+        let database = DB::open_cf_descriptors(&options, folder, tables);
+        database.and_then(|mut database| database.drop_cf(table_name(Table::Items))).map_err(storage_error)?;
+        let new = RocksStore::open(folder, config)?;
+        compact_payloads(&new).map(|()| new)
+    };
+    ignore_missing(fs::remove_dir_all(folder))?;
+    match share() {
+        Err(StorageError::Damaged(_)) => {
+            ignore_missing(fs::remove_dir_all(folder))?;
+            RocksStore::open(folder, config)
+        }
+        shared => shared,
+    }
+}
+
+/// Rewrites the small files that say where each payload is, and fails if they cannot be read. It reads no payload.
+fn compact_payloads(store: &RocksStore) -> Result<(), StorageError> {
+    let (database, mut options) = (store.database(), CompactOptions::default());
+    let payloads = family(database, Table::Payloads);
+    database.set_options_cf(payloads, &[("enable_blob_garbage_collection", "false")]).map_err(storage_error)?;
+    options.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
+    database.compact_range_cf_opt(payloads, None::<&[u8]>, None::<&[u8]>, &options);
+    // A compaction reports its failure only to the next write.
+    store.flush()
+}
+
+fn folder_bytes(folder: &Path) -> io::Result<u64> {
+    fs::read_dir(folder)?.map(|file| Ok(file?.metadata().map_or(0, |file| file.len()))).sum()
+}
