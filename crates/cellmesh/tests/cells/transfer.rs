@@ -170,8 +170,7 @@ async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
 async fn an_export_names_the_dark_cells() -> Result<()> {
     let (cluster, folder) = (start(1, 2).await?, tempfile::tempdir()?);
     cluster.relay.isolate("field-1", Cut::Reset);
-    let cases = vec![("field-1", "core-1")];
-    for (cell, dark) in cases {
+    for (cell, dark) in [("field-1", "core-1"), ("core-1", "field-1\n"), ("field-2", "field-1\n")] {
         let named = || async {
             let output = run(&cluster, cell, "export", &folder.path().join("all.csv"), &[]).await?;
             let warnings = String::from_utf8(output.stderr)?;

@@ -84,7 +84,7 @@ pub(crate) fn merge_keys(earlier: Vec<KeyDelta>, later: Vec<KeyDelta>) -> Vec<Ke
     let merge = |mut left: KeyDelta, right: KeyDelta| {
         let units = std::mem::take(&mut left.units).into_iter().merge_join_by(right.units, |a, b| a.name.cmp(&b.name));
         let list_all = |mut unit: Unit, other: Unit| {
-            other.parts.into_iter().for_each(|part| unit.list(part));
+            unit.list_all(other.parts);
             unit
         };
         left.units = units.map(|pair| pair.reduce(list_all)).collect();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow};
 
-use cellmesh_crdt::{Actor, Blob, Closings, Dot, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
 use smallvec::smallvec;
 
 /// What a cell tells a key about itself.
@@ -21,6 +21,7 @@ pub(crate) struct MemoryKey {
     pub(crate) surroundings: Surroundings,
     /// Ordered by plain bytes, which is how lookups compare.
     units: BTreeMap<Box<[u8]>, Unit>,
+    gathered: Gathered,
     memo: Option<Box<dyn Memo>>,
     /// The unit and part of each item that holds a pending dot.
     #[cfg(feature = "testing")]
@@ -32,6 +33,7 @@ impl MemoryKey {
         Self {
             surroundings,
             units: BTreeMap::new(),
+            gathered: Gathered::default(),
             memo: None,
             #[cfg(feature = "testing")]
             written: Vec::new(),
@@ -44,22 +46,37 @@ impl MemoryKey {
         Self::new(Surroundings { actor, seen: Vector::default(), closings, clock_ms, hybrid_time_ms: 0, names_made: 0 })
     }
 
+    /// The units as they were at the last read or commit.
     pub(crate) fn units(&self) -> impl ExactSizeIterator<Item = &Unit> {
         self.units.values()
     }
 
     pub(crate) fn replace_unit(&mut self, unit: Unit) {
+        self.catch_up();
         self.change(&unit.name.clone(), |old| *old = unit);
     }
 
     /// Numbers the pending versions.
     #[cfg(feature = "testing")]
     pub(crate) fn commit(&mut self, dot: Dot) {
+        self.catch_up();
         for (name, part) in self.written.drain(..) {
             let part = self.units.get_mut(&*name).and_then(|unit| unit.find(&part).ok().map(|at| &mut unit.parts[at]));
             let pending = part.into_iter().flat_map(|part| &mut part.versions).filter(|it| it.dot.is_pending());
             pending.for_each(|version| version.dot = dot);
         }
+    }
+
+    fn set(&mut self, unit: &[u8], part: Part) {
+        if self.units.get(unit).is_some_and(Gathered::suits) {
+            self.gathered.set(unit, part);
+        } else {
+            self.change(unit, |unit| unit.set(part));
+        }
+    }
+
+    fn catch_up(&mut self) {
+        self.gathered.take().for_each(|Unit { name, parts }| self.change(&name, |unit| unit.set_all(parts)));
     }
 
     fn change(&mut self, name: &[u8], change: impl FnOnce(&mut Unit)) {
@@ -79,10 +96,12 @@ impl MemoryKey {
 
 impl Key for MemoryKey {
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.catch_up();
         self.units.get(name)
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.catch_up();
         let _ = self
             .units
             .range::<[u8], _>((Bound::Included(from), Bound::Unbounded))
@@ -93,22 +112,21 @@ impl Key for MemoryKey {
         #[cfg(feature = "testing")]
         self.written.push((unit.into(), part.into()));
         let version = Version { dot: Dot::pending(self.surroundings.actor), time_ms, payload };
-        self.change(unit, |unit| unit.set(Part { name: part.into(), versions: smallvec![version] }));
+        self.set(unit, Part { name: part.into(), versions: smallvec![version] });
     }
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
-        self.change(unit, |unit| {
-            let versions = unit.versions(part).iter().filter(|version| keep(version)).cloned().collect();
-            unit.set(Part { name: part.into(), versions });
-        });
+        let versions = self.units.get(unit).map_or(&[][..], |unit| self.gathered.versions(unit, part));
+        let versions = versions.iter().filter(|version| keep(version)).cloned().collect();
+        self.set(unit, Part { name: part.into(), versions });
     }
 
     fn clear(&mut self) {
-        self.units.clear();
-        self.memo = None;
+        (self.units, self.gathered, self.memo) = Default::default();
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        self.catch_up();
         &mut self.memo
     }
 

@@ -12,7 +12,7 @@ use crate::{expiry, index, number, payload};
 /// Removes all that this cell sees of a unit.
 pub(crate) fn remove_unit(key: &mut dyn Key, unit_name: &[u8]) {
     remove_plain_versions(key, unit_name, b"", |_| true);
-    number::reset(key, unit_name, |_| true);
+    number::reset(key, unit_name, &[number::WHOLE_UNIT]);
 }
 
 /// Removes the chosen versions of those parts at and under a place that belong to no number.
@@ -45,7 +45,7 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     index::for_each_numbered(key, tags, |unit| {
         scratch.replace_unit(unit.clone());
         remove_unit(&mut scratch, &unit.name);
-        for part in scratch.units().flat_map(|left| &left.parts) {
+        for part in scratch.unit(&unit.name).into_iter().flat_map(|left| &left.parts) {
             let payload = number::strongest_version(part).map(|version| version.payload.clone());
             remains.extend(payload.map(|payload| (unit.name.clone(), part.name.clone(), payload)));
         }

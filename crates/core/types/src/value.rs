@@ -42,7 +42,7 @@ pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
 pub(crate) fn assign(key: &mut dyn Key, unit_name: &[u8], payload: Blob) {
     let time_ms = key.hybrid_time_ms();
     key.put(unit_name, ASSIGNMENT, time_ms, payload);
-    number::reset(key, unit_name, |_| true);
+    number::reset(key, unit_name, &[WHOLE_UNIT]);
 }
 
 /// A string or a hash field.

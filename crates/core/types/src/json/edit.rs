@@ -196,6 +196,10 @@ impl Edits {
         // All is read before the first write, so that the key can make its changes in one pass.
         let replacing = self.planned.iter().filter(|(_, edit)| edit.replaces());
         clear(entry, replacing.map(|(place, edit)| (&place[..], edit.spared())));
+        let increments = self.planned.iter().filter_map(|(place, edit)| Some((&place[..], edit.amount()?)));
+        if increments.clone().next().is_some() {
+            number::increment_all(entry, UNIT, increments);
+        }
         for (place, edit) in self.planned {
             if edit.replaces() {
                 counts.forget(&place);
@@ -212,7 +216,7 @@ impl Edits {
                         put_value(entry, &Role::Added.at(place), 0, text);
                     }
                 }
-                Edit::Increment(amount) => number::increment(entry, UNIT, &place, &amount),
+                Edit::Increment(_) => {}
                 Edit::Mark(role) => entry.put(UNIT, &role.at(&place), 0, Blob::default()),
             }
         }
@@ -223,6 +227,10 @@ impl Edit {
     /// Whether it takes away what was at and under its place.
     fn replaces(&self) -> bool {
         matches!(self, Self::Assign { .. } | Self::Build(_) | Self::Remove { .. })
+    }
+
+    fn amount(&self) -> Option<&Amount> {
+        if let Self::Increment(amount) = self { Some(amount) } else { None }
     }
 
     /// The parts of its own place that it does not take away.
@@ -273,7 +281,6 @@ fn clear<'a>(entry: &mut Entry, places: impl IntoIterator<Item = (&'a [u8], &'a 
     }
     names.iter().rev().for_each(|name| entry.remove(UNIT, name));
     if !numbered.is_empty() {
-        let last_before = |number: &[u8]| numbered[..numbered.partition_point(|place| *place <= number)].last();
-        number::reset(entry, UNIT, |number| last_before(number).is_some_and(|place| number.starts_with(place)));
+        number::reset(entry, UNIT, &numbered);
     }
 }

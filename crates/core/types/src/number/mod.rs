@@ -20,7 +20,9 @@ pub(crate) use long_double::LongDouble;
 pub(crate) use notches::{is_watched, renew_notches};
 pub(crate) use parts::{Cut, Fold, Item, Role, Run, is_number_name, is_number_part, number_parts, parts_under, places};
 pub(crate) use read::{Number, sum};
-pub(crate) use write::{anchors_at_end, expire, has_unmarked_run, increment, mark, reset, strongest_version};
+pub(crate) use write::{
+    anchors_at_end, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
+};
 
 /// The place of a unit's only number.
 pub(crate) const WHOLE_UNIT: &[u8] = b"";

@@ -6,7 +6,7 @@ use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Version, probe};
 use smallvec::SmallVec;
 
-use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, places};
+use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, parts_under, places};
 use super::{Amount, Number};
 use crate::entry::Entry;
 use crate::expiry::Expiry;
@@ -14,45 +14,78 @@ use crate::payload::Buffer;
 
 /// Adds to the number at one place.
 pub(crate) fn increment(entry: &mut Entry, unit_name: &[u8], place: &[u8], amount: &Amount) {
-    let amount = if planted::on(Bug::DoubledIncrement) { amount + amount } else { amount.clone() };
+    increment_all(entry, unit_name, [(place, amount)]);
+}
+
+/// The same at places that all differ. All is read before the first write, so that the key can change in one pass.
+pub(crate) fn increment_all<'a>(
+    entry: &mut Entry,
+    unit_name: &[u8],
+    increments: impl IntoIterator<Item = (&'a [u8], &'a Amount)>,
+) {
     entry.begin_write();
-    let (actor, round) = (entry.actor(), entry.round());
-    let (expiry, clock_ms) = (entry.expiry(), entry.clock_ms());
-    let no_unit = Unit::default();
+    let (actor, round, clock_ms, expiry) = (entry.actor(), entry.round(), entry.clock_ms(), entry.expiry());
+    let writer = Incrementer { actor, round, clock_ms, expiry: expiry.as_deref() };
+    let (no_unit, mut writes) = (Unit::default(), Writes::new());
     let unit = entry.stored_unit(unit_name).unwrap_or(&no_unit);
+    increments.into_iter().for_each(|(place, amount)| plan_increment(unit, place, amount, writer, &mut writes));
+    for (part, payload) in writes {
+        match payload {
+            Some(payload) => entry.put(unit_name, &part, 0, payload),
+            None => entry.remove(unit_name, &part),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Incrementer<'a> {
+    actor: Actor,
+    round: u64,
+    clock_ms: u64,
+    expiry: Option<&'a Expiry>,
+}
+
+/// Parts with their new payloads, or with none if they are to go.
+type Writes = SmallVec<[(Blob, Option<Blob>); 1]>;
+
+fn plan_increment(unit: &Unit, place: &[u8], amount: &Amount, writer: Incrementer, writes: &mut Writes) {
+    let Incrementer { actor, round, clock_ms, expiry } = writer;
+    let amount = if planted::on(Bug::DoubledIncrement) { amount + amount } else { amount.clone() };
     let own_items = || Item::at(unit, place, &actor.0.to_be_bytes());
     let own_runs = || own_items().filter_map(Run::decode);
 
     // What was added unseen by a deadline outlives it, so it must not share a run with what is added under it.
-    let shares_fate = |run: &Run| expiry.as_ref().is_none_or(|expiry| expiry.is_like_a_new_write(run.item.version.dot));
-    let has_ended = |run: &Run| expiry.as_ref().is_some_and(|expiry| expiry.has_ended(run.item.version.dot, clock_ms));
+    let shares_fate = |run: &Run| expiry.is_none_or(|expiry| expiry.is_like_a_new_write(run.item.version.dot));
+    let has_ended = |run: &Run| expiry.is_some_and(|expiry| expiry.has_ended(run.item.version.dot, clock_ms));
     let open_runs = own_runs().filter(|run| run.round == round && (has_ended(run) || shares_fate(run)));
     if let Some(run) = open_runs.min_by_key(has_ended) {
         let (name, payload) = (run.item.part.clone(), Run::payload(round, run.first, &(&run.total + &amount)));
         if has_ended(&run) {
             probe!("an expired run goes on");
-            let (spare, (notch, noted)) = (Vec::from_iter(run.spare_notches(unit)), run.notch(None));
-            spare.iter().for_each(|notch| entry.remove(unit_name, notch));
-            entry.put(unit_name, &notch, 0, noted);
+            let (notch, noted) = run.notch(None);
+            writes.extend(run.spare_notches(unit).map(|spare| (Blob::new(&spare), None)));
+            writes.push((Blob::new(&notch), Some(noted)));
         }
-        return entry.put(unit_name, &name, 0, payload);
+        return writes.push((name, Some(payload)));
     }
 
     let on_vanished_run = |cut: &Cut| own_runs().all(|run| run.first != cut.run);
-    let spent: SmallVec<[Blob; 2]> =
-        own_items().filter_map(Cut::decode).filter(on_vanished_run).map(|cut| cut.item.part.clone()).collect();
+    for cut in own_items().filter_map(Cut::decode).filter(on_vanished_run) {
+        probe!("cut on a vanished run deleted");
+        writes.push((cut.item.part.clone(), None));
+    }
     let mut names = (0..=u16::MAX).map(|slot| Run::part_name(place, actor, slot));
     let name = names.find(|name| unit.find(name).is_err()).expect("an actor keeps few runs on one number");
-    for cut in spent {
-        probe!("cut on a vanished run deleted");
-        entry.remove(unit_name, &cut);
-    }
-    entry.put(unit_name, &name, 0, Run::payload(round, Dot::pending(actor), &amount));
+    writes.push((Blob::new(&name), Some(Run::payload(round, Dot::pending(actor), &amount))));
 }
 
-/// Takes away all increments at the chosen places. The caller replaces or removes the assignments.
-pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], is_chosen: impl Fn(&[u8]) -> bool) {
-    edit(key, unit_name, |unit, actor| Edits::ending(unit, actor, |item| is_chosen(item.place)));
+/// Takes away all increments at and under these places. The caller replaces or removes the assignments.
+pub(crate) fn reset(key: &mut dyn Key, unit_name: &[u8], places: &[&[u8]]) {
+    edit(key, unit_name, |unit, actor| {
+        let mut edits = Edits::default();
+        places.iter().for_each(|place| edits.end(unit, place, actor, |_| true));
+        edits
+    });
 }
 
 /// Takes away the runs at and under a place that have expired by this time, and the expired stretch of the others.
@@ -62,12 +95,11 @@ pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: 
     let (has_ended, are_marks_due) = (|dot| expiry.has_ended(dot, clock_ms), expiry.has_deadline_passed(clock_ms));
     let closings = key.closings();
     edit(key, unit_name, |unit, actor| {
-        let places = places(unit).into_iter().filter(|own| own.starts_with(place));
+        let places = BTreeSet::from_iter(items_under(unit, place).map(|item| item.place)).into_iter();
         let numbers = Vec::from_iter(places.map(|place| Number::read(unit, place, &closings)));
         let ended_anchors = BTreeSet::from_iter(numbers.iter().flat_map(|it| ended_anchors(it, expiry, clock_ms)));
         let notes_an_end = |item: &Item| Cut::decode(*item).is_some_and(|point| has_ended(point.seen()));
         let ends = |item: &Item| match item.role {
-            _ if !item.place.starts_with(place) => false,
             Role::Fold => Fold::decode(*item).is_some_and(|fold| ended_anchors.contains(&fold.anchor)),
             Role::Stub => false,
             Role::Anchor => ended_anchors.contains(&item.version.dot),
@@ -75,7 +107,8 @@ pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: 
             Role::Mark => are_marks_due || has_ended(item.version.dot) || notes_an_end(item),
             _ => has_ended(item.version.dot),
         };
-        let mut edits = Edits::ending(unit, actor, ends);
+        let mut edits = Edits::default();
+        edits.end(unit, place, actor, ends);
         // While an anchor stays, so does all that its fold takes in, and a stub would put that fold in doubt.
         for anchor in numbers.iter().flat_map(|number| &number.anchors).filter(|anchor| !ends(anchor)) {
             edits.puts.remove(&Role::Stub.part_name(anchor.place, b""));
@@ -85,7 +118,7 @@ pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: 
             probe!("a fold outlived a deadline");
             edits.puts.insert(Role::Stub.part_name(fold.item.place, b""), Blob::default());
         }
-        for run in runs(unit).filter(|run| !ends(&run.item)) {
+        for run in items_under(unit, place).filter_map(Run::decode).filter(|run| !ends(&run.item)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
             let points = run.all(Role::Mark, unit).chain(run.notches(unit));
             let due = points.filter(|point| ends(&point.item) && point.seen_sequence > seen_by_cut);
@@ -111,12 +144,12 @@ fn ended_anchors(number: &Number, expiry: &Expiry, clock_ms: u64) -> impl Iterat
 
 /// The unit's anchors that end with deadlines that have passed, or `None` if a fold outlives them.
 pub(crate) fn anchors_at_end(unit: &Unit, closings: &[Closing], expiry: &Expiry, clock_ms: u64) -> Option<Vec<Dot>> {
-    let mut ended = Vec::new();
+    let mut ended = BTreeSet::new();
     for number in places(unit).into_iter().map(|place| Number::read(unit, place, closings)) {
         ended.extend(ended_anchors(&number, expiry, clock_ms));
         number.counted_folds().all(|fold| ended.contains(&fold.anchor)).then_some(())?;
     }
-    Some(ended)
+    Some(ended.into_iter().collect())
 }
 
 /// Notes how far other actors' runs have come, for a deadline that is being set. A mark that this replaces becomes a
@@ -146,6 +179,10 @@ pub(super) fn runs(unit: &Unit) -> impl Iterator<Item = Run<'_>> {
     Item::all(number_parts(unit)).filter_map(Run::decode)
 }
 
+fn items_under<'a>(unit: &'a Unit, place: &'a [u8]) -> impl Iterator<Item = Item<'a>> {
+    Item::all(parts_under(&unit.parts, place)).filter(move |item| item.place.starts_with(place))
+}
+
 fn unmarked_runs(unit: &Unit, actor: Actor) -> impl Iterator<Item = Run<'_>> {
     let is_marked = |run: &Run| {
         run.highest(Role::Mark, unit).is_some_and(|mark| mark.seen_sequence >= run.item.version.dot.sequence)
@@ -161,27 +198,25 @@ pub(super) struct Edits {
 }
 
 impl Edits {
-    /// Removes the items that end, but a cut only with its run: a run that is not here may still arrive.
-    fn ending(unit: &Unit, actor: Actor, ends: impl Fn(&Item) -> bool) -> Self {
-        let mut edits = Self::default();
+    /// Removes the items at and under a place that end, but a cut only with its run, which may be yet to arrive.
+    fn end(&mut self, unit: &Unit, place: &[u8], actor: Actor, ends: impl Fn(&Item) -> bool) {
         let mut spent_cuts = BTreeSet::new();
-        for run in runs(unit).filter(|run| ends(&run.item)) {
+        for run in items_under(unit, place).filter_map(Run::decode).filter(|run| ends(&run.item)) {
             spent_cuts.insert(run.cut_name(Role::Cut));
             // An actor knows that its own run is gone, so it will never extend it.
             if run.first.actor != actor {
-                edits.puts.extend([run.cut(Role::Cut)]);
+                self.puts.extend([run.cut(Role::Cut)]);
             }
         }
-        for item in Item::all(number_parts(unit)) {
+        for item in items_under(unit, place) {
             let is_removed = if item.role == Role::Cut { spent_cuts.contains(&**item.part) } else { ends(&item) };
             if is_removed {
-                edits.removals.push((item.part.clone(), item.version.dot));
+                self.removals.push((item.part.clone(), item.version.dot));
                 if matches!(item.role, Role::Run | Role::Fold | Role::Stub) {
-                    edits.puts.insert(Role::Stub.part_name(item.place, b""), Blob::default());
+                    self.puts.insert(Role::Stub.part_name(item.place, b""), Blob::default());
                 }
             }
         }
-        edits
     }
 }
 
