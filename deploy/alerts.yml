@@ -24,17 +24,34 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.cell }} will be full within three days." }
 
-      # A field cell cannot be scraped while it is dark, so the core cells report it. It may have moved to another home.
+      - alert: SavedWritesLost
+        expr: time() - max(cellmesh_last_lost_writes_timestamp_seconds) < 24 * 3600
+        labels: { severity: page }
+        annotations: { summary: "A disk was lost with unsent writes. `cellmesh status` lists the ranges to check." }
+
+      # Every core cell reports the whole fleet, also the cells that it has no link to.
       - alert: CellDarkForThreeDays
-        expr: min by (peer) (cellmesh_link_state_seconds) > 72 * 3600 and max by (peer) (cellmesh_link_up) == 0
+        expr: time() - max by (peer) (cellmesh_fleet_last_heard_timestamp_seconds) > 72 * 3600
         labels: { severity: ticket }
-        annotations: { summary: "No cell has heard from {{ $labels.peer }} for three days." }
+        annotations: { summary: "No core cell has heard from {{ $labels.peer }} for three days." }
+
+      - alert: CoreCellCutOff
+        expr: avg by (peer) (cellmesh_fleet_dark{tier="core"}) >= 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "At least half of the core cells have no link to {{ $labels.peer }}." }
 
       - alert: BacklogNeedsACourier
-        expr: cellmesh_link_backlog_seconds > 12 * 3600
+        expr: max by (peer) (cellmesh_fleet_backlog_seconds) > 12 * 3600
         for: 30m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.cell }} and {{ $labels.peer }} need over 12 hours to catch up." }
+        annotations: { summary: "{{ $labels.peer }} needs over 12 hours to catch up." }
+
+      - alert: DrainTakesOverADay
+        expr: min by (peer) (cellmesh_fleet_draining) == 1
+        for: 24h
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.peer }} is still handing its slots over. Keep it running." }
 
       - alert: StaleReads
         expr: rate(cellmesh_stale_reads_total[10m]) > 0

@@ -1,10 +1,11 @@
-//! `cellmesh status`, `slots`, `split`, `move`, `drain` and `retire`: the `MESH` commands, with tables for people.
+//! `cellmesh status`, `fleet`, `slots`, `split`, `move`, `drain` and `retire`: the `MESH` commands, with tables for people.
 
 use std::io::{self, Write};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use itertools::Itertools;
 use serde_json::Value;
 
 use crate::client::{Client, Target};
@@ -80,7 +81,37 @@ impl Arguments {
 }
 
 pub fn status(arguments: &Arguments) -> Result<()> {
-    arguments.print(&arguments.target.connect()?.json(&["MESH", "STATUS"])?)
+    let mut client = arguments.target.connect()?;
+    let mut status = client.json(&["MESH", "STATUS"])?;
+    // A cell without a map, or a user without the right, still gets the rest.
+    match list_cells(&mut client) {
+        Err(refusal) => status["fleet"] = refusal.to_string().into(),
+        Ok(cells) if arguments.json => status["fleet"] = cells.into(),
+        Ok(mut cells) => {
+            let counts = cells.iter().filter_map(|cell| cell["state"].as_str()).counts().into_iter().sorted();
+            status["fleet"] = counts.map(|(state, count)| format!("{count} {state}")).join(", ").into();
+            cells.retain(|cell| cell["state"] != "linked" && cell["state"] != "retired");
+            status["needs_attention"] = for_people(cells);
+        }
+    }
+    arguments.print(&status)
+}
+
+pub fn fleet(arguments: &Arguments) -> Result<()> {
+    let cells = list_cells(&mut arguments.target.connect()?)?;
+    arguments.print(&if arguments.json { cells.into() } else { for_people(cells) })
+}
+
+fn list_cells(client: &mut Client) -> Result<Vec<Value>> {
+    Ok(serde_json::from_value(client.json(&["MESH", "FLEET"])?)?)
+}
+
+/// Groups the cells by state, and leaves what a core cell holds to `cellmesh slots`.
+fn for_people(mut cells: Vec<Value>) -> Value {
+    let states = ["dark", "draining", "merging", "linked", "retired"];
+    cells.sort_by_key(|cell| states.iter().position(|state| cell["state"] == *state));
+    cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
+    cells.into()
 }
 
 pub fn slots(arguments: &Arguments) -> Result<()> {

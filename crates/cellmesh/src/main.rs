@@ -40,8 +40,10 @@ enum Command {
     Bench(cellmesh_drill::bench::Options),
     /// Compare the replicas of a running cluster, and name the keys that differ
     Verify(checks::VerifyArguments),
-    /// Show a cell's links and backlog
+    /// Show a cell's state, and the cells that need attention
     Status(admin::Arguments),
+    /// List every cell: who is dark, since when, and with how much unsent
+    Fleet(admin::Arguments),
     /// List the slots and their homes
     Slots(admin::Arguments),
     /// Split a slot in two
@@ -83,6 +85,7 @@ fn main() -> ExitCode {
         Command::Verify(arguments) => checks::verify(&arguments),
         Command::Up(arguments) => up::run(&arguments),
         Command::Status(arguments) => admin::status(&arguments),
+        Command::Fleet(arguments) => admin::fleet(&arguments),
         Command::Slots(arguments) => admin::slots(&arguments),
         Command::Split(arguments) => admin::split(&arguments),
         Command::Move(arguments) => admin::move_slot(&arguments),

@@ -1,6 +1,6 @@
-//! Lays out the JSON of a cell's reports for people. It knows no field by name, only the units that names end in.
+//! Lays out the JSON of a cell's reports for people. It knows no field by name, only the units in names.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 use comfy_table::Table;
@@ -59,6 +59,9 @@ fn text(name: &str, value: &Value) -> String {
         (_, Some(bytes)) if has_word("bytes") => ByteSize(bytes as u64).to_string(),
         (_, Some(seconds)) if has_word("seconds") => {
             humantime::format_duration(Duration::from_secs(seconds as u64)).to_string()
+        }
+        (_, Some(unix_ms)) if has_word("time") || has_word("heard") => {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_ms as u64)).to_string()
         }
         (Value::Number(milliseconds), _) if name.ends_with("_ms") => format!("{milliseconds} ms"),
         (Value::Null, _) => "-".into(),

@@ -12,7 +12,12 @@ use crate::{complaint_of, output_of, start};
 const SLOW: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(50) };
 
 /// Runs a subcommand of the program against `cell`.
-async fn at<T>(cluster: &Cluster, cell: &str, words: &[&str], run: impl AsyncFn(&[&str]) -> Result<T>) -> Result<T> {
+pub async fn at<T>(
+    cluster: &Cluster,
+    cell: &str,
+    words: &[&str],
+    run: impl AsyncFn(&[&str]) -> Result<T>,
+) -> Result<T> {
     let address = cluster.address(cell)?;
     let (host, port) = (address.ip().to_string(), address.port().to_string());
     run(&[words, &["--host", &host, "--port", &port]].concat()).await

@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod bad_input;
+mod browser;
 mod checkers;
 mod clients;
 mod clocks;
@@ -9,7 +10,10 @@ mod collection;
 mod data;
 mod deadlines;
 mod disks;
+mod fleet;
 mod growth;
+mod http;
+mod leaving;
 mod links;
 mod longer_lives;
 mod merge_table;

@@ -1,97 +1,147 @@
-//! The HTTP port: who may see what, and the status page in a real browser.
+//! The status page in a real browser.
 
 use std::fs;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{PATIENCE, wait_for};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::process::Command;
-use tokio::time::timeout;
+use anyhow::{Result, ensure};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, PATIENCE, Shape, command, wait_for};
 
+use crate::browser::{DESK, PHONE, Tab};
+use crate::data::{Crates, placement, run_all};
+use crate::plan;
 use crate::up::{Up, free_ports};
 
-/// `default:sesame`, `default:wrong` and `clerk:ledger`.
-const ADMIN: &str = "Host: depot\r\nAuthorization: Basic ZGVmYXVsdDpzZXNhbWU=";
-const WRONG: &str = "Host: depot\r\nAuthorization: Basic ZGVmYXVsdDp3cm9uZw==";
-const CLERK: &str = "Host: depot\r\nAuthorization: Basic Y2xlcms6bGVkZ2Vy";
+const SLOW: Shape = Shape { bytes_per_second: Some(100e3), round_trip: Duration::from_millis(50) };
 
-/// The status code and the body.
-async fn get(up: &Up, path: &str, headers: &str) -> Result<(u16, String)> {
-    let mut stream = TcpStream::connect(up.cells[0][3].trim_start_matches("http://").trim_end_matches('/')).await?;
-    stream.write_all(format!("GET {path} HTTP/1.1\r\n{headers}\r\nConnection: close\r\n\r\n").as_bytes()).await?;
-    let mut response = String::new();
-    timeout(PATIENCE, stream.read_to_string(&mut response)).await??;
-    let (head, body) = response.split_once("\r\n\r\n").context("no body")?;
-    Ok((head["HTTP/1.1 ".len()..][..3].parse()?, body.into()))
+fn with_pages(mut plan: ClusterPlan) -> ClusterPlan {
+    plan.cells.iter_mut().for_each(|cell| cell.has_page = true);
+    plan
 }
 
-#[tokio::test]
-async fn the_http_port_follows_the_clients_access_rules() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let up = Up::start(dir.path(), &["--core", "2", "--field", "0", "--port", &free_ports()]).await?;
-    assert_eq!(get(&up, "/status.json", "Host: localhost").await?.0, 200);
-    assert_eq!(get(&up, "/status.json", "Host: rebound.example").await?.0, 403);
-    up.stop().await?;
-
-    let file = dir.path().join("cluster.toml");
-    let clerk = "[[user]]\nname = 'clerk'\npassword = 'ledger'\nrules = '~* +get'";
-    fs::write(&file, format!("password = 'sesame'\n{}\n{clerk}", fs::read_to_string(&file)?))?;
-    let up = Up::start(dir.path(), &[]).await?;
-    assert_eq!(get(&up, "/health", "Host: depot").await?, (200, "ok\n".into()));
-    for path in ["/", "/status.json", "/conflicts.json?cursor=0", "/metrics"] {
-        for (headers, code) in [("Host: localhost", 401), (WRONG, 401), (CLERK, 403), (ADMIN, 200)] {
-            assert_eq!(get(&up, path, headers).await?.0, code, "{path} with {headers}");
-        }
-    }
-
-    let metrics = get(&up, "/metrics", ADMIN).await?.1;
-    assert!(metrics.contains("cellmesh_link_up{cell=\"core-1\",peer=\"core-2\"} 1.0\n"), "{metrics}");
-    let alerts = include_str!("../../../../deploy/alerts.yml");
-    let words = alerts.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    for name in words.filter(|word| word.starts_with("cellmesh_")) {
-        assert!(metrics.contains(&format!("\n{name}{{")), "an alert uses {name}");
-    }
-    up.stop().await?;
-    assert!(!fs::read_to_string(dir.path().join("core-1.log"))?.contains("sesame"));
-    Ok(())
-}
-
-/// The page's document after its script has run.
-async fn render(url: &str) -> Result<String> {
-    let profile = tempfile::tempdir()?;
-    let mut browser = Command::new("chromium");
-    browser
-        .args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync"])
-        .args(["--disable-background-networking", "--disable-component-update"])
-        .args(["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--virtual-time-budget=1000", "--dump-dom"])
-        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"))
-        .arg(format!("--user-data-dir={}", profile.path().display()))
-        .arg(url)
-        .kill_on_drop(true);
-    let output = timeout(PATIENCE, browser.output()).await?.context("this test needs `chromium` on the PATH")?;
-    Ok(String::from_utf8(output.stdout)?)
+async fn open(cluster: &Cluster, cell: &str, screen: (u32, u32)) -> Result<Tab> {
+    let tab = Tab::open(&format!("http://{}/", cluster.page_address(cell)?), screen).await?;
+    tab.wait_for_text("#name", cell).await?;
+    Ok(tab)
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_page_shows_the_ring_a_dark_cell_and_a_hot_key_as_text() -> Result<()> {
-    let dir = tempfile::tempdir()?;
-    let up = Up::start(dir.path(), &["--core", "1", "--field", "1", "--port", &free_ports()]).await?;
-    let field = rustix::process::Pid::from_raw(up.cells[1][2].parse()?).context("no pid")?;
-    rustix::process::kill_process(field, rustix::process::Signal::KILL)?;
-    let mut client = up.connect(0, None).await?;
+async fn with_280_cells_a_phone_opens_on_what_needs_attention_and_a_merge_is_plotted() -> Result<()> {
+    let mut plan = with_pages(plan(3, 2));
+    let unstarted = |number| CellPlan { is_relayed: false, ..CellPlan::field(format!("camp-{number}"), ["{camps}"]) };
+    plan.cells.extend((1..=275).map(unstarted));
+    let cluster = Cluster::provision(plan).await?;
+    cluster.names()[..5].iter().try_for_each(|cell| cluster.spawn(cell))?;
+    cluster.wait_until_caught_up().await?;
+    for ship in ["field-1", "field-2"] {
+        cluster.relay.shape(ship, SLOW);
+        Crates { count: 1000, size_bytes: 5000 }.write(&cluster, ship).await?;
+    }
+
+    let tab = open(&cluster, "core-3", PHONE).await?;
+    tab.wait_for_text("#merge-summary", "to go at 2 cells").await?;
+    cluster.kill("field-2").await?;
+    let first = tab.wait_for_text("#attention li", "field-2 dark for").await?;
+    assert!(first.contains("iB unsent"), "{first}");
+    tab.wait_for_text("#counts", "276 dark 1 merging 3 linked").await?;
+    let fits = "document.documentElement.scrollWidth <= 375 && document.querySelector('progress').getBoundingClientRect().bottom < 667";
+    assert_eq!(tab.evaluate(fits).await?, true);
+    assert_eq!(tab.count("#cells tr").await?, 281);
+    tab.click("#attention button").await?;
+    assert_eq!(tab.count("#attention li b").await?, 277);
+
+    cluster.relay.shape("field-1", Shape::default());
+    tab.wait_for_text("#merge-summary", "No linked cell has a backlog").await?;
+    let heights =
+        tab.evaluate("Array.from(document.querySelector('#plot polyline').points, (point) => point.y)").await?;
+    let heights: Vec<f64> = serde_json::from_value(heights)?;
+    assert!(heights.iter().any(|y| *y < 5.0) && heights.last() == Some(&100.0), "{heights:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_shows_every_conflict_with_its_value_also_at_a_dark_ship() -> Result<()> {
+    let cluster = Cluster::start(with_pages(plan(1, 0).with(CellPlan::field("ship", ["{east}"])))).await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    for cell in ["ship", "core-1"] {
+        run_all(&cluster, cell, (0..113).map(|key| command!["SET", format!("{{east}}{key}"), format!("by-{cell}")]))
+            .await?;
+    }
+    cluster.relay.heal();
+    cluster.wait_for_reply("ship", "GET {east}112", "by-core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+
+    for cell in ["core-1", "ship"] {
+        let tab = open(&cluster, cell, DESK).await?;
+        for found in ["50 keys with conflicts so far.", "100 keys with conflicts so far.", "113 keys with conflicts."] {
+            tab.click("#search").await?;
+            tab.wait_for_text("#conflict-summary", found).await?;
+        }
+        assert_eq!(tab.text("#conflicts").await?.matches("by-ship").count(), 113);
+        assert_eq!(tab.text("#conflict-summary").await?.contains("the keys that this cell holds"), cell == "ship");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_shows_a_forwarded_hot_key_as_text_a_move_a_drain_a_loss_and_a_hang() -> Result<()> {
+    const KEY: &str = "{crates}<img/src=x/onerror=alert(1)>";
+    let cluster = Cluster::start(with_pages(ClusterPlan { copies: Some(1), ..plan(3, 1) })).await?;
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    let (slot, homes, others) = placement(&cluster, KEY).await?;
+    let tab = open(&cluster, &others[0], DESK).await?;
+    tab.wait_for_text("#attention", "Nothing").await?;
+    tab.wait_for_text("#ring", "Slot 0, 0000000000000000 to ").await?;
+
+    let mut client = cluster.connect(&others[0]).await?;
     let load = async {
         loop {
-            client.run("GET <img/src=x/onerror=alert(1)>").await?;
+            client.pipeline(&vec![command!["GET", KEY]; 20]).await?;
         }
     };
-    let shown = wait_for("the page", 2 * PATIENCE, || async {
-        let page = render(&up.cells[0][3]).await?;
-        ensure!(page.contains("dark for") && page.contains("onerror"), "{page}");
-        Ok(page)
-    });
-    let page = tokio::select! { page = shown => page, failed = load => failed }?;
-    assert!(page.contains("<code class=\"\">&lt;img/src=x/onerror=alert(1)&gt;</code>") && !page.contains("<img"));
-    assert!(page.contains("<h1 id=\"name\">core-1</h1>") && page.contains("<title>Slot 0, 0000000000000000 to "));
+    tokio::select! { shown = tab.wait_for_text("#hot-keys", KEY) => shown, failed = load => failed }?;
+    assert_eq!(tab.count("img").await?, 0);
+
+    let crates = Crates { count: 1000, size_bytes: 5000 };
+    crates.write(&cluster, &homes[0]).await?;
+    cluster.relay.shape(&others[1], SLOW);
+    cluster.change_map(&others[0], command!["MESH", "MOVE", slot, &homes[0], &others[1]]).await?;
+    tab.wait_for_text("#moves", &format!("Slot New home Old home {slot} {} {}", others[1], homes[0])).await?;
+    cluster.change_map(&others[0], command!["MESH", "DRAIN", &homes[0]]).await?;
+    tab.wait_for_text("#attention", "still handing over").await?;
+    cluster.relay.shape(&others[1], Shape::default());
+    tab.wait_for_text("#attention", &format!("{} draining drained: it can be stopped", homes[0])).await?;
+
+    cluster.relay.shape("field-1", SLOW);
+    Crates { size_bytes: 4000, ..crates }.write(&cluster, "field-1").await?;
+    let is_known = || async {
+        ensure!(cluster.run(&others[0], "MESH FLEET").await?.contains(r#""unsent_writes":true"#));
+        Ok(())
+    };
+    wait_for("the unsent writes to be known", PATIENCE, is_known).await?;
+    cluster.change_map(&others[0], "MESH RETIRE field-1 FORCE").await?;
+    tab.wait_for_text("#losses", "field-1 lost saved writes").await?;
+
+    // The words differ from those for a request that has failed, which takes half a minute.
+    cluster.pause(&others[0])?;
+    tab.wait_for_text("#state.bad", "no answer from the cell: still waiting").await?;
+    cluster.resume(&others[0])?;
+    tab.wait_for_text("#state.good", "caught up").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_is_told_which_parts_are_not_for_them() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    Up::start(dir.path(), &["--core", "1", "--field", "0", "--port", &free_ports()]).await?.stop().await?;
+    let file = dir.path().join("cluster.toml");
+    let watcher = "[[user]]\nname = 'watcher'\npassword = 'tower'\nrules = '+mesh|status'";
+    fs::write(&file, format!("password = 'sesame'\n{}\n{watcher}", fs::read_to_string(&file)?))?;
+    let up = Up::start(dir.path(), &[]).await?;
+    let tab = Tab::open(&up.cells[0][3].replace("://", "://watcher:tower@"), DESK).await?;
+    for part in ["#attention", "#ring-note", "#moves", "#cells", "#hot-keys"] {
+        tab.wait_for_text(part, "Not shown to this user.").await?;
+    }
+    assert!(!tab.text("body").await?.contains("0 slots"));
+    tab.wait_for_text("#state", "caught up").await?;
     up.stop().await
 }

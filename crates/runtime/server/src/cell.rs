@@ -89,7 +89,10 @@ impl Cell {
         network.start(peer_listener);
         if let Some(listener) = http_listener {
             let (service, storage, has_users) = (service.clone(), storage.clone(), !settings.users.is_empty());
-            tokio::spawn(Site { service, storage, view: mesh.view(), clock, has_users }.serve(listener));
+            tokio::spawn(
+                Site { service, storage, view: mesh.view(), fleet: mesh.watch_fleet(), clock, has_users }
+                    .serve(listener),
+            );
         }
         let client_tls = client_ports.serve(service, workers);
         tracing::info!(cell = %entry.name, tier = %entry.tier, client = %entry.client, "started");

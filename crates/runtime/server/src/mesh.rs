@@ -153,6 +153,11 @@ impl MeshHandle {
         self.fleet.borrow().clone()
     }
 
+    /// The same, as it changes.
+    pub(crate) fn watch_fleet(&self) -> watch::Receiver<Arc<Fleet>> {
+        self.fleet.clone()
+    }
+
     /// Says that an operator gave a hold in these words.
     pub fn note_hold(&self, what: &str) {
         self.inputs.send(Input::Hold(what.into())).ok();
@@ -347,6 +352,9 @@ impl Driver {
     }
 
     fn publish_fleet(&self) {
+        if Arc::ptr_eq(&self.fleet.borrow(), self.mesh.fleet()) {
+            return;
+        }
         let earlier = self.fleet.send_replace(self.mesh.fleet().clone());
         let is_new = |loss: &&Loss| !earlier.losses.contains(loss);
         for Loss { cell, stretch, .. } in self.mesh.fleet().losses.iter().filter(is_new) {

@@ -1,15 +1,18 @@
-//! Prometheus metrics. They are the fields of `MESH STATUS`, so the two cannot disagree.
+//! Prometheus metrics. They are the fields of `MESH STATUS` and `MESH FLEET`, so they cannot disagree with those.
 
 use std::fmt;
+use std::sync::Arc;
 
+use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use super::Site;
 use super::visitor::{Failure, Visitor};
 
 /// A metric's name, the field that it is read from, its type and its help.
@@ -20,7 +23,7 @@ const OF_CELL: [Metric; 19] = [
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
     ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways."),
-    ("moving_slots", "moving_slots", Gauge, "Slots of the cluster whose new home is still filling."),
+    ("moving_slots", "moving_slots", Gauge, "Slots whose new home is filling, or whose old one is handing over."),
     ("writable", "writable", Gauge, "0 while the disk is full or has failed."),
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
@@ -46,26 +49,72 @@ const OF_LINK: [Metric; 6] = [
     ("link_backlog_seconds", "backlog_seconds", Gauge, "The time that the backlog will take at the recent rate."),
 ];
 
-pub(super) async fn scrape(mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
+const OF_LOSSES: [Metric; 2] = [
+    ("lost_write_ranges", "count", Gauge, "Ranges that lack saved writes whose disk is gone."),
+    ("last_lost_writes_timestamp_seconds", "latest_ms", Gauge, "When the latest of those was found, or 0."),
+];
+
+const OF_FLEET: [Metric; 7] = [
+    ("fleet_dark", "dark", Gauge, "1 while no working links lead to the peer."),
+    ("fleet_merging", "merging", Gauge, "1 while the peer is catching up."),
+    ("fleet_draining", "draining", Gauge, "1 while the peer is drained and has slots to hand over."),
+    ("fleet_last_heard_timestamp_seconds", "last_heard_ms", Gauge, "When the peer was last heard, if ever."),
+    ("fleet_backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, or what it went dark with."),
+    ("fleet_backlog_seconds", "seconds_left", Gauge, "The time that its merge will take at the recent rate."),
+    ("fleet_unsent_writes", "unsent_writes", Gauge, "1 while the peer is known to have writes that no home has."),
+];
+
+/// The right to `MESH STATUS` is enough for all of them.
+pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
+    let status = visitor.ask(&["MESH", "STATUS"]).await?;
+    let times =
+        Vec::from_iter(status["lost_writes"].as_array().into_iter().flatten().map(|loss| loss["time"].as_u64()));
+    let losses = json!({"count": times.len(), "latest_ms": times.into_iter().flatten().max().unwrap_or(0)});
+    // A field cell knows only a few cells, and takes them for dark whenever it is.
+    let map = site.view.borrow().map.clone().filter(|_| status["tier"] == "core");
+    let rows = map.as_ref().map(|map| site.fleet.borrow().rows(map, site.clock.now().unix_ms)).unwrap_or_default();
+    let fleet = rows.iter().map(|row| json!(row)).filter(|row| row["state"] != "retired").map(with_flags).collect();
     let mut registry = Registry::with_prefix("cellmesh");
-    registry.register_collector(Box::new(Status(visitor.ask(&["MESH", "STATUS"]).await?)));
+    registry.register_collector(Box::new(Sources { status, losses, fleet }));
     let mut body = String::new();
     text::encode(&mut body, &registry)?;
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body))
 }
 
-#[derive(Debug)]
-struct Status(Value);
+fn with_flags(mut row: Value) -> Value {
+    row["dark"] = (row["state"] == "dark").into();
+    row["merging"] = (row["state"] == "merging").into();
+    row["draining"] = (row["drain"] == "under way").into();
+    row["last_heard_ms"] = row["last_heard"].take();
+    row
+}
 
-impl Collector for Status {
+#[derive(Debug)]
+struct Sources {
+    status: Value,
+    losses: Value,
+    fleet: Vec<Value>,
+}
+
+fn label<'a>(name: &'a str, value: &'a Value) -> (&'a str, &'a str) {
+    (name, value.as_str().unwrap_or_default())
+}
+
+impl Collector for Sources {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let cell = ("cell", self.0["name"].as_str().unwrap_or_default());
-        let links = self.0["links"].as_array().into_iter().flatten();
-        let own = [(vec![cell], &self.0)];
-        let links: Vec<_> =
-            links.map(|link| (vec![cell, ("peer", link["cell"].as_str().unwrap_or_default())], link)).collect();
-        for (metrics, sources) in [(&OF_CELL[..], &own[..]), (&OF_LINK, &links)] {
-            for &(name, field, kind, help) in metrics {
+        let cell = label("cell", &self.status["name"]);
+        let links = self.status["links"].as_array().into_iter().flatten();
+        let links = links.map(|link| (vec![cell, label("peer", &link["cell"])], link)).collect();
+        let fleet =
+            self.fleet.iter().map(|row| (vec![cell, label("peer", &row["name"]), label("tier", &row["tier"])], row));
+        let groups: [(&[Metric], Vec<_>); 4] = [
+            (&OF_CELL, vec![(vec![cell], &self.status)]),
+            (&OF_LOSSES, vec![(vec![cell], &self.losses)]),
+            (&OF_LINK, links),
+            (&OF_FLEET, fleet.collect()),
+        ];
+        for (metrics, sources) in &groups {
+            for &(name, field, kind, help) in *metrics {
                 let mut metric = encoder.encode_descriptor(name, help, None, kind)?;
                 for (labels, source) in sources {
                     let Some(value) = number(source, field) else { continue };

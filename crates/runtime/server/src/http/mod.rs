@@ -3,23 +3,25 @@
 //! Each request runs its `MESH` commands in a client session of its own, signed in with the request's password. So the
 //! port needs no access rules of its own, and shows a user exactly what that user could ask for.
 
+mod conflicts;
+mod merge;
 mod metrics;
 mod visitor;
 
 use std::sync::Arc;
 
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use cellmesh_map::Map;
-use cellmesh_mesh::View;
+use cellmesh_mesh::{Fleet, View};
 use cellmesh_session::Service;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use serde::Deserialize;
+use merge::Merge;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
@@ -41,10 +43,20 @@ const SAFETY_HEADERS: [(HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
+const SCRIPTS: [(&str, &str); 6] = [
+    ("/conflicts.js", include_str!("page/conflicts.js")),
+    ("/fleet.js", include_str!("page/fleet.js")),
+    ("/main.js", include_str!("page/main.js")),
+    ("/merge.js", include_str!("page/merge.js")),
+    ("/parts.js", include_str!("page/parts.js")),
+    ("/ring.js", include_str!("page/ring.js")),
+];
+
 pub(crate) struct Site {
     pub service: Arc<Service>,
     pub storage: Storage,
     pub view: watch::Receiver<Arc<View>>,
+    pub fleet: watch::Receiver<Arc<Fleet>>,
     pub clock: Clock,
     pub has_users: bool,
 }
@@ -52,12 +64,16 @@ pub(crate) struct Site {
 impl Site {
     pub(crate) async fn serve(self, listener: TcpListener) {
         let asset = |kind, text| get(move || async move { ([(header::CONTENT_TYPE, kind)], text) });
-        let routes = Router::new()
+        let merge = Merge::record(self.fleet.clone(), self.clock);
+        let with_script =
+            |routes: Router<_>, (path, text)| routes.route(path, asset("text/javascript; charset=utf-8", text));
+        let routes = SCRIPTS
+            .into_iter()
+            .fold(Router::new(), with_script)
             .route("/", get(page))
-            .route("/page.css", asset("text/css", include_str!("page.css")))
-            .route("/page.js", asset("text/javascript; charset=utf-8", include_str!("page.js")))
-            .route("/status.json", get(status))
-            .route("/conflicts.json", get(conflicts))
+            .route("/page.css", asset("text/css", include_str!("page/page.css")))
+            .route("/status.json", get(status).layer(Extension(merge)))
+            .route("/conflicts.json", get(conflicts::search))
             .route("/metrics", get(metrics::scrape))
             .route("/health", get(health))
             .layer(axum::middleware::map_response(async |response: Response| (SAFETY_HEADERS, response)));
@@ -92,40 +108,21 @@ async fn health(State(site): State<Arc<Site>>) -> (StatusCode, String) {
 
 async fn page(mut visitor: Visitor) -> Result<impl IntoResponse, Failure> {
     visitor.ask(&["MESH", "STATUS"]).await?;
-    Ok(axum::response::Html(include_str!("page.html")))
+    Ok(axum::response::Html(include_str!("page/page.html")))
 }
 
-async fn status(State(site): State<Arc<Site>>, mut visitor: Visitor) -> Result<Json<Value>, Failure> {
+async fn status(
+    State(site): State<Arc<Site>>,
+    Extension(merge): Extension<Arc<Mutex<Merge>>>,
+    mut visitor: Visitor,
+) -> Result<Json<Value>, Failure> {
     let status = visitor.ask(&["MESH", "STATUS"]).await?;
     // A cell without a map, or a user without the right, still gets the rest.
-    let slots = visitor.ask(&["MESH", "SLOTS"]).await.ok();
-    let hot_keys = visitor.ask(&["MESH", "HOTKEYS"]).await.ok();
-    let cells = site.view.borrow().map.as_deref().filter(|_| slots.is_some()).map(describe_cells);
-    Ok(Json(json!({"status": status, "slots": slots, "cells": cells, "hot_keys": hot_keys})))
-}
-
-fn describe_cells(map: &Map) -> Value {
-    let described = map.cells().map(|cell| {
-        let standing = format!("{:?}", cell.standing).to_lowercase();
-        json!({"name": cell.name(), "tier": cell.spec.tier, "zone": cell.spec.zone, "standing": standing})
-    });
-    described.collect()
-}
-
-#[derive(Deserialize)]
-struct Page {
-    cursor: u64,
-}
-
-/// One page of the keys that have conflicts, with the values that lost in the first few.
-async fn conflicts(Query(page): Query<Page>, mut visitor: Visitor) -> Result<Json<Value>, Failure> {
-    const DETAILED_KEYS_MAX: usize = 50;
-    let found = visitor.ask(&["MESH", "CONFLICTS", "CURSOR", &page.cursor.to_string()]).await?;
-    let mut keys = Vec::new();
-    for key in found["keys"].as_array().into_iter().flatten().filter_map(Value::as_str) {
-        let losers =
-            if keys.len() < DETAILED_KEYS_MAX { visitor.ask(&["MESH", "CONFLICTS", key]).await.ok() } else { None };
-        keys.push(json!({"key": key, "losers": losers}));
-    }
-    Ok(Json(json!({"cursor": found["cursor"], "keys": keys})))
+    let fleet = visitor.ask_or_explain(&["MESH", "FLEET"]).await;
+    let slots = visitor.ask_or_explain(&["MESH", "SLOTS"]).await;
+    let hot_keys = visitor.ask_or_explain(&["MESH", "HOTKEYS"]).await;
+    let (merge, now_ms) = (fleet.is_array().then(|| merge.lock().clone()), site.clock.now().unix_ms);
+    Ok(Json(
+        json!({"status": status, "fleet": fleet, "merge": merge, "slots": slots, "hot_keys": hot_keys, "now_ms": now_ms}),
+    ))
 }

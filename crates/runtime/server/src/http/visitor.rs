@@ -11,7 +11,7 @@ use cellmesh_resp::{Reply, parse_reply, write_request};
 use cellmesh_session::Connection;
 use headers::authorization::Basic;
 use headers::{Authorization, HeaderMapExt, Host};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Site;
 use crate::forward::{alarm, notifying_waker};
@@ -22,6 +22,13 @@ pub(super) struct Failure(String);
 impl<E: std::error::Error> From<E> for Failure {
     fn from(error: E) -> Self {
         Self(error.to_string())
+    }
+}
+
+impl Failure {
+    /// Whether no cell that has the keys answered in time.
+    pub(super) fn is_out_of_reach(&self) -> bool {
+        matches!(self.0.split(' ').next(), Some("NOREPLICA" | "NOTREADY" | "BEHIND"))
     }
 }
 
@@ -69,6 +76,11 @@ impl Visitor {
     /// Runs a command whose reply is JSON.
     pub(super) async fn ask(&mut self, command: &[&str]) -> Result<Value, Failure> {
         Ok(serde_json::from_slice(self.call(command).await?.as_bytes().unwrap_or_default())?)
+    }
+
+    /// The same, with a refusal as `{"error": …}`.
+    pub(super) async fn ask_or_explain(&mut self, command: &[&str]) -> Value {
+        self.ask(command).await.unwrap_or_else(|Failure(error)| json!({"error": error}))
     }
 
     async fn call(&mut self, command: &[&str]) -> Result<Reply, Failure> {

@@ -1,0 +1,115 @@
+//! `MESH FLEET`: who is linked, merging or dark, as every core cell tells it.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{CellPlan, Cluster, Cut, ReplyExt, Shape, Tier};
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use crate::data::Crates;
+use crate::leaving::at;
+use crate::{output_of, plan, start};
+
+async fn fleet(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
+    cluster.connect(cell).await?.run("MESH FLEET").await?.json()
+}
+
+/// Waits until all running core cells give the same fleet, in which just these cells are not linked. Returns their rows.
+async fn wait_for_fleet(cluster: &Cluster, unlinked: &[(&str, &str)]) -> Result<Vec<Value>> {
+    let cores =
+        cluster.names_in(Tier::Core).into_iter().filter(|core| cluster.process_id(core).is_some()).collect_vec();
+    cluster
+        .wait_for(&format!("the core cells to agree on {unlinked:?}"), || async {
+            let mut fleets = Vec::new();
+            for core in &cores {
+                fleets.push(fleet(cluster, core).await?);
+            }
+            ensure!(fleets.iter().all_equal() && fleets[0].len() == cluster.names().len(), "{fleets:?}");
+            let rows = fleets[0].iter().filter(|row| row["state"] != "linked").cloned().collect_vec();
+            ensure!(
+                rows.iter().map(|row| json!([row["name"], row["state"]])).eq(unlinked.iter().map(|row| json!(row))),
+                "{rows:?}"
+            );
+            Ok(rows)
+        })
+        .await
+}
+
+fn now_ms() -> Result<u64> {
+    Ok(SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis().try_into()?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_after_restarts() -> Result<()> {
+    // Two of the core cells are no voters, and most have no link to the ship.
+    let cluster = Cluster::start(plan(7, 0).with(CellPlan::field("ship", ["{crates}", "0-99"]))).await?;
+    wait_for_fleet(&cluster, &[]).await?;
+    let crates = Crates { count: 1000, size_bytes: 5000 };
+    cluster.relay.shape("ship", Shape { bytes_per_second: Some(50e3), round_trip: Duration::ZERO });
+    crates.write(&cluster, "ship").await?;
+    let has_figures = || async {
+        let row = wait_for_fleet(&cluster, &[("ship", "merging")]).await?.remove(0);
+        ensure!(
+            row["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4) && row["seconds_left"].as_u64() > Some(10)
+        );
+        Ok(())
+    };
+    cluster.wait_for("the backlog's size", has_figures).await?;
+
+    let cut_at = now_ms()?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    let dark = wait_for_fleet(&cluster, &[("ship", "dark")]).await?.remove(0);
+    assert!((cut_at..=now_ms()?).contains(&dark["last_heard"].as_u64().context("no time")?), "{dark}");
+    assert!(dark["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4) && dark["unsent_writes"] == true, "{dark}");
+    assert_eq!(dark["holds"], json!(["0-99", "{crates}"]));
+    let status = at(&cluster, "core-7", &["status"], output_of).await?;
+    assert!(status.contains("1 dark, 7 linked") && status.contains("needs attention:\nNAME"), "{status}");
+    assert_eq!(at(&cluster, "core-7", &["fleet"], output_of).await?.lines().count(), 9);
+
+    for core in cluster.names_in(Tier::Core) {
+        cluster.kill(&core).await?;
+    }
+    cluster.wipe("core-6")?;
+    cluster.names_in(Tier::Core).iter().try_for_each(|core| cluster.spawn(core))?;
+    let is_kept = || async {
+        let row = wait_for_fleet(&cluster, &[("ship", "dark")]).await?.remove(0);
+        ensure!(row["last_heard"].as_u64() >= Some(cut_at) && row["backlog_bytes"] == dark["backlog_bytes"], "{row}");
+        Ok(row)
+    };
+    assert!(cluster.wait_for("the same ship", is_kept).await?["last_heard"].as_u64() < Some(cut_at + 60_000));
+
+    cluster.relay.shape("ship", Shape::default());
+    cluster.relay.heal();
+    wait_for_fleet(&cluster, &[]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_that_goes_dark_with_its_only_depot_is_known_as_dark() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    cluster.relay.separate("field-1", "core-2", Cut::Reset);
+    cluster.relay.separate("field-1", "core-3", Cut::Reset);
+    wait_for_fleet(&cluster, &[]).await?;
+    let killed_at = now_ms()?;
+    cluster.kill("core-1").await?;
+    let dark = wait_for_fleet(&cluster, &[("core-1", "dark"), ("field-1", "dark")]).await?;
+    assert!(dark.iter().all(|row| row["last_heard"].as_u64() >= Some(killed_at - 3000)), "{dark:?}");
+    cluster.change_map("core-2", "MESH RETIRE field-1").await?;
+    wait_for_fleet(&cluster, &[("core-1", "dark"), ("field-1", "retired")]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_truck_behind_a_neighbour_is_linked_for_as_long_as_that_is() -> Result<()> {
+    let truck = CellPlan { neighbors: vec!["field-1".into()], ..CellPlan::field("truck", ["*"]) };
+    let cluster = Cluster::start(plan(1, 1).with(truck)).await?;
+    cluster.relay.separate("truck", "core-1", Cut::Reset);
+    cluster.run("truck", "SET via neighbour").await?;
+    cluster.wait_for_reply("core-1", "GET via", "neighbour").await?;
+    wait_for_fleet(&cluster, &[]).await?;
+    cluster.relay.separate("truck", "field-1", Cut::Reset);
+    wait_for_fleet(&cluster, &[("truck", "dark")]).await?;
+    cluster.relay.reunite("truck", "field-1");
+    wait_for_fleet(&cluster, &[]).await?;
+    cluster.relay.separate("field-1", "core-1", Cut::Reset);
+    wait_for_fleet(&cluster, &[("field-1", "dark"), ("truck", "dark")]).await.map(drop)
+}

@@ -1,0 +1,106 @@
+// The cells: first those that need attention, and then all of them.
+
+import { byId, bytes, count, duration, element, moment, refusal, table } from "./parts.js";
+
+// Of each kind, so that sixty dark ships do not push a drain or the merge's plot off the screen.
+const ROWS_BEFORE_FOLD = 4;
+const HOLDS_SHOWN_MAX = 3;
+const TONES = { dark: "bad", draining: "busy", merging: "busy", linked: "good", retired: "quiet" };
+
+const unfolded = new Set();
+let latest;
+
+function describe(cell, nowMs) {
+  const drain = { "under way": "still handing over", done: "drained: it can be stopped and retired" }[cell.drain];
+  const facts = [];
+  if (cell.state === "dark") {
+    const since = `for ${duration((nowMs - cell.last_heard) / 1000)}, since ${moment(cell.last_heard)}`;
+    facts.push(cell.last_heard === null ? "never heard" : since);
+    if (cell.unsent_writes) facts.push(cell.backlog_bytes > 1 ? `${bytes(cell.backlog_bytes)} unsent` : "has unsent writes");
+  } else if (cell.backlog_bytes > 0) {
+    facts.push(`${bytes(cell.backlog_bytes)} to go, about ${duration(cell.seconds_left)}`);
+  }
+  return [...facts, drain].filter(Boolean).join(" · ");
+}
+
+function holdings({ tier, holds }) {
+  if (tier === "core") return "";
+  const more = holds.length - HOLDS_SHOWN_MAX;
+  return [...holds.slice(0, HOLDS_SHOWN_MAX), ...(more > 0 ? [`and ${more} more`] : [])].join(" ");
+}
+
+const stateOf = (cell) => element("span", TONES[cell.state], cell.state);
+
+// Depots come first, then the most that could be lost, then the longest silence.
+function byUrgency(one, other) {
+  const keys = (cell) => [cell.tier === "core" ? 0 : 1, -cell.backlog_bytes, cell.last_heard ?? Number.MAX_VALUE];
+  const [left, right] = [keys(one), keys(other)];
+  return left.map((key, index) => key - right[index]).find((difference) => difference) ?? 0;
+}
+
+function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
+  const shown = unfolded.has(state) || cells.length <= ROWS_BEFORE_FOLD + 1 ? cells : cells.slice(0, ROWS_BEFORE_FOLD);
+  const rows = shown.map((cell) => {
+    const peak = cell.state !== "dark" && cell.backlog_bytes > 0 && merge.peaks[cell.name];
+    const bar = peak ? [Object.assign(element("progress", ""), { value: 1 - cell.backlog_bytes / peak })] : [];
+    const facts = element("span", "quiet", describe(cell, nowMs));
+    return element("li", "", element("b", "", cell.name), stateOf(cell), facts, ...bar);
+  });
+  if (shown.length < cells.length || unfolded.has(state)) {
+    const button = element("button", "", unfolded.has(state) ? "Show fewer" : `Show all ${cells.length} ${state}`);
+    button.addEventListener("click", () => {
+      if (!unfolded.delete(state)) unfolded.add(state);
+      showFleet(latest);
+    });
+    rows.push(element("li", "", button));
+  }
+  return element("ul", "", ...rows);
+}
+
+function showLosses(losses) {
+  const byDisk = new Map();
+  for (const loss of losses) {
+    const words = `${loss.cell} lost saved writes with its disk on ${moment(loss.time)}.`;
+    byDisk.set(words, [...(byDisk.get(words) ?? []), `${loss.start} to ${loss.end}`]);
+  }
+  const notices = [...byDisk].map(([words, ranges]) => {
+    const more = ranges.length > 2 ? `, and ${count(ranges.length - 2, "more range")}` : "";
+    const where = `Transactions may be half applied in ${ranges.slice(0, 2).join(", ")}${more}.`;
+    return element("p", "notice", element("b", "bad", words), ` ${where}`);
+  });
+  byId("losses").replaceChildren(...notices);
+}
+
+function showAllCells({ fleet, now_ms: nowMs }) {
+  const wanted = byId("filter").value.toLowerCase();
+  const matches = (cell) => [cell.name, cell.state, cell.tier, cell.zone, ...cell.holds].join(" ").toLowerCase().includes(wanted);
+  const byName = (one, other) => one.name.localeCompare(other.name, [], { numeric: true });
+  const rows = fleet.filter(matches).sort(byName).map((cell) => {
+    const role = [cell.tier, cell.zone].filter(Boolean).join(", ");
+    return [cell.name, stateOf(cell), role, holdings(cell), describe(cell, nowMs)];
+  });
+  byId("cells").replaceChildren(table(["Cell", "State", "Role", "Holds", ""], rows, "No cell matches."));
+}
+
+export function showFleet(answer) {
+  latest = answer;
+  const { status, fleet } = answer;
+  showLosses(status.lost_writes);
+  if (fleet.error) {
+    for (const id of ["attention", "cells"]) byId(id).replaceChildren(element("p", "quiet", refusal(fleet)));
+    byId("counts").replaceChildren();
+    return;
+  }
+  const inState = (state) => fleet.filter((cell) => cell.state === state);
+  const states = Object.keys(TONES).filter((state) => inState(state).length > 0);
+  const counts = states.map((state) => element("span", `badge ${TONES[state]}`, `${inState(state).length} ${state}`));
+  const scope = status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
+  byId("counts").replaceChildren(...counts, ...scope);
+  const urgent = states.filter((state) => !["linked", "retired"].includes(state));
+  const groups = urgent.map((state) => attentionGroup(state, inState(state).sort(byUrgency), answer));
+  const calm = status.lost_writes.length > 0 ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
+  byId("attention").replaceChildren(...(groups.length > 0 ? groups : calm));
+  showAllCells(answer);
+}
+
+byId("filter").addEventListener("input", () => latest && showFleet(latest));
