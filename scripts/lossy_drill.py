@@ -13,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from packets import LINKS, Line, join_directly, namespace
+from packets import LINKS, Line, join_directly, namespace, restart
 
 CORE_ADDRESS = "198.51.100.1"
 # Addresses are taken from one block of 256, four for each field cell.
@@ -35,13 +35,6 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     return parser.parse_known_args()
 
 
-def start(commands: list[list[str]], running: contextlib.ExitStack) -> None:
-    """Starts the cells. Closing `running` stops them all, and then waits for them."""
-    cells = [running.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)) for command in commands]
-    for cell in cells:
-        running.callback(cell.terminate)
-
-
 def main() -> int:
     options, drill_options = parse()
     shape = LINKS[options.link]._replace(loss=options.loss, queue=options.queue)
@@ -49,7 +42,7 @@ def main() -> int:
     with contextlib.ExitStack() as stack:
         folder, core = stack.enter_context(tempfile.TemporaryDirectory()), stack.enter_context(namespace("core"))
         # The drill's hooks make and remove these files.
-        cut, capped, restart = (Path(folder, name) for name in ("cut", "capped", "restart"))
+        cut, capped, restarting = (Path(folder, name) for name in ("cut", "capped", "restart"))
         places = {f"core-{number + 1}": (core, CORE_ADDRESS) for number in range(options.core)}
         for number in range(options.field):
             field = stack.enter_context(namespace(f"field{number + 1}"))
@@ -67,18 +60,17 @@ def main() -> int:
             for name, (host, _) in places.items()
         ]
         running = stack.enter_context(contextlib.ExitStack())
-        start(commands, running)
+        restart(commands, running)
 
         drill += ["--link-mbit", str(shape.rate / 1e6), "--round-trip", f"{shape.round_trip * 1000:.0f}ms"]
         drill += ["--cap", f"touch {capped}", "--cut", f"touch {cut}"]
-        drill += ["--restart", f"touch {restart}; while [ -e {restart} ]; do sleep 0.1; done"]
+        drill += ["--restart", f"touch {restarting}; while [ -e {restarting} ]; do sleep 0.1; done"]
         drill += ["--restore", f"sleep {DARK_SECONDS_MIN}; rm {cut}"]
         process = stack.enter_context(subprocess.Popen(["ip", "netns", "exec", core, *drill, *drill_options]))
         while process.poll() is None:
-            if restart.exists():
-                running.close()
-                start(commands, running)
-                restart.unlink()
+            if restarting.exists():
+                restart(commands, running)
+                restarting.unlink()
             time.sleep(0.1)
         return process.returncode
 

@@ -52,6 +52,14 @@ def namespace(label: str, is_new: bool = True) -> Iterator[str]:
         subprocess.check_call(["ip", "netns", "delete", name])
 
 
+def restart(commands: list[list[str]], running: contextlib.ExitStack) -> None:
+    """Starts these programs anew. Closing `running` stops them all, and then waits for them."""
+    running.close()
+    programs = [running.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)) for command in commands]
+    for program in programs:
+        running.callback(program.terminate)
+
+
 def join_directly(host: str, other: str, number: int) -> str:
     """Joins the namespaces with no line between them. Returns the other's address on that way."""
     near, far = (f"203.0.113.{4 * number + end}" for end in (1, 2))
