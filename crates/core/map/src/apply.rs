@@ -43,6 +43,10 @@ impl Map {
                     Arc::make_mut(&mut self.pins).entry(hash_slot % HASH_SLOTS).or_insert(self.version);
                 }
             }
+            Change::Join(position) => {
+                self.edit(&Change::Pin(vec![position.hash_slot()]))?;
+                self.join(position.tag_range().into());
+            }
             Change::Hold(cell, stretch) => self.hold(cell, *stretch)?,
             Change::Release(cell, stretch) => self.release(cell, *stretch)?,
             Change::Drain(cell) => self.drain(cell)?,

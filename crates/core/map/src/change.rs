@@ -97,6 +97,8 @@ pub enum Change {
     Narrow(SlotId, CellId),
     /// As [`Change::Retire`], but the cell that proposes it does not first look for writes that would be lost.
     RetireByForce(CellId),
+    /// Puts all of the hash tag at this position in the slot that has its start, and pins it there.
+    Join(Position),
 }
 
 /// Why the map stays as it was.

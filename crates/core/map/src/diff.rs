@@ -70,7 +70,7 @@ impl Diff {
             map.policy = policy.clone();
         }
         map.cells.extend(self.cells.iter().map(|cell| (cell.name().clone(), cell.clone())));
-        map.slots.extend(self.slots.iter().map(|slot| (slot.stretch.start, slot.clone())));
+        self.slots.iter().for_each(|slot| map.put_slot(slot.clone()));
         for range in &self.ranges {
             let mut range = range.clone();
             if let Some(old) = map.ranges.get(&range.stretch.start).filter(|_| range.rebuilt <= self.since) {

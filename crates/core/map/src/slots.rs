@@ -17,14 +17,34 @@ impl Map {
 
     pub(crate) fn split(&mut self, id: SlotId, at: Position) -> Result<(), Refusal> {
         let (lower, upper) = self.known_slot(id)?.stretch.split(at).ok_or(Refusal::NotInside { slot: id, at })?;
-        // Slots are never removed, so their count is the next free name.
-        let id = self.slots.len() as SlotId;
+        let id = self.slots().map(|slot| slot.id + 1).max().unwrap_or_default();
         let slot = self.slot_mut(lower.start);
         slot.stretch = lower;
         let upper = Slot { id, stretch: upper, ..slot.clone() };
         self.slots.insert(at, Arc::new(upper));
         self.add_border(at);
         Ok(())
+    }
+
+    /// Stretches the slot that has the start of a tag over all of it. Slots that lie inside the tag end.
+    pub(crate) fn join(&mut self, tag: Stretch) {
+        let (first, last) = (self.slot_at(tag.start).clone(), self.slot_at(tag.end).clone());
+        if first.id == last.id {
+            return;
+        }
+        if let Some((_, beyond)) = tag.next().and_then(|next| last.stretch.split(next)) {
+            self.slots.insert(beyond.start, Arc::new(Slot { stretch: beyond, changed: self.version, ..last }));
+            self.add_border(beyond.start);
+        }
+        let stretch = Stretch { end: tag.end, ..first.stretch };
+        self.put_slot(Arc::new(Slot { stretch, ..first.clone() }));
+        self.set_homes(stretch, first.homes);
+    }
+
+    /// Puts a slot in the place of all that start within it.
+    pub(crate) fn put_slot(&mut self, slot: Arc<Slot>) {
+        self.slots.extract_if(slot.stretch.positions(), |_, _| true).for_each(drop);
+        self.slots.insert(slot.stretch.start, slot);
     }
 
     /// Replaces, adds or removes a home. Returns the slot's first position.

@@ -33,7 +33,7 @@ pub struct BalanceConfig {
     pub excess_bytes_min: u64,
     /// A larger slot is split.
     pub slot_bytes_max: u64,
-    /// Slots are never joined again, so load alone splits none beyond this many for each core cell.
+    /// The balancer never joins slots, so load alone splits none beyond this many for each core cell.
     pub slots_per_cell_max: usize,
     /// How many slots one cell is filled with at once.
     pub incoming_max: usize,

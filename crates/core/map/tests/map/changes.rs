@@ -90,3 +90,24 @@ fn copies_and_voters_are_restored_when_cells_come_and_go() {
     announce(&mut map, &core(3), 1);
     assert_eq!((slot_count(&map, "c3"), map.voters()), (12, &["c1".into(), "c2".into(), "c3".into()][..]));
 }
+
+#[test]
+fn joining_a_tag_gives_all_its_pieces_the_homes_of_the_first() {
+    let mut map = formed(1, (0..3).map(core));
+    let tag = Stretch::from(Position::of_tag(b"stock"));
+    let (whole, slot_count) = (map.slot_at(tag.start).clone(), map.slots().len());
+    for at in [1000, 2000].map(|offset| Position(tag.start.0 + offset)) {
+        map.apply(&Change::Split { slot: map.slot_at(at).id, at }).unwrap();
+    }
+    let (last, other) = (map.slot_at(tag.end).id, (0..3).map(|it| core(it).name).find(|it| *it != whole.homes[0]));
+    map.apply(&Change::Move { slot: last, from: whole.homes[0].clone(), to: other.clone().unwrap() }).unwrap();
+    finish_moves(&mut map);
+
+    map.apply(&Change::Join(tag.end)).unwrap();
+    finish_moves(&mut map);
+    assert_eq!((map.slot_at(tag.end).id, map.slots().len()), (whole.id, slot_count + 1));
+    assert!(map.ranges_in(tag).all(|range| range.active_homes().eq(&whole.homes)));
+    let beyond = map.slot(last).unwrap();
+    assert_eq!((Some(beyond.stretch.start), beyond.stretch.end), (tag.next(), whole.stretch.end));
+    assert_eq!(beyond.homes, Vec::from_iter(other));
+}

@@ -15,6 +15,7 @@ fn change(map: &Map, (kind, first, second): (u8, u64, u64)) -> Change {
     let spec = |index: u64| if index % 6 == 5 { ship() } else { core(index as usize % 6) };
     let (cell, slot) = (spec(second).name, map.slot_at(Position(first)));
     let stretch = Stretch { start: Position(first.min(second)), end: Position(first.max(second)) };
+    let in_tag = Position(first % (2 << 24));
     match kind {
         0 => Change::Once { token: second, change: Box::new(Change::Split { slot: slot.id, at: Position(first) }) },
         1 | 2 => Change::Move { slot: slot.id, from: slot.homes[0].clone(), to: cell },
@@ -30,6 +31,8 @@ fn change(map: &Map, (kind, first, second): (u8, u64, u64)) -> Change {
             let replaces = map.cell(&cell).map_or(0, |cell| cell.announced);
             Change::Announce { spec: spec(second), disk: DiskId(first % 2), replaces }
         }
+        12 | 13 => Change::Split { slot: map.slot_at(in_tag).id, at: in_tag },
+        14 => Change::Join(in_tag),
         _ => endings(map, &cell)[first as usize % 2].clone(),
     }
 }
@@ -38,7 +41,7 @@ proptest! {
     #![proptest_config(config(200))]
 
     #[test]
-    fn diffs_lead_to_the_latest_map(steps in prop::collection::vec((0u8..18, any::<u64>(), any::<u64>()), 1..40)) {
+    fn diffs_lead_to_the_latest_map(steps in prop::collection::vec((0u8..21, any::<u64>(), any::<u64>()), 1..40)) {
         let mut maps = vec![formed(2, (0..4).map(core).chain([ship()]))];
         for step in steps {
             let mut map = maps[maps.len() - 1].clone();
