@@ -9,7 +9,7 @@ use futures_util::future::try_join_all;
 use serde_json::Value;
 
 use crate::data::run_all;
-use crate::plan;
+use crate::{output_of, plan};
 
 const COUNTER: &str = "{stock}:water";
 
@@ -160,6 +160,43 @@ async fn an_expired_key_is_deleted_unless_a_dark_cell_gave_it_a_longer_life() ->
     cluster.relay.rejoin("field-1");
     wait_for_metadata(cluster, "{stock}:ends", 0).await?;
     cluster.wait_for_reply_everywhere("GET {stock}:lives", "2").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_cell_pins_only_the_expired_keys_that_it_may_have() -> Result<()> {
+    let (cluster, drive) = (&start(2).await?, tempfile::tempdir()?);
+    let file = drive.path().join("out").display().to_string();
+    cluster.run("core-1", "SET {stock}:had 1").await?;
+    cluster.wait_for_reply("field-1", "GET {stock}:had", "1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "PERSIST {stock}:had").await?;
+    // This opens a round, whose roll call the dark cell holds up.
+    run_all(cluster, "core-1", ["INCR", "DEL"].map(|write| command![write, COUNTER])).await?;
+    let is_waiting = || async {
+        ensure!(ask(cluster, "core-1", "MESH STATUS").await?["rounds_held_back_by"][0] == "field-1");
+        Ok(())
+    };
+    cluster.wait_for("the keeper to wait for the dark cell", is_waiting).await?;
+
+    cluster.run("core-1", "SET {stock}:carried 2").await?;
+    for (cell, arguments) in [("core-1", &["pack", &file, "--for", "field-1"][..]), ("field-1", &["unpack", &file])] {
+        let folder = cluster.folder(cell).display().to_string();
+        output_of(&[&["courier"], arguments, &["--dir", &folder]].concat()).await?;
+    }
+    cluster.run("field-1", "PERSIST {stock}:carried").await?;
+    cluster.run("core-1", "PEXPIRE {stock}:carried 1").await?;
+    cluster.run("core-1", "SET {stock}:had 3 PX 1").await?;
+    for (writer, key) in [("core-1", "{stock}:first"), ("field-2", "{stock}:second")] {
+        cluster.run(writer, command!["SET", key, "v", "PX", 1]).await?;
+        let is_deleted = || async {
+            ensure!(metadata_bytes(cluster, writer, key).await? == 0);
+            Ok(())
+        };
+        cluster.wait_for("a key that the dark cell lacks to be deleted", is_deleted).await?;
+    }
+
+    cluster.relay.rejoin("field-1");
+    cluster.wait_for_reply_everywhere("MGET {stock}:had {stock}:carried", "[3, 2]").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -37,6 +37,23 @@ async fn adding_to_a_set_of_a_million_costs_what_adding_to_a_small_one_does() ->
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_deleted_hash_of_counters_does_not_slow_later_deletions() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let before = processor_ticks(&cluster, "core-1")?;
+    run_all(&cluster, "core-1", (0..50_000).map(|field| command!["HINCRBY", "tally", field, 1])).await?;
+    cluster.run("core-1", "DEL tally").await?;
+    let filled = processor_ticks(&cluster, "core-1")?;
+    for _ in 0..100 {
+        cluster.run("core-1", "HINCRBY tally 7 2").await?;
+        assert_eq!(cluster.run("core-1", "HGETALL tally").await?, "[7, 2]");
+        assert_eq!(cluster.run("core-1", "DEL tally").await?, "1");
+    }
+    let [first, later] = [filled - before, processor_ticks(&cluster, "core-1")? - filled];
+    assert!(later < 3 * first, "filling and deleting it took {first} ticks, and 100 more deletions {later}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn deleted_documents_free_their_space_and_are_not_sent_to_a_new_cell() -> Result<()> {
     const COUNT: usize = 200_000;
     const SIZE_BYTES: usize = 1200;

@@ -27,7 +27,7 @@ pub struct Rounds {
 pub enum RoundStep {
     /// Opens this round if it is later than any before, which cancels an open one.
     Open(u64),
-    /// Starts or ends a roll call.
+    /// Starts, repeats or ends a roll call.
     Call(Option<Dot>),
     /// Names the replicas that hold the roll call back.
     Late(Vec<CellId>),
@@ -66,7 +66,11 @@ impl Map {
                 }
                 RoundStep::Open(_) | RoundStep::Close(_) => continue,
             };
-            let late = if let RoundStep::Late(late) = step { late.clone() } else { Vec::new() };
+            let late = match step {
+                RoundStep::Late(late) => late.clone(),
+                RoundStep::Call(Some(_)) => range.rounds.late.clone(),
+                _ => Vec::new(),
+            };
             let rounds = Rounds { keeper: Some(home.clone()), latest, is_open, roll_call, late };
             if rounds != range.rounds {
                 self.range_mut(claim.stretch.start).rounds = rounds;

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use cellmesh_crdt::{Actor, Blob, Closing, Closings, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, Closings, Dot, Key, Memo, NAME_BYTES, Unit, Vector, Version};
 
 use crate::expiry::{self, EXPIRY_UNIT, Expiry, Survivors};
 use crate::failure::{Failure, Outcome};
@@ -87,9 +87,15 @@ impl<'a> Entry<'a> {
         const LIKELY_COUNT: usize = 16;
         let count = index::known_count(self.shown(), kind);
         let (closings, mut members) = (self.closings.clone(), Vec::with_capacity(count.unwrap_or(LIKELY_COUNT)));
-        for_each_unit(self.shown(), &[kind.tag()], |unit| {
-            members.extend(read(unit, &closings).map(|value| (member_of(unit), value)));
-        });
+        let mut visit = |unit: &Unit| members.extend(read(unit, &closings).map(|value| (member_of(unit), value)));
+        match index::few_occupied(self.shown()) {
+            Some(names) => {
+                for name in names.iter().filter(|name| name[0] == kind.tag()) {
+                    self.unit(name).into_iter().for_each(&mut visit);
+                }
+            }
+            None => for_each_unit(self.shown(), &[kind.tag()], visit),
+        }
         members
     }
 
@@ -146,10 +152,20 @@ impl<'a> Entry<'a> {
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
     pub(crate) fn set_deadline(&mut self, deadline_ms: Option<u64>) {
+        self.set_deadline_after(None, deadline_ms);
+    }
+
+    /// The key's earliest known write, to be read before the key is replaced.
+    pub(crate) fn origin(&mut self) -> Option<Dot> {
+        (self.tags != Tags::default() || self.survivors.is_some()).then(|| expiry::origin(self.stored))?
+    }
+
+    /// Sets the deadline of a value that has replaced a key with this origin.
+    pub(crate) fn set_deadline_after(&mut self, origin: Option<Dot>, deadline_ms: Option<u64>) {
         self.begin_write();
         let clock_ms = self.clock_ms();
         let deadline_ms = deadline_ms.map(|deadline| if deadline <= clock_ms { expiry::LONG_AGO_MS } else { deadline });
-        expiry::set_deadline(self.stored, self.survivors.as_deref_mut(), deadline_ms);
+        expiry::set_deadline(self.stored, self.survivors.as_deref_mut(), origin, deadline_ms);
         self.tags.add(EXPIRY_UNIT);
         self.expiry = None;
     }

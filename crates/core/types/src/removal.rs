@@ -33,7 +33,7 @@ pub(crate) fn remove_plain_versions(
 /// Removes all that this cell sees of a key, in every type, and its expiry.
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     let few_units = match tags.has_collection() {
-        true => units_cheaper_than_notes(key, tags),
+        true => index::few_occupied(key).map(Into::into).or_else(|| units_cheaper_than_notes(key, tags)),
         false => Some(tags.kinds().map(|kind| Blob::new(&[kind.tag()])).collect()),
     };
     if let Some(unit_names) = few_units {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Dot, Vector, probe};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Vector, probe};
 use cellmesh_map::{Claim, Range, RoundStep, Stretch};
 use cellmesh_replica::Refusal;
 
 use super::RoundStatus;
-use super::pass::{Findings, Pass, Work};
+use super::pass::{Pass, Work};
 use super::progress::Progress;
+use super::surveys::{Settlement, Surveys};
 use crate::Mesh;
 
 /// The wait is saved this many times on its way, so a restart makes it only a little longer.
@@ -23,12 +24,10 @@ pub(super) struct Keeper {
     pub step: Step,
     /// Since when running time has not been added to the wait.
     waiting_since: Duration,
-    next_survey_at: Duration,
     next_round_at: Duration,
     /// The last round whose anchors this run has reviewed.
     reviewed_round: Option<u64>,
-    /// What the last survey found.
-    surveyed: Option<Findings>,
+    pub surveys: Surveys,
 }
 
 pub(super) enum Step {
@@ -40,12 +39,17 @@ pub(super) enum Step {
 
 pub(super) struct RollCall {
     purpose: Purpose,
+    /// The call is repeated with a later dot for the sake of expired keys. An answer to any of its dots serves a round.
+    first_dot: Dot,
     dot: Dot,
+    /// Whether the answers to that dot have been used to delete keys that the dark cells lack.
+    is_partly_settled: bool,
     waiting_for: Vec<CellId>,
     /// Those of them that the map is to name, and since when.
     named: Vec<CellId>,
     named_at: Duration,
     has_all_reports: bool,
+    is_covering_linked: bool,
     has_asked_to_close: bool,
 }
 
@@ -61,14 +65,15 @@ enum Purpose {
 impl Keeper {
     /// Whether only this cell's own knowledge is missing for the next step.
     pub fn is_covering(&self) -> bool {
-        matches!(&self.step, Step::Calling(call) if call.has_all_reports)
+        matches!(&self.step, Step::Calling(call) if call.has_all_reports || call.is_covering_linked)
     }
 
     pub fn status(&self) -> Option<RoundStatus> {
         let round = self.progress.as_ref().map(|progress| progress.round);
         let (step, waiting_for) = match &self.step {
             Step::Calling(call) => ("waiting for reports", call.waiting_for.clone()),
-            Step::Passing(pass) if pass.work != Work::Survey => ("collecting", Vec::new()),
+            Step::Passing(_) => ("collecting", Vec::new()),
+            _ if self.surveys.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey) => ("collecting", Vec::new()),
             _ => (round.map(|_| "waiting for the horizon")?, Vec::new()),
         };
         Some(RoundStatus { stretch: self.stretch, round, step, waiting_for })
@@ -82,10 +87,9 @@ impl Mesh {
             progress: self.saved_progress(range),
             step: Step::Resting,
             waiting_since: self.now.uptime,
-            next_survey_at: self.now.uptime + self.config.rounds.survey_gap,
             next_round_at: self.started_at + self.config.rounds.rest,
             reviewed_round: None,
-            surveyed: None,
+            surveys: Surveys::new(self.now.uptime + self.config.rounds.survey_gap),
         }
     }
 
@@ -93,7 +97,7 @@ impl Mesh {
     pub(super) fn keep(&mut self, keeper: &mut Keeper, range: &Range) -> Option<(Claim, RoundStep)> {
         self.follow_map(keeper, range);
         if !self.catch_up.serves(range.stretch) {
-            keeper.step = Step::Resting;
+            (keeper.step, keeper.surveys.pass) = (Step::Resting, None);
             return None;
         }
         self.count_wait(keeper);
@@ -101,6 +105,11 @@ impl Mesh {
             self.wake_by(self.now.uptime + self.config.retry_pause_max);
             None
         });
+        match keeper.step {
+            // A survey must not judge closings by numbers that a round is changing.
+            Step::Passing(_) => keeper.surveys.pass = None,
+            _ => self.survey(&mut keeper.surveys, range),
+        }
         let step = step.or_else(|| self.announce_call(&mut keeper.step, range))?;
         Some((Claim { stretch: range.stretch, version: range.list_version }, step))
     }
@@ -172,17 +181,29 @@ impl Mesh {
         {
             if self.replica.close_round(&range.stretch.positions(), *round)? {
                 probe!("rounds: closed a round");
-                keeper.step = self.begin_pass(range, Work::Fold { round: *round, stable: stable.clone() });
+                keeper.step = self.begin_round_pass(range, Work::Fold { round: *round, stable: stable.clone() });
             }
             return Ok(None);
         }
-        let Some(settled_ms) = self.hear_roll_call(call, range) else { return Ok(None) };
+        let Some(before_ms) = self.hear_roll_call(call, range) else {
+            if !call.has_all_reports && self.wants_roll_call(&mut keeper.surveys, true) {
+                probe!("rounds: repeated a roll call");
+                (call.dot, call.is_partly_settled) = (self.replica.write_nothing(&range.stretch.positions())?, false);
+                call.first_dot = Some(call.first_dot).filter(|first| first.actor == call.dot.actor).unwrap_or(call.dot);
+            } else if let Some(settlement) = self.hear_linked_replicas(call, range) {
+                self.settle(&mut keeper.surveys, range, settlement);
+            }
+            return Ok(None);
+        };
         if keeper.progress.take_if(|progress| self.has_closed_before(range, progress.round)).is_some() {
             probe!("rounds: a round's number had been used");
         }
         keeper.step = match (call.purpose, &mut keeper.progress) {
-            (Purpose::Expire, _) | (_, None) => self.begin_pass(range, Work::Expire { settled_ms }),
-            (Purpose::Anchor, Some(progress)) => self.begin_pass(range, Work::Anchor { round: progress.round }),
+            (Purpose::Expire, _) | (_, None) => {
+                self.settle(&mut keeper.surveys, range, Settlement { before_ms, exposed: None });
+                Step::Resting
+            }
+            (Purpose::Anchor, Some(progress)) => self.begin_round_pass(range, Work::Anchor { round: progress.round }),
             (Purpose::Wait, Some(progress)) => {
                 (progress.waited, keeper.waiting_since) = (Some(Duration::ZERO), self.now.uptime);
                 self.wake_by(self.now.uptime);
@@ -215,17 +236,17 @@ impl Mesh {
             Some(Progress { waited: Some(waited), round, .. }) if *waited >= self.config.rounds.horizon => {
                 return match keeper.reviewed_round == Some(*round) {
                     true => self.call_roll(range, Purpose::Close),
-                    false => Ok(self.begin_pass(range, Work::Review { round: *round })),
+                    false => Ok(self.begin_round_pass(range, Work::Review { round: *round })),
                 };
             }
             _ => {}
         }
-        if let Some(findings) = &mut keeper.surveyed {
+        if self.wants_roll_call(&mut keeper.surveys, false) {
+            return self.call_roll(range, Purpose::Expire);
+        }
+        if let Some(findings) = keeper.surveys.findings.as_ref().filter(|_| keeper.surveys.pass.is_none()) {
             let is_due = |at_ms: u64| at_ms < self.now.unix_ms;
             let is_round_due = keeper.progress.is_none() && findings.round_due_ms.is_some_and(is_due);
-            if findings.deadline_ms.is_some_and(is_due) && !std::mem::replace(&mut findings.is_acted_on, true) {
-                return self.call_roll(range, Purpose::Expire);
-            }
             if is_round_due && self.has_passed(keeper.next_round_at) {
                 // A map that was restored from a backup may have forgotten rounds that the data has been through.
                 let known = self.replica.published().knowledge.within(&range.span());
@@ -233,28 +254,33 @@ impl Mesh {
                 return Ok(Step::Opening(known.fold(range.rounds.latest, u64::max) + 1));
             }
         }
-        if !self.has_passed(keeper.next_survey_at) {
-            return Ok(Step::Resting);
-        }
-        keeper.next_survey_at = self.now.uptime + self.config.rounds.survey_gap;
-        self.wake_by(keeper.next_survey_at);
-        let known = self.replica.published().knowledge.within(&range.span());
-        if keeper.surveyed.as_ref().is_some_and(|findings| findings.known == known && !findings.is_acted_on) {
-            return Ok(Step::Resting);
-        }
-        Ok(self.begin_pass(range, Work::Survey))
+        Ok(Step::Resting)
     }
 
     fn call_roll(&mut self, range: &Range, purpose: Purpose) -> Result<Step, Refusal> {
         let dot = self.replica.write_nothing(&range.stretch.positions())?;
-        let (waiting_for, named, has_all_reports, has_asked_to_close) = Default::default();
-        let named_at = self.now.uptime;
-        Ok(Step::Calling(RollCall { purpose, dot, waiting_for, named, named_at, has_all_reports, has_asked_to_close }))
+        Ok(Step::Calling(RollCall {
+            purpose,
+            first_dot: dot,
+            dot,
+            is_partly_settled: false,
+            waiting_for: Vec::new(),
+            named: Vec::new(),
+            named_at: self.now.uptime,
+            has_all_reports: false,
+            is_covering_linked: false,
+            has_asked_to_close: false,
+        }))
     }
 
     /// Once every replica has reported and this cell covers the reports, returns the earliest of their clocks.
     fn hear_roll_call(&self, call: &mut RollCall, range: &Range) -> Option<u64> {
-        let report_of = |cell| self.collection.reports.get(range, cell).filter(|report| report.roll_call == call.dot);
+        let report_of = |cell| {
+            self.collection
+                .reports
+                .get(range, cell)
+                .filter(|report| (call.first_dot..=call.dot).contains(&report.roll_call))
+        };
         let cells = range.members().iter().map(|member| &member.cell);
         call.waiting_for = cells.clone().filter(|cell| report_of(cell).is_none()).cloned().collect();
         call.has_all_reports = call.waiting_for.is_empty();
@@ -266,21 +292,42 @@ impl Mesh {
         cells.filter_map(report_of).map(|report| report.clock_ms).min().filter(|_| call.waiting_for.is_empty())
     }
 
+    /// What the answers of the replicas that are not dark settle, once for each dot. None of those may be linked to a
+    /// replica that has not answered.
+    fn hear_linked_replicas(&self, call: &mut RollCall, range: &Range) -> Option<Settlement> {
+        call.is_covering_linked = false;
+        let answer_of = |cell| self.collection.reports.get(range, cell).filter(|report| report.roll_call == call.dot);
+        answer_of(self.name()).filter(|_| !call.is_partly_settled && !call.has_all_reports)?;
+        let answers = || range.members().iter().filter_map(|member| answer_of(&member.cell));
+        answers().flat_map(|answer| &answer.linked).all(|cell| answer_of(cell).is_some()).then_some(())?;
+        let known = self.replica.published().knowledge;
+        call.is_partly_settled = answers().all(|answer| known.covers_all(&answer.known));
+        call.is_covering_linked = !call.is_partly_settled;
+        let mut exposed = Knowledge::default();
+        answers().for_each(|answer| exposed.join(&answer.exposed));
+        let before_ms = answers().map(|answer| answer.clock_ms).min().filter(|_| call.is_partly_settled)?;
+        Some(Settlement { before_ms, exposed: Some(exposed) })
+    }
+
+    fn begin_round_pass(&self, range: &Range, work: Work) -> Step {
+        Step::Passing(self.begin_pass(range, work, 0))
+    }
+
     pub(super) fn end_pass(&mut self, keeper: &mut Keeper, pass: Pass) {
-        match (pass.work, &mut keeper.progress) {
-            (Work::Survey, _) => {
-                if !pass.findings.needs_old_closings {
+        match (&pass.work, &mut keeper.progress) {
+            (Work::Survey | Work::Expire(_), _) => {
+                if !pass.findings.needs_old_closings && !pass.findings.is_partial {
                     // If this is refused, a later survey does it.
                     let _ = self.replica.sum_up_closings(&keeper.stretch.positions(), &pass.findings.known);
                 }
-                keeper.surveyed = Some(pass.findings);
+                keeper.surveys.end(pass, self.now.uptime, &self.config.rounds);
             }
             (Work::Anchor { .. }, Some(progress)) => {
                 progress.stable = Some(self.replica.latest(&keeper.stretch.span()).0)
             }
-            (Work::Review { round }, _) => keeper.reviewed_round = Some(round),
+            (Work::Review { round }, _) => keeper.reviewed_round = Some(*round),
             (Work::Fold { .. }, _) => {
-                (keeper.progress, keeper.surveyed) = (None, None);
+                (keeper.progress, keeper.surveys.findings) = (None, None);
                 keeper.next_round_at = self.now.uptime + self.config.rounds.rest;
             }
             _ => {}

@@ -4,10 +4,12 @@
 //! makes a write, puts that write's dot in the map, and each replica reports once it has the dot. So the replicas
 //! need not be online together. `docs/collection.md` gives the steps, and why each is needed.
 
+mod exposure;
 mod keeper;
 mod pass;
 mod progress;
 mod reports;
+mod surveys;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Change, Stretch};
 
+use self::exposure::Exposure;
 use self::keeper::Keeper;
 use self::progress::Progress;
 pub(crate) use self::reports::Report;
@@ -79,8 +82,10 @@ pub(crate) struct Collection {
     reports: Reports,
     /// The rounds that the notes have, by the first position of their range.
     saved: BTreeMap<Position, Progress>,
-    /// One pass runs at a time. This is when its next step may.
+    exposure: Exposure,
+    /// When the next step of a pass that writes may run, and that of a survey.
     next_step_at: Duration,
+    next_survey_step_at: Duration,
     next_proposal_at: Duration,
     pub status: Vec<RoundStatus>,
 }
@@ -91,7 +96,9 @@ impl Collection {
             keepers: BTreeMap::new(),
             reports: Reports::default(),
             saved: progress::read_all(replica)?,
+            exposure: Exposure::at_start(replica),
             next_step_at: Duration::ZERO,
+            next_survey_step_at: Duration::ZERO,
             next_proposal_at: Duration::ZERO,
             status: Vec::new(),
         })
@@ -105,12 +112,14 @@ impl Collection {
     /// What was sent on a link that ended may not have arrived.
     pub fn forget(&mut self, cell: &CellId) {
         self.reports.forget(cell);
+        self.exposure.link_down(cell);
     }
 }
 
 impl Mesh {
     pub(crate) fn collect(&mut self) {
         let Some(map) = self.own_map() else { return };
+        self.collection.exposure.follow(&self.replica, self.listed.iter().map(|stretch| map.range_at(stretch.start)));
         self.answer_roll_calls(&map);
         self.pass_reports_on(&map);
 
@@ -125,7 +134,7 @@ impl Mesh {
                 keepers.insert(stretch.start, keeper);
             }
         }
-        self.step_one_pass(&mut keepers);
+        self.step_passes(&mut keepers);
         self.save_progress(keepers.values().filter_map(|keeper| keeper.progress.as_ref()));
         self.collection.status = keepers.values().filter_map(Keeper::status).collect();
         self.collection.keepers = keepers;

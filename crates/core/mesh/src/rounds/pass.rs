@@ -2,7 +2,6 @@
 //!
 //! It finds its keys in a snapshot, which reads no large value and disturbs no cache, and changes them as commands do.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -10,21 +9,21 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
-use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired};
+use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired, key_rests_on, rests_on};
 
 use super::keeper::{Keeper, Step};
+use super::surveys::Settlement;
 use crate::Mesh;
 
-/// A snapshot keeps the store from freeing space, so a long pass takes a new one this often.
-const SNAPSHOT_AGE_MAX: Duration = Duration::from_secs(60);
+/// Deleting a key pays for passing this many units without a pause. Clients set the pace of that work, and it must
+/// keep up with them.
+const FREE_UNITS_PER_DELETION: usize = 4;
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Work {
     Survey,
-    /// Every write that any replica made before this time is here.
-    Expire {
-        settled_ms: u64,
-    },
+    /// A survey that also deletes expired keys.
+    Expire(Settlement),
     Anchor {
         round: u64,
     },
@@ -43,20 +42,25 @@ pub(super) struct Findings {
     /// What the cell knew of the range when the survey began.
     pub known: Knowledge,
     pub round_due_ms: Option<u64>,
+    /// It leaves out the keys that wait: those that had expired by the last settlement.
     pub deadline_ms: Option<u64>,
+    pub has_waiting_keys: bool,
     /// Whether some number rests on a closing before the last.
     pub needs_old_closings: bool,
-    /// Whether expired keys were looked for since.
-    pub is_acted_on: bool,
+    /// Whether it stopped at an expired key, and left the rest to the walk that deletes it.
+    pub is_partial: bool,
 }
 
 pub(super) struct Pass {
     pub work: Work,
     pub findings: Findings,
-    asked_at: Duration,
+    /// How many units it has passed, and in how many keys it deleted something.
+    pub units: usize,
+    pub deletions: usize,
+    settled_ms: u64,
+    stepped_at: Option<Duration>,
     /// What is left to walk.
     rest: Span,
-    snapshot: Option<(Snapshot, Duration)>,
     /// The last unit of deadlines that was passed, with its key.
     expiry: Option<(Blob, Unit)>,
 }
@@ -65,45 +69,88 @@ fn earliest(known: &mut Option<u64>, found: Option<u64>) {
     *known = known.iter().copied().chain(found).min();
 }
 
+impl Keeper {
+    fn pass(&self) -> Option<&Pass> {
+        if let Step::Passing(pass) = &self.step { Some(pass) } else { self.surveys.pass.as_deref() }
+    }
+
+    fn pass_mut(&mut self) -> Option<&mut Pass> {
+        if let Step::Passing(pass) = &mut self.step { Some(pass) } else { self.surveys.pass.as_deref_mut() }
+    }
+
+    fn take_pass(&mut self) -> Option<Box<Pass>> {
+        match std::mem::replace(&mut self.step, Step::Resting) {
+            Step::Passing(pass) => Some(pass),
+            step => {
+                self.step = step;
+                self.surveys.pass.take()
+            }
+        }
+    }
+}
+
 impl Mesh {
-    pub(super) fn begin_pass(&self, range: &Range, work: Work) -> Step {
+    pub(super) fn begin_pass(&self, range: &Range, work: Work, settled_ms: u64) -> Box<Pass> {
         let rest = range.span();
         let findings = Findings { known: self.replica.published().knowledge.within(&rest), ..Findings::default() };
-        Step::Passing(Box::new(Pass { work, findings, asked_at: self.now.uptime, rest, snapshot: None, expiry: None }))
+        Box::new(Pass { work, findings, units: 0, deletions: 0, settled_ms, stepped_at: None, rest, expiry: None })
     }
 
-    /// Takes one pass a step on: the one that has waited longest, but one that writes before any survey.
-    pub(super) fn step_one_pass(&mut self, keepers: &mut BTreeMap<Position, Keeper>) {
-        let rank = |keeper: &Keeper| match &keeper.step {
-            Step::Passing(pass) => Some((pass.work != Work::Survey, Reverse(pass.asked_at))),
-            _ => None,
-        };
-        let Some(keeper) = keepers.values_mut().filter(|keeper| rank(keeper).is_some()).max_by_key(|one| rank(one))
-        else {
-            return;
-        };
-        if !self.has_passed(self.collection.next_step_at) {
-            return;
+    /// Takes one pass that writes a step on, and one survey. The ranges take turns.
+    pub(super) fn step_passes(&mut self, keepers: &mut BTreeMap<Position, Keeper>) {
+        let (step_pause, survey_pause) = (self.config.rounds.step_pause, self.config.rounds.survey_step_pause);
+        self.collection.next_step_at = self.step_one(keepers, false, self.collection.next_step_at, step_pause);
+        self.collection.next_survey_step_at =
+            self.step_one(keepers, true, self.collection.next_survey_step_at, survey_pause);
+    }
+
+    /// Returns when the next such step is due.
+    fn step_one(
+        &mut self,
+        keepers: &mut BTreeMap<Position, Keeper>,
+        is_survey: bool,
+        due_at: Duration,
+        full_pause: Duration,
+    ) -> Duration {
+        let turn =
+            |keeper: &Keeper| Some(keeper.pass().filter(|it| (it.work == Work::Survey) == is_survey)?.stepped_at);
+        let keeper = keepers.values_mut().filter(|keeper| turn(keeper).is_some()).min_by_key(|keeper| turn(keeper));
+        let Some(keeper) = keeper.filter(|_| self.has_passed(due_at)) else { return due_at };
+        let Some(pass) = keeper.pass_mut() else { return due_at };
+        let pause = self.step_pass(pass).map_or(self.config.retry_pause, |charged| {
+            full_pause.mul_f64(charged as f64 / self.config.rounds.units_per_step as f64)
+        });
+        if (pass.rest.is_empty() || pass.findings.is_partial)
+            && let Some(pass) = keeper.take_pass()
+        {
+            self.end_pass(keeper, *pass);
         }
-        let Step::Passing(mut pass) = std::mem::replace(&mut keeper.step, Step::Resting) else { return };
-        let config = &self.config.rounds;
-        let full_pause = if pass.work == Work::Survey { config.survey_step_pause } else { config.step_pause };
-        let pause = match self.step_pass(&mut pass) {
-            Ok(units) => full_pause.mul_f64(units as f64 / self.config.rounds.units_per_step as f64),
-            Err(_) => self.config.retry_pause,
-        };
-        self.collection.next_step_at = self.now.uptime + pause;
-        self.wake_by(self.collection.next_step_at);
-        if pass.rest.is_empty() { self.end_pass(keeper, *pass) } else { keeper.step = Step::Passing(pass) }
+        self.wake_by(self.now.uptime + pause);
+        self.now.uptime + pause
     }
 
-    /// Returns how many units it passed. After a refusal, the step is made again from the key that was refused.
+    /// Returns for how many units it must pause.
     fn step_pass(&self, pass: &mut Pass) -> Result<usize, Refusal> {
-        let (snapshot, taken_at) = match pass.snapshot.take() {
-            Some((snapshot, taken_at)) if self.now.uptime < taken_at + SNAPSHOT_AGE_MAX => (snapshot, taken_at),
-            _ => (self.replica.snapshot(&pass.rest)?, self.now.uptime),
+        let (units_before, deletions_before) = (pass.units, pass.deletions);
+        loop {
+            self.pass_units(pass)?;
+            let (units, deletions) = (pass.units - units_before, pass.deletions - deletions_before);
+            let charged =
+                units.saturating_sub(deletions * FREE_UNITS_PER_DELETION).max(units / FREE_UNITS_PER_DELETION);
+            if charged >= self.config.rounds.units_per_step || pass.rest.is_empty() {
+                return Ok(charged);
+            }
+        }
+    }
+
+    /// After a refusal, this is done again from the key that was refused.
+    fn pass_units(&self, pass: &mut Pass) -> Result<(), Refusal> {
+        // The store only moves on from the first snapshot, and holding that would keep it from freeing space.
+        let snapshot = match pass.stepped_at {
+            None => self.replica.snapshot(&pass.rest)?,
+            Some(_) => self.replica.stored_snapshot(&pass.rest)?,
         };
-        pass.snapshot = Some((snapshot.clone(), taken_at));
+        pass.stepped_at = Some(self.now.uptime);
         let (mut found, mut passed, mut end) = (Vec::new(), 0, pass.rest.end.clone());
         snapshot.scan(&pass.rest, |stored| {
             if passed == self.config.rounds.units_per_step {
@@ -119,34 +166,47 @@ impl Mesh {
         })?;
         for stored in found {
             pass.rest.start = border_before(&stored);
-            self.visit(pass, &snapshot, &stored)?;
+            match *stored.unit.name == *EXPIRY_UNIT {
+                true => self.visit_deadlines(pass, &snapshot, &stored)?,
+                false => self.visit(pass, &snapshot, &stored)?,
+            }
         }
-        pass.rest.start = end;
-        Ok(passed)
+        (pass.rest.start, pass.units) = (end, pass.units + passed);
+        let has_expired_key = pass.findings.deadline_ms.is_some_and(|at_ms| at_ms < self.now.unix_ms);
+        pass.findings.is_partial = pass.work == Work::Survey && has_expired_key && !pass.rest.is_empty();
+        Ok(())
+    }
+
+    fn write<T>(&self, key: &[u8], change: impl FnOnce(&mut dyn Key) -> T) -> Result<T, Refusal> {
+        Ok(self.replica.execute(&[key], Access::Upkeep, self.now, |keys, _| change(keys[0]))?.value)
+    }
+
+    fn visit_deadlines(&self, pass: &mut Pass, snapshot: &Snapshot, stored: &StoredUnit) -> Result<(), Refusal> {
+        let expiry = snapshot.load(stored, |_| true)?;
+        let mut next_ms = deadline_ms(&expiry);
+        if let Work::Expire(Settlement { before_ms, exposed }) = &pass.work
+            && next_ms.is_some_and(|at_ms| at_ms < *before_ms)
+        {
+            let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
+            let is_exposed = |dot| exposed.iter().flat_map(Knowledge::iter).any(|(_, known)| known.has(dot));
+            if exposed.is_none() || !rests_on(&expiry, &is_exposed) {
+                next_ms = self.write(&stored.key, |key| {
+                    if exposed.is_none() || !key_rests_on(key, &is_exposed) {
+                        probe!("rounds: deleted an expired key");
+                        pass.deletions += usize::from(delete_expired(key, *before_ms));
+                    }
+                    key.unit(EXPIRY_UNIT).and_then(deadline_ms)
+                })?;
+            }
+        }
+        pass.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < pass.settled_ms).is_some();
+        earliest(&mut pass.findings.deadline_ms, next_ms);
+        pass.expiry = Some((stored.key.clone(), expiry));
+        Ok(())
     }
 
     fn visit(&self, pass: &mut Pass, snapshot: &Snapshot, stored: &StoredUnit) -> Result<(), Refusal> {
-        let write = |change: &dyn Fn(&mut dyn Key)| {
-            self.replica.execute(&[&stored.key], Access::Upkeep, self.now, |keys, _| change(keys[0])).map(drop)
-        };
-        let name = &stored.unit.name;
-        if **name == *EXPIRY_UNIT {
-            let expiry = snapshot.load(stored, |_| true)?;
-            let deadline_ms = deadline_ms(&expiry);
-            pass.expiry = Some((stored.key.clone(), expiry));
-            earliest(&mut pass.findings.deadline_ms, deadline_ms);
-            return match pass.work {
-                Work::Expire { settled_ms } if deadline_ms.is_some_and(|deadline| deadline < settled_ms) => {
-                    probe!("rounds: deleted an expired key");
-                    write(&|key| _ = delete_expired(key, settled_ms))
-                }
-                _ => Ok(()),
-            };
-        }
-        if matches!(pass.work, Work::Expire { .. }) {
-            return Ok(());
-        }
-        let unit = snapshot.load(stored, collect::concerns)?;
+        let (unit, name) = (snapshot.load(stored, collect::concerns)?, &stored.unit.name);
         let closings = self.replica.closings_of(stored.position, &stored.key);
         let expiry = pass.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
         let due_ms = collect::due_at_ms(&unit, expiry, &closings);
@@ -154,12 +214,12 @@ impl Mesh {
         earliest(&mut pass.findings.round_due_ms, due_ms);
         match &pass.work {
             _ if due_ms.is_none_or(|due_ms| due_ms > self.now.unix_ms) => Ok(()),
-            Work::Anchor { round } => write(&|key| collect::anchor(key, name, *round)),
-            Work::Review { round } => write(&|key| collect::review(key, name, *round)),
+            Work::Anchor { round } => self.write(&stored.key, |key| collect::anchor(key, name, *round)),
+            Work::Review { round } => self.write(&stored.key, |key| collect::review(key, name, *round)),
             Work::Fold { round, stable } => {
-                write(&|key| collect::collect(key, name, *round, &stable.at(&border_before(stored))))
+                self.write(&stored.key, |key| collect::collect(key, name, *round, &stable.at(&border_before(stored))))
             }
-            Work::Survey | Work::Expire { .. } => Ok(()),
+            Work::Survey | Work::Expire(_) => Ok(()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{CellId, Dot, Knowledge, Position, Vector, probe};
+use cellmesh_crdt::{CellId, Dot, Knowledge, Packed, Position, Vector, probe};
 use cellmesh_map::{Map, Range, Stretch, Version};
 use cellmesh_replica::Lsn;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,10 @@ pub(crate) struct Report {
     pub map_version: Version,
     /// Every write that the replica made before its clock showed this is in `known`.
     pub clock_ms: u64,
+    /// The other replicas that it was linked to, and what it may have passed to the rest.
+    pub linked: Vec<CellId>,
+    #[serde(with = "Packed")]
+    pub exposed: Knowledge,
     /// It travels in its [`Bundle`].
     #[serde(skip)]
     pub known: Knowledge,
@@ -28,8 +32,9 @@ impl Report {
     /// A report from before an empty disk was announced says nothing of writes that the lost disk passed on later.
     /// One from under a newer map may come from a cell that has vouched for a replica which this cell has not listed.
     /// One from before its cell was listed anew may have been dropped on its way, so that cell must report again.
+    /// One that answers an earlier dot of the keeper's travels on, because the keeper may only be repeating its call.
     fn counts(&self, map: &Map, range: &Range) -> bool {
-        (self.stretch, Some(self.roll_call)) == (range.stretch, range.rounds.roll_call)
+        (self.stretch, Some(self.roll_call.actor)) == (range.stretch, range.rounds.roll_call.map(|dot| dot.actor))
             && (range.wiped..=map.version()).contains(&self.map_version)
             && range.member(&self.cell).is_some_and(|member| member.since <= self.map_version)
     }
@@ -77,9 +82,8 @@ impl Mesh {
         reports.review(map);
         reports.is_waiting = false;
         for range in self.listed.iter().map(|stretch| map.range_at(stretch.start)) {
-            let Some(roll_call) = range.rounds.roll_call.filter(|_| reports.get(range, name).is_none()) else {
-                continue;
-            };
+            let answered = reports.get(range, name).map(|report| report.roll_call);
+            let Some(roll_call) = range.rounds.roll_call.filter(|dot| answered != Some(*dot)) else { continue };
             let (stretch, span) = (range.stretch, range.span());
             // A leaver takes no frames, so it would never have the dot. It writes nothing either, and soon is gone.
             if !self.replica.published().knowledge.covers(&span, &Vector::from_iter([roll_call])) {
@@ -87,7 +91,11 @@ impl Mesh {
                 continue;
             }
             let ((known, lsn), clock_ms) = (self.replica.latest(&span), self.now.unix_ms);
-            let report = Report { cell: name.clone(), stretch, roll_call, map_version: map.version(), clock_ms, known };
+            let cells = range.members().iter().map(|member| member.cell.clone());
+            let (linked, unlinked): (Vec<_>, Vec<_>) = cells.partition(|cell| self.peers.contains_key(cell));
+            let (exposed, map_version) = (self.collection.exposure.to(&unlinked, range, &self.replica), map.version());
+            let report =
+                Report { cell: name.clone(), stretch, roll_call, map_version, clock_ms, linked, exposed, known };
             reports.held.insert((stretch.start, name.clone()), Held { report, lsn, told: BTreeSet::new() });
         }
     }

@@ -17,6 +17,9 @@ use crate::payload;
 /// The name of the part that holds a key's lapses.
 pub(super) const LAPSES: &[u8] = &[0; 3];
 
+/// The name of the part in which a keeper notes the [`Past`] that it will delete once that is settled.
+pub(super) const EARLIER_PAST: &[u8] = &[0, 0, 1];
+
 /// What a cell took for ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Past {
@@ -48,6 +51,12 @@ pub(super) struct Life<'a> {
     pub(super) past: &'a Past,
     /// The highest dot of each actor that its setter saw.
     pub(super) seen: Vec<Dot>,
+}
+
+impl Past {
+    pub(super) fn read_earlier(expiry: &Unit) -> Option<Self> {
+        expiry.versions(EARLIER_PAST).iter().find_map(payload::decode)
+    }
 }
 
 impl Lapse {
@@ -97,9 +106,9 @@ impl Lapse {
         seen.iter().any(|(_, last)| !life.past.writes.has(last))
     }
 
-    /// What is left of it under a life that overrules it.
-    pub(super) fn overruled(&self, life: &Life) -> Self {
-        Self { past: Past { writes: self.writes().common(&life.past.writes), ..*life.past }, ..Self::default() }
+    /// The part of it that had ended in an earlier past.
+    pub(super) fn within(&self, past: &Past) -> Self {
+        Self { past: Past { writes: self.writes().common(&past.writes), ..*past }, ..Self::default() }
     }
 
     /// One lapse for two concurrent ones.

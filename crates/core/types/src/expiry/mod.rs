@@ -4,6 +4,7 @@
 //! covered. A write that replaces it deletes it, and one that only adds to the key leaves it hidden behind a [`lapse`].
 //! Writes that were concurrent with the deadline live on.
 
+mod exposure;
 mod lapse;
 mod retired;
 mod stored;
@@ -13,10 +14,14 @@ mod traces;
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Closing, Key, Unit, probe};
+use cellmesh_crdt::{Closing, Dot, Key, Unit, probe};
 use itertools::Itertools;
 
-use self::lapse::LAPSES;
+pub(crate) use self::exposure::origin;
+pub use self::exposure::{key_rests_on, rests_on};
+use self::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
+use self::retired::Retired;
+use self::stored::Successor;
 pub use self::stored::deadline_ms;
 pub(crate) use self::stored::{DEADLINES, Expiry};
 pub(crate) use self::survivors::Survivors;
@@ -45,7 +50,10 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
     let is_due = key.unit(EXPIRY_UNIT).and_then(deadline_ms).is_some_and(|deadline| has_passed(deadline, settled_ms));
     if is_due {
         let mut expiry = revise_lapse(key);
-        expiry.lapse.take_if(|lapse| !has_passed(lapse.past.ended_ms, settled_ms));
+        match expiry.lapse.take_if(|lapse| !has_passed(lapse.past.ended_ms, settled_ms)) {
+            Some(lapse) => delete_earlier_lives(key, &lapse, settled_ms),
+            None => key.remove(EXPIRY_UNIT, EARLIER_PAST),
+        }
         if !expiry.ended(settled_ms).is_empty() {
             delete_ended(key, &expiry, settled_ms);
         }
@@ -54,8 +62,28 @@ pub fn delete_expired(key: &mut dyn Key, settled_ms: u64) -> bool {
     is_due
 }
 
+/// A key that starts anew every second never has a settled lapse. So one visit notes what has ended, and a later one
+/// deletes that.
+fn delete_earlier_lives(key: &mut dyn Key, lapse: &Lapse, settled_ms: u64) {
+    if let Some(earlier) = key.unit(EXPIRY_UNIT).and_then(Past::read_earlier) {
+        if !has_passed(earlier.ended_ms, settled_ms) {
+            return;
+        }
+        probe!("the earlier lives of a busy key deleted");
+        let (ended, mut unit_names) = (Expiry::of_lapse(lapse.within(&earlier)), Vec::new());
+        for_each_unit(key, b"", |unit| unit_names.extend(Kind::of(unit).map(|_| unit.name.clone())));
+        unit_names.iter().for_each(|name| expire_unit(key, name, &ended, settled_ms));
+    }
+    key.put(EXPIRY_UNIT, EARLIER_PAST, 0, payload::encode(&lapse.to_past()));
+}
+
 /// Replaces every deadline that this cell has seen. `None` is `PERSIST`.
-pub(crate) fn set_deadline(key: &mut dyn Key, mut survivors: Option<&mut Survivors>, deadline_ms: Option<u64>) {
+pub(crate) fn set_deadline(
+    key: &mut dyn Key,
+    mut survivors: Option<&mut Survivors>,
+    origin: Option<Dot>,
+    deadline_ms: Option<u64>,
+) {
     let (replaced, clock_ms) = (read(key), key.clock_ms());
     let has_ended = |dot| replaced.has_ended(dot, clock_ms);
     for unit_name in survivors.as_mut().map(|left| left.watched(key)).into_iter().flatten() {
@@ -70,9 +98,14 @@ pub(crate) fn set_deadline(key: &mut dyn Key, mut survivors: Option<&mut Survivo
         number::mark(key, &unit_name, has_ended);
         survivors.iter_mut().for_each(|left| left.note_change(&unit_name));
     }
-    let (began_ms, payload) = replaced.replacement(key.actor(), deadline_ms, seen, clock_ms);
+    let (lifted, other_notes) = Retired::recent(key);
+    let successor = Successor { actor: key.actor(), at_ms: deadline_ms, seen, origin, lifted: &lifted };
+    let (began_ms, payload) = replaced.replacement(successor, clock_ms);
     leaving_traces(key, |key| {
         remove_lives(key);
+        if !lifted.is_empty() {
+            Retired::replace_recent(key, other_notes);
+        }
         key.put(EXPIRY_UNIT, DEADLINES, began_ms, payload);
     });
 }
@@ -259,7 +292,9 @@ fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u
         return expire_place(key, unit_name, b"", expiry, clock_ms);
     }
     let spent = expiry.spent_parts(clock_ms, expiry.has_deadline_passed(clock_ms));
-    spent.chain(expiry.lapse.as_ref().map(|_| LAPSES)).for_each(|part| key.remove(EXPIRY_UNIT, part));
+    spent
+        .chain(expiry.lapse.iter().flat_map(|_| [LAPSES, EARLIER_PAST]))
+        .for_each(|part| key.remove(EXPIRY_UNIT, part));
     key.retain(EXPIRY_UNIT, DEADLINES, &|deadline| expiry.has_deadline(deadline.dot));
 }
 

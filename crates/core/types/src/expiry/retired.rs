@@ -63,6 +63,20 @@ impl Retired {
         }
     }
 
+    /// The recent notes of endless lives, such as `SET` leaves, and the others in their tier. The next deadline goes on
+    /// with the lines of the former, and so says all that they did.
+    pub(super) fn recent(key: &mut dyn Key) -> (Vec<Self>, Vec<Self>) {
+        let versions = key.unit(EXPIRY_UNIT).map_or(&[][..], |unit| unit.versions(&tier_name(0)));
+        versions.iter().filter_map(payload::decode::<Vec<Self>>).flatten().partition(|note| note.at_ms.is_none())
+    }
+
+    pub(super) fn replace_recent(key: &mut dyn Key, notes: Vec<Self>) {
+        key.remove(EXPIRY_UNIT, &tier_name(0));
+        if !notes.is_empty() {
+            Self::add(key, notes);
+        }
+    }
+
     pub(super) fn replaced(&self, deadline: Dot) -> bool {
         !self.deadlines.contains(&deadline)
             && self.seen.iter().any(|last| last.actor == deadline.actor && last.sequence >= deadline.sequence)

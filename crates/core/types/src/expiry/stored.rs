@@ -23,7 +23,12 @@ pub(super) type Dots = SmallVec<[Dot; 2]>;
 /// When the first of the key's writes will expire or the first of its notes can go, unless that is never.
 pub fn deadline_ms(expiry: &Unit) -> Option<u64> {
     let notes = Retired::read_all(expiry).map(|note| note.needed_until_ms);
-    let lapses = Lapse::read_all(expiry).map(|lapse| lapse.past.ended_ms);
+    // A key that has started anew twice may do so too often for its last lapse ever to be settled.
+    let earlier_ms = Past::read_earlier(expiry).map(|past| past.ended_ms);
+    let due_ms = |lapse: Lapse| {
+        if lapse.earlier_ended_ms > 0 && earlier_ms.is_none() { LONG_AGO_MS } else { lapse.past.ended_ms }
+    };
+    let lapses = Lapse::read_all(expiry).map(due_ms).chain(earlier_ms);
     Expiry::read(expiry, u64::MAX).ends_ms().chain(notes).chain(lapses).min()
 }
 
@@ -44,6 +49,8 @@ struct Deadline {
     seen: Dots,
     /// The latest time in its line so far. It is stored, after the rest, only if that is not `at_ms` or more follows.
     latest_ms: u64,
+    /// A write of the key from before `SET` replaced it. It is stored next, if there is one or more follows.
+    origin: Option<Dot>,
     /// What its setter took for ended. It is stored last, if there was any.
     past: Past,
     /// When its line began. It is the version's time.
@@ -55,12 +62,14 @@ impl Deadline {
         let ((at_ms, roots, seen), rest): ((Option<u64>, Dots, _), _) =
             postcard::take_from_bytes(&version.payload).ok()?;
         let (latest_ms, rest) = postcard::take_from_bytes(rest).unwrap_or((at_ms.unwrap_or_default(), &[]));
+        let (origin, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
         Some(Self {
             dot: version.dot,
             at_ms,
             roots: if roots.is_empty() { smallvec![version.dot] } else { roots },
             seen,
             latest_ms,
+            origin,
             past: postcard::from_bytes(rest).unwrap_or_default(),
             began_ms: version.time_ms,
         })
@@ -191,6 +200,17 @@ impl Stretch {
     }
 }
 
+/// A deadline that is being set.
+pub(super) struct Successor<'a> {
+    pub(super) actor: Actor,
+    pub(super) at_ms: Option<u64>,
+    /// The dots that it sees in the rest of the key.
+    pub(super) seen: Vec<Dot>,
+    pub(super) origin: Option<Dot>,
+    /// The notes of the lines that it goes on with.
+    pub(super) lifted: &'a [Retired],
+}
+
 /// A decoded expiry unit.
 #[derive(Default)]
 pub(crate) struct Expiry {
@@ -220,7 +240,7 @@ impl Expiry {
     fn take_in(&mut self, stored: Lapse, unit: &Unit, clock_ms: u64) {
         let overruled = |lapse: &Lapse| {
             let lives = self.deadlines.iter().map(Deadline::life).filter(|life| lapse.is_overruled_by(life, clock_ms));
-            lives.fold(None, |left: Option<Lapse>, life| Some(left.as_ref().unwrap_or(lapse).overruled(&life)))
+            lives.fold(None, |left: Option<Lapse>, life| Some(left.as_ref().unwrap_or(lapse).within(life.past)))
         };
         let revised = overruled(&stored).or_else(|| {
             let (named, roots) = &stored.line;
@@ -244,6 +264,15 @@ impl Expiry {
         }
         let lapse = self.lapse.take().into_iter().map(|other| *other).fold(lapse, Lapse::join);
         self.lapse = (!lapse.past.writes.is_empty()).then(|| Box::new(lapse));
+    }
+
+    pub(super) fn of_lapse(lapse: Lapse) -> Self {
+        Self { lapse: Some(Box::new(lapse)), ..Self::default() }
+    }
+
+    /// The earliest writes that the deadlines know of.
+    pub(super) fn origins(&self) -> impl Iterator<Item = Dot> {
+        self.deadlines.iter().filter_map(|deadline| deadline.origin).chain(self.roots().copied())
     }
 
     pub(super) fn has_deadline(&self, dot: Dot) -> bool {
@@ -411,15 +440,10 @@ impl Expiry {
         self.deadlines.iter().all(|deadline| deadline.dot.is_pending() || is_seen(deadline.dot))
     }
 
-    /// The time and payload of the actor's deadline that replaces all this, given the dots that it sees in the rest of
-    /// the key.
-    pub(super) fn replacement(
-        &self,
-        actor: Actor,
-        at_ms: Option<u64>,
-        mut seen: Vec<Dot>,
-        clock_ms: u64,
-    ) -> (u64, Blob) {
+    /// The time and payload of a deadline that replaces all this.
+    pub(super) fn replacement(&self, successor: Successor, clock_ms: u64) -> (u64, Blob) {
+        let Successor { actor, at_ms, mut seen, origin, lifted } = successor;
+        seen.extend(lifted.iter().flat_map(|note| &note.seen));
         // The notes of a line that spared a claim must not reach the writes under this deadline.
         let ending_claims =
             || self.claims.iter().filter(|claim| claim.fate != Fate::Spared && !claim.has_ended(clock_ms));
@@ -427,10 +451,22 @@ impl Expiry {
         seen.retain(|dot| dot.actor != actor);
         let claimed_roots = ending_claims().flat_map(|claim| &claim.roots);
         let seen = Vector::from(seen);
-        let deadline = (at_ms, distinct(self.roots().chain(claimed_roots)), seen);
-        let latest_ms = self.latest_ms().max(at_ms).unwrap_or_default();
+        let deadline = (
+            at_ms,
+            distinct(self.roots().chain(claimed_roots).chain(lifted.iter().flat_map(|note| &note.roots))),
+            seen,
+        );
+        let latest_ms = lifted
+            .iter()
+            .map(|note| note.needed_until_ms)
+            .chain(self.latest_ms())
+            .chain(at_ms)
+            .max()
+            .unwrap_or_default();
+        let origin = origin.or_else(|| self.deadlines.iter().find_map(|deadline| deadline.origin));
         let payload = match self.past(clock_ms) {
-            Some(past) => payload::encode(&(deadline, latest_ms, past)),
+            Some(past) => payload::encode(&(deadline, latest_ms, origin, past)),
+            None if origin.is_some() => payload::encode(&(deadline, latest_ms, origin)),
             None if latest_ms > at_ms.unwrap_or_default() => payload::encode(&(deadline, latest_ms)),
             None => payload::encode(&deadline),
         };

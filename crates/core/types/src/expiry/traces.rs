@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Blob, Dot, Key, Part, Unit, Vector, probe};
 use smallvec::SmallVec;
 
-use super::lapse::LAPSES;
+use super::lapse::{EARLIER_PAST, LAPSES};
 use super::retired::{Retired, holds_notes};
 use super::{DEADLINES, EXPIRY_UNIT, has_passed, read};
 
@@ -46,7 +46,9 @@ pub(crate) fn remove_deadlines(key: &mut dyn Key) {
 /// Removes the deadlines and claims, but for those that hide what has ended.
 pub(crate) fn remove_lives(key: &mut dyn Key) {
     let (expiry, clock_ms) = (read(key), key.clock_ms());
-    let hides = |part: &Part| *part.name == *LAPSES || expiry.spent_parts(clock_ms, false).any(|it| *it == *part.name);
+    let hides = |part: &Part| {
+        [LAPSES, EARLIER_PAST].contains(&&*part.name) || expiry.spent_parts(clock_ms, false).any(|it| *it == *part.name)
+    };
     remove_parts(key, |part| !holds_notes(part) && !hides(part));
 }
 

@@ -8,6 +8,7 @@ mod milestones;
 mod orders;
 mod rank_tree;
 mod ranking;
+mod remains;
 mod stored;
 mod writers;
 
@@ -23,6 +24,8 @@ pub(crate) use self::orders::Scored;
 use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
+use self::remains::Occupied;
+pub(crate) use self::remains::few_occupied;
 pub use self::stored::derive;
 pub(crate) use self::writers::Writers;
 use crate::expiry::Survivors;
@@ -46,6 +49,7 @@ pub(crate) struct Indexes {
     milestones: Option<Box<Milestones>>,
     by_target: Option<Box<Order<Incoming>>>,
     writers: Option<Box<Writers>>,
+    occupied: Option<Box<Occupied>>,
     /// Whether the closings give some unit another worth than the stored index does, if that has been looked into.
     has_misjudged_unit: Option<bool>,
     pub(crate) cursors: Option<Box<Cursors>>,
@@ -238,6 +242,7 @@ impl Memo for Indexes {
         self.milestones.iter_mut().for_each(|milestones| milestones.count(unit, &self.closings, 1));
         self.by_target.iter_mut().for_each(|order| order.after_change(unit, &self.closings));
         self.writers.iter_mut().for_each(|writers| writers.note(unit));
+        self.occupied.take_if(|occupied| !occupied.note(unit));
     }
 
     fn memory_bytes(&self) -> usize {
@@ -247,6 +252,7 @@ impl Memo for Indexes {
             + self.milestones.as_ref().map_or(0, |milestones| milestones.memory_bytes())
             + self.by_target.as_ref().map_or(0, |order| order.memory_bytes())
             + self.writers.as_ref().map_or(0, |writers| writers.len() * 2 * size_of::<Blob>())
+            + self.occupied.as_ref().map_or(0, |occupied| occupied.len() * 2 * size_of::<Blob>())
             + self.cursors.as_ref().map_or(0, |cursors| cursors.len() * 2 * size_of::<Blob>())
             + self.document.as_ref().map_or(0, |counts| counts.len() * 4 * size_of::<Blob>())
             + self.survivors.as_ref().map_or(0, |survivors| survivors.unit_count() * size_of::<Unit>())

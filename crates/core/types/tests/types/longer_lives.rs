@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::Actor;
-use cellmesh_types::delete_expired;
 use cellmesh_types::testing::{Cell, cells, merge_all};
+use cellmesh_types::{delete_expired, key_rests_on};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -134,6 +134,47 @@ fn what_had_ended_is_deleted_once_it_is_settled() {
     let [mut a, ..] = play("a: SADD k m; a: EXPIRE k 6; wait 7; a: SADD k n");
     assert!(a.with_key("k", |key| delete_expired(key, u64::MAX)));
     assert_eq!((a.run("SMEMBERS k"), a.units("k").len()), ("[n]".to_owned(), 1));
+}
+
+#[test]
+fn a_key_that_never_stops_starting_anew_loses_its_earlier_lives() {
+    let [mut a, ..] = cells::<3>();
+    for second in 0..100 {
+        a.run(&format!("SADD k {second}"));
+        a.run("PEXPIRE k 900");
+        let settled_ms = a.clock_ms - 3_000;
+        if second % 10 == 9 {
+            a.with_key("k", |key| delete_expired(key, settled_ms));
+        }
+        assert_eq!(a.run("SMEMBERS k"), format!("[{second}]"));
+        assert!(a.units("k").len() <= 22, "after {second} s");
+        a.clock_ms += 1_000;
+    }
+}
+
+#[test]
+fn setting_a_key_and_its_deadline_again_and_again_does_not_grow_it() {
+    let start = "a: SET k 1; a: EXPIRE k 1000; merge; b: INCRBY k 5";
+    let again = |count| format!("{start}{}", "; a: SET k 1; a: EXPIRE k 1000".repeat(count));
+    let [few, many] = [130, 1_000].map(|count| stored_bytes(&play(&again(count))[0]));
+    assert_eq!(few, many);
+    play(&format!("{}; all: GET k = 6; wait 1001; all: GET k = 5", again(3)));
+}
+
+#[test]
+fn a_key_rests_on_what_a_dark_cell_had_of_it_whatever_came_since() {
+    let rests = |had: &str, since: &str| {
+        let [mut a, b, _] = play(&format!("a: {had}; merge; a: {since}"));
+        a.with_key("k", |key| key_rests_on(key, &|dot| b.known.has(dot)))
+    };
+    for had in ["SET k 1", "SET k 1 EX 9", "INCR k"] {
+        for since in ["EXPIRE k 5", "INCR k; a: EXPIRE k 5", "SET k 2 EX 5; a: SET k 3 EX 5; a: EXPIRE k 5"] {
+            assert!(rests(had, since), "{had}; {since}");
+            assert!(!rests("SET other 1", &format!("{had}; a: {since}")), "{had}; {since}");
+        }
+    }
+    assert!(rests("SET k 1 EX 9", "SET k 2; a: EXPIRE k 5"));
+    assert!(rests("SADD k m; a: EXPIRE k 9", "SADD k m; a: EXPIRE k 5"));
 }
 
 /// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
 use cellmesh_crdt::{CellId, RING, Spans, Tier};
 use cellmesh_map::Map;
+use cellmesh_mesh::Mesh;
 use itertools::Itertools;
 
 pub(super) use self::intake::Intake;
@@ -37,6 +38,8 @@ impl Control {
         let (replica, label) = (self.storage.replica(), Label::new(field_cell, me.name, rand::random()));
         let mut writer = Writer::new(file, &self.folder.courier_key(&label.field_cell)?, &label)?;
         let (snapshot, mut units) = (replica.snapshot(&RING)?, 0);
+        // A full disk must not keep its writes from leaving by courier.
+        _ = Mesh::note_courier_file(replica, snapshot.knowledge());
         for receipts in replica.receipts_in(&snapshot.knowledge().over(spans.iter())) {
             writer.write_receipts(receipts?)?;
         }

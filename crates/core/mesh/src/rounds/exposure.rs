@@ -1,0 +1,81 @@
+//! Which writes a dark cell may have. It can give a longer life only to those.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{CellId, Knowledge, Packed, Position, RING};
+use cellmesh_map::{Range, Version};
+use cellmesh_replica::{Note, Refusal, Replica};
+use serde::{Deserialize, Serialize};
+
+use crate::Mesh;
+use crate::notebook::{decode, encode};
+
+/// An upper bound on what this cell has passed to cells that it has no link to.
+pub(super) struct Exposure {
+    /// What it knew when its last link to each of them ended.
+    by_link: BTreeMap<CellId, Knowledge>,
+    /// The cells whose links have ended since the last step.
+    unlinked: Vec<CellId>,
+    /// What any cell may have: all that this one knew when it started, or saw a replica list
+    /// change. A cell that has left a list may have passed on what it had.
+    to_all: Knowledge,
+    /// The version of each range's last such change, by its first position.
+    lists: BTreeMap<Position, Version>,
+}
+
+impl Exposure {
+    pub fn at_start(replica: &Replica) -> Self {
+        let (by_link, unlinked, lists) = Default::default();
+        Self { by_link, unlinked, to_all: replica.latest(&RING).0, lists }
+    }
+
+    pub fn link_down(&mut self, cell: &CellId) {
+        self.unlinked.push(cell.clone());
+    }
+
+    /// Notes the links that have ended, and the changes to the lists of this cell's ranges.
+    pub fn follow<'a>(&mut self, replica: &Replica, ranges: impl Iterator<Item = &'a Range>) {
+        for cell in self.unlinked.drain(..) {
+            self.by_link.insert(cell, replica.latest(&RING).0);
+        }
+        for range in ranges {
+            let version = range.list_version.max(range.wiped);
+            if self.lists.insert(range.stretch.start, version) != Some(version) {
+                self.to_all.join(&replica.latest(&range.span()).0);
+            }
+        }
+    }
+
+    /// What these cells may have of a range from this one.
+    pub fn to(&self, cells: &[CellId], range: &Range, replica: &Replica) -> Knowledge {
+        let packed = Couriered::read(replica).unwrap_or_else(|| replica.latest(&RING).0);
+        let mut exposed = Knowledge::default();
+        for known in cells.iter().filter_map(|cell| self.by_link.get(cell)).chain([&self.to_all, &packed]) {
+            exposed.join(&known.within(&range.span()));
+        }
+        exposed
+    }
+}
+
+/// All that this cell's courier files have held. Whoever packs one notes that on the disk.
+#[derive(Serialize, Deserialize)]
+struct Couriered(#[serde(with = "Packed")] Knowledge);
+
+impl Couriered {
+    const NOTE: &str = "mesh/couriered";
+
+    fn read(replica: &Replica) -> Option<Knowledge> {
+        let note = replica.note(Self::NOTE.as_bytes()).ok()?;
+        note.map_or(Some(Knowledge::default()), |note| decode::<Self>(&note, Self::NOTE).ok().map(|read| read.0))
+    }
+}
+
+impl Mesh {
+    /// Says that a courier file is being packed with this much, so that any dark cell may come by it.
+    pub fn note_courier_file(replica: &Replica, known: &Knowledge) -> Result<(), Refusal> {
+        let mut packed = Couriered::read(replica).unwrap_or_default();
+        packed.join(known);
+        let note = Note { name: Couriered::NOTE.into(), value: Some(encode(&Couriered(packed)).into()) };
+        replica.put_notes(vec![note]).map(drop)
+    }
+}

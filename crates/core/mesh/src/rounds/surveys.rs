@@ -1,0 +1,97 @@
+//! When a keeper walks its range, to look for work and to delete expired keys.
+//!
+//! That goes on beside a round's roll call, which a dark cell may hold up for days.
+
+use std::time::Duration;
+
+use cellmesh_crdt::Knowledge;
+use cellmesh_map::Range;
+
+use super::RoundsConfig;
+use super::pass::{Findings, Pass, Work};
+use crate::Mesh;
+
+/// After a walk that deleted one key for this many units, keys expire fast, and the next comes sooner.
+const UNITS_PER_DELETION_MAX: usize = 8;
+/// How many such walks may take the place of one survey.
+const BUSY_WALKS_PER_GAP: u32 = 6;
+
+/// What a roll call says of longer lives: the keeper has every one that was set before a time.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Settlement {
+    pub before_ms: u64,
+    /// If some replicas are dark, the writes that they may have. It says nothing of keys with any of those.
+    pub exposed: Option<Knowledge>,
+}
+
+pub(super) struct Surveys {
+    pub pass: Option<Box<Pass>>,
+    /// What the last one found.
+    pub findings: Option<Findings>,
+    next_at: Duration,
+    next_call_at: Duration,
+    /// The time of the last settlement. Keys that had expired by then and are still there wait for a dark cell.
+    settled_ms: u64,
+}
+
+impl Surveys {
+    pub fn new(first_at: Duration) -> Self {
+        Self { pass: None, findings: None, next_at: first_at, next_call_at: Duration::ZERO, settled_ms: 0 }
+    }
+
+    pub fn end(&mut self, pass: Pass, uptime: Duration, config: &RoundsConfig) {
+        if matches!(pass.work, Work::Expire(_)) {
+            let is_busy = pass.units > config.units_per_step && pass.deletions * UNITS_PER_DELETION_MAX >= pass.units;
+            self.next_call_at = uptime + config.survey_gap / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
+            self.next_at = uptime + config.survey_gap;
+        }
+        self.findings = Some(pass.findings);
+    }
+
+    /// Whether some keys wait for reports that the last settlement lacked.
+    fn has_waiting_keys(&self) -> bool {
+        self.findings.as_ref().is_some_and(|findings| findings.has_waiting_keys)
+    }
+}
+
+impl Mesh {
+    /// Begins a survey, if one is due and the range has changed since the last.
+    pub(super) fn survey(&mut self, surveys: &mut Surveys, range: &Range) {
+        if surveys.pass.is_some() || !self.has_passed(surveys.next_at) {
+            return;
+        }
+        surveys.next_at = self.now.uptime + self.config.rounds.survey_gap;
+        self.wake_by(surveys.next_at);
+        let known = self.replica.published().knowledge.within(&range.span());
+        if surveys.findings.as_ref().is_none_or(|findings| findings.known != known || findings.is_partial) {
+            surveys.pass = Some(self.begin_pass(range, Work::Survey, surveys.settled_ms));
+        }
+    }
+
+    /// Whether keys have expired that a roll call may settle. One that is under way will settle those that wait.
+    pub(super) fn wants_roll_call(&mut self, surveys: &mut Surveys, is_calling: bool) -> bool {
+        let is_deleting = surveys.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey);
+        let is_due = self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && !is_calling);
+        let wants = is_due && !is_deleting && self.has_passed(surveys.next_call_at);
+        if wants {
+            surveys.next_call_at = self.now.uptime + self.config.rounds.survey_gap;
+        }
+        wants
+    }
+
+    /// Begins to delete what a roll call has settled, if there is any.
+    pub(super) fn settle(&self, surveys: &mut Surveys, range: &Range, settlement: Settlement) {
+        if self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && settlement.exposed.is_none()) {
+            surveys.settled_ms = settlement.before_ms;
+            surveys.pass = Some(self.begin_pass(range, Work::Expire(settlement), surveys.settled_ms));
+        }
+    }
+
+    fn has_expired_keys(&self, surveys: &Surveys) -> bool {
+        surveys
+            .findings
+            .as_ref()
+            .and_then(|findings| findings.deadline_ms)
+            .is_some_and(|at_ms| at_ms < self.now.unix_ms)
+    }
+}

@@ -1,0 +1,52 @@
+//! Finding the few members of a large key among the many deleted numbers that wait for a round.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::{Blob, Key, Unit};
+
+use super::stored;
+use crate::kind::{Kind, for_each_unit};
+use crate::number::{self, Item, Role};
+
+/// With more units than this for each member, the members' names are kept.
+const UNITS_PER_MEMBER_MAX: usize = 8;
+/// No more are kept than this. A walk over all units is then paid for by that many writes.
+const NAMES_MAX: usize = 1 << 16;
+
+/// The names of the units that hold more than what a removal leaves.
+#[derive(Default)]
+pub(super) struct Occupied(BTreeSet<Blob>);
+
+impl Occupied {
+    /// Returns whether the names are still few enough to keep.
+    pub(super) fn note(&mut self, unit: &Unit) -> bool {
+        let is_remnant = |item: Item| matches!(item.role, Role::Cut | Role::Stub);
+        let numbers = number::number_parts(unit);
+        if Kind::of(unit).is_some() && (numbers.len() < unit.parts.len() || !Item::all(numbers).all(is_remnant)) {
+            self.0.insert(unit.name.clone());
+        } else {
+            self.0.remove(&unit.name);
+        }
+        self.0.len() <= NAMES_MAX
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// The names of the units that hold a value, in order, if the key is large and they are few of its units.
+pub(crate) fn few_occupied(key: &mut dyn Key) -> Option<Vec<Blob>> {
+    let index = key.index()?;
+    let units: usize = Kind::ALL.iter().map(|kind| index.tally(kind.tag().into())).sum();
+    let members: usize = Kind::ALL.iter().map(|kind| stored::count(index, *kind)).sum();
+    if members * UNITS_PER_MEMBER_MAX > units || members > NAMES_MAX / 2 {
+        return None;
+    }
+    let occupied = super::of(key).occupied.take().or_else(|| {
+        let mut occupied = Some(Box::<Occupied>::default());
+        for_each_unit(key, b"", |unit| _ = occupied.take_if(|occupied| !occupied.note(unit)));
+        occupied
+    })?;
+    Some(super::of(key).occupied.insert(occupied).0.iter().cloned().collect())
+}
