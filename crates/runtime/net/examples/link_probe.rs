@@ -73,7 +73,8 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let [_, peer, load, seconds] = &arguments[..] else {
         network.add_handler(&Lane::ALL, Arc::new(Answerer::default()));
         let address = settings.cell().peer_bind_address().ok_or("the cell has no peer address")?;
-        network.start(Some(tokio::net::TcpListener::bind(address.to_string()).await?));
+        let listener = tokio::net::TcpListener::bind(address.to_string()).await?;
+        network.start(Some(Box::pin(async { listener })));
         return std::future::pending().await;
     };
 

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::sync::watch;
 
 use crate::beat::{Beat, Rhythm};
 use crate::flow::{Due, Flow};
 use crate::handshake::Answer;
+use crate::link::Carrier;
 use crate::network::Handlers;
 use crate::tls::Stream;
 use crate::wire::{self, Decoder, Piece};
@@ -37,6 +38,9 @@ pub(crate) enum Role {
 pub(crate) struct Connection {
     stream: Stream,
     role: Role,
+    carrier: Carrier,
+    /// When to look for lost packets next. None once either end has told the other of some.
+    look_for_loss_at: Option<Instant>,
     link: Link,
     handlers: Arc<Handlers>,
     flow: Flow,
@@ -51,12 +55,22 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub(crate) fn new(stream: Stream, link: Link, handlers: Arc<Handlers>, role: Role, beat: Arc<Beat>) -> Self {
+    pub(crate) fn new(
+        stream: Stream,
+        link: Link,
+        handlers: Arc<Handlers>,
+        role: Role,
+        carrier: Carrier,
+        beat: Arc<Beat>,
+    ) -> Self {
         let flow = Flow::new(Instant::now(), role != Role::Acceptor, link.round_trip());
-        let (decoder, input, output) = Default::default();
+        let flow = if carrier == Carrier::Second { flow.for_second_connection() } else { flow };
+        let (decoder, (input, output)) = (Decoder::new(link.account()), Default::default());
         Self {
             stream,
             role,
+            carrier,
+            look_for_loss_at: (carrier == Carrier::First).then(Instant::now),
             link,
             handlers,
             flow,
@@ -75,7 +89,7 @@ impl Connection {
         wants: &mut watch::Receiver<usize>,
         needs_spare: watch::Sender<bool>,
     ) -> Result<Infallible, NetError> {
-        let link = self.link.clone();
+        let (link, carrier) = (self.link.clone(), self.carrier);
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             if let Some(reason) = link.state().close_reason.clone() {
@@ -84,7 +98,7 @@ impl Connection {
             let wanted = *wants.borrow_and_update() > 0;
             self.fill_output(wanted)?;
             let stalled = self.flow.is_stalled();
-            if std::mem::replace(&mut link.state().stalled, stalled) != stalled {
+            if std::mem::replace(&mut link.state().stalled[self.carrier as usize], stalled) != stalled {
                 self.handlers.all().for_each(|handler| handler.stall_changed(&link));
             }
             if *needs_spare.borrow() != (wanted && self.flow.is_doubtful()) {
@@ -98,7 +112,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 result = poll_fn(|context| self.poll_io(context)) => result.map_err(|error| self.explain(error))?,
-                () = link.changed(), if self.held_until.is_none() => {}
+                () = link.changed(carrier), if self.held_until.is_none() => {}
                 () = &mut timer => if self.held_until.is_none() { self.release_buffers() },
                 Ok(()) = wants.changed() => {}
             }
@@ -156,7 +170,12 @@ impl Connection {
         if progressed && !any_piece {
             self.flow.handle_progress(Instant::now());
         }
-        if progressed || read_bytes > 0 { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if !progressed && read_bytes == 0 {
+            return Poll::Pending;
+        }
+        let mut state = self.link.state();
+        state.heard_at = state.heard_at.max(self.flow.heard_at);
+        Poll::Ready(Ok(()))
     }
 
     /// Returns whether the input held a whole piece.
@@ -172,18 +191,43 @@ impl Connection {
             any_piece = true;
             match piece {
                 Piece::Ping | Piece::Release => self.flow.handle_ping(now, piece == Piece::Ping),
-                Piece::Ack(ack) => self.flow.handle_ack(now, ack),
+                Piece::Ack(ack) => {
+                    self.flow.handle_ack(now, ack);
+                    self.look_for_loss(now)?;
+                }
+                Piece::Lossy => {
+                    self.flow.handle_data(now, wire::HEADER_BYTES, false);
+                    self.look_for_loss_at = None;
+                    self.link.note_lossy();
+                }
                 Piece::Data { wire_bytes, lane, message } => {
                     self.flow.handle_data(now, wire_bytes, lane == Lane::Forward);
-                    if let (Some(message), Some(handler)) = (message, self.handlers.of(lane))
-                        && self.link.is_open()
-                    {
-                        handler.message(&self.link, lane, message);
+                    if let Some((number, message)) = message {
+                        self.deliver(lane, number, message);
                     }
                 }
             }
         }
         Ok(any_piece)
+    }
+
+    fn deliver(&self, lane: Lane, number: u64, message: Bytes) {
+        let mut next = self.link.state().orders[lane as usize].push(number, message);
+        while let Some((message, handler)) = next.zip(self.handlers.of(lane)).filter(|_| self.link.is_open()) {
+            handler.message(&self.link, lane, message);
+            next = self.link.state().orders[lane as usize].pop();
+        }
+    }
+
+    /// Asks the kernel once in a round trip.
+    fn look_for_loss(&mut self, now: Instant) -> io::Result<()> {
+        if let Some(due_at) = self.look_for_loss_at.as_mut().filter(|due_at| **due_at <= now) {
+            *due_at = now + self.flow.pacer.round_trip;
+            if self.stream.get_ref().0.has_lost_packets(self.flow.pacer.round_trip)? {
+                self.link.note_lossy();
+            }
+        }
+        Ok(())
     }
 
     /// Chooses the next batch once the last has left, and acts on whatever is due.
@@ -205,7 +249,7 @@ impl Connection {
                 wire::put_ping_or_release(&mut self.output, wanted);
                 self.flow.handle_ping_sent(now, wanted);
             }
-            Due::Stalled => self.flow.handle_stall(),
+            Due::Stalled => self.flow.handle_stall(self.link.state().heard_at),
             Due::Doubtful | Due::Silent if self.stream.get_mut().0.is_repairing()? => self.flow.handle_progress(now),
             Due::Doubtful => self.flow.handle_doubt(),
             Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}
@@ -221,8 +265,13 @@ impl Connection {
 
     fn batch_messages(&mut self, now: Instant) -> io::Result<()> {
         let mut state = self.link.state();
-        (state.round_trip, state.rate_bytes_per_second) =
-            (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
+        if self.carrier == Carrier::First {
+            (state.round_trip, state.rate_bytes_per_second) =
+                (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
+        }
+        if self.look_for_loss_at.take_if(|_| state.is_lossy).is_some() {
+            wire::put_lossy(&mut self.output);
+        }
         let was_full = Lane::ALL.map(|lane| state.outbox.queued_bytes(lane) > Link::READY_BYTES);
         let mut urgent = false;
         let batch_bytes = self.stream.get_mut().0.fit_to(&self.flow.pacer)?;
@@ -231,7 +280,7 @@ impl Connection {
             pacer.bulk_piece_bytes(batch_bytes) == 0 && self.stream.get_ref().0.is_end_to_end(pacer.round_trip)?;
         let bulk_bytes = |batched| if is_unbounded { pacer.piece_bytes() } else { pacer.bulk_piece_bytes(batched) };
         while self.output.len() < batch_bytes
-            && let Some(lane) = state.outbox.pop_piece(bulk_bytes(self.output.len()), &mut self.output)
+            && let Some(lane) = state.outbox.pop_piece(self.carrier, bulk_bytes(self.output.len()), &mut self.output)
         {
             urgent |= lane == Lane::Forward;
         }

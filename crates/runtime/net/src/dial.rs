@@ -2,6 +2,7 @@
 //!
 //! Attempts overlap. One that went into a silently cut link may hang for a long time, and so may a good one on a slow
 //! link; rather than guess which is which, a new attempt starts every second or so while the older ones go on.
+//! Each starts at the next address of the peer's name, so a silent one costs about a second, and only once.
 //! When the cell's line comes back, every dial tries at once.
 
 use std::io;
@@ -86,15 +87,21 @@ pub(crate) async fn dial(
     }
 }
 
-async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
+pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
     let address = network.address_of(&peer).ok_or_else(|| NetError::Refused("it has no address to dial".into()))?;
-    let socket = Socket::new(TcpStream::connect(&resolve(&address).await?[..]).await?, network.traffic.clone())?;
+    let (turn, mut found) = (network.take_address_turn(&peer), resolve(&address).await?);
+    // A name server may turn them too.
+    found.sort_unstable();
+    let first = turn.checked_rem(found.len()).unwrap_or(0);
+    found.rotate_left(first);
+    let socket = Socket::new(TcpStream::connect(&found[..]).await?, network.traffic.clone())?;
     let started = Instant::now();
     let (stream, identity) = network.tls().connect(socket).await?;
     if identity.name != peer {
         return Err(NetError::Refused(format!("the cell at {address} is {}", identity.name)));
     }
     network.admit(&identity).map_err(NetError::Refused)?;
+    network.keep_address_turn(&peer, turn);
     Ok(Secured { stream, peer: identity, round_trip: started.elapsed() })
 }
 

@@ -14,6 +14,9 @@ pub enum NetError {
     /// The peer sent something that the protocol does not allow.
     #[error("the peer broke the link protocol: {0}")]
     Protocol(&'static str),
+    /// The peer's messages would take more memory than this cell has for them.
+    #[error("the peer's messages fill this cell's buffers, which are half of --memory")]
+    Overfull,
     /// One side does not let the other in.
     #[error("refused: {0}")]
     Refused(String),

@@ -16,6 +16,8 @@ const ACK_DELAY_MAX_URGENT: Duration = Duration::from_millis(100);
 const PING_INTERVAL: Duration = Duration::from_secs(4);
 /// The side that accepted pings a little later, and so only when the dialer has stopped.
 const PING_INTERVAL_ACCEPTOR: Duration = Duration::from_secs(5);
+/// A second connection is pinged this much less often: only so that no router on the way forgets it.
+const SECOND_PING_DELAY: Duration = Duration::from_secs(26);
 /// Silence that ends a link, beyond a few round trips.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
 /// Silence after which a spare connection is dialed. TCP's retries back off, so after a cut the spare may work first.
@@ -45,7 +47,7 @@ pub(crate) struct Flow {
     /// Whether each side wants the link, as far as the other was told. At first only the dialer does.
     told_wanted: bool,
     peer_wants: bool,
-    heard_at: Instant,
+    pub(crate) heard_at: Instant,
     /// The start of the last silence that was put down to a pause of this process.
     forgiven_silence: Option<Instant>,
     /// The start of the last silence that counted as a stall.
@@ -86,6 +88,10 @@ impl Flow {
             urgent_since: now,
             waiting_since: now,
         }
+    }
+
+    pub(crate) fn for_second_connection(self) -> Self {
+        Self { ping_interval: self.ping_interval + SECOND_PING_DELAY, ..self }
     }
 
     /// The socket delivered bytes that complete no piece yet. The sender must hear that they move.
@@ -143,8 +149,13 @@ impl Flow {
         self.forgiven_silence.replace(self.heard_at) != Some(self.heard_at)
     }
 
-    pub(crate) fn handle_stall(&mut self) {
-        self.stalled_silence = Some(self.heard_at);
+    /// If the link's other connection has heard the peer since, the wait starts again from then.
+    pub(crate) fn handle_stall(&mut self, link_heard_at: Instant) {
+        if link_heard_at > self.heard_at.max(self.urgent_since) {
+            self.urgent_since = link_heard_at;
+        } else {
+            self.stalled_silence = Some(self.heard_at);
+        }
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -233,7 +244,7 @@ mod tests {
         flow.handle_sent(start, 100, true);
         flow.handle_sent(start + Duration::from_millis(400), 100, true);
         assert_eq!(flow.next_due(true, true), (start + STALL_AFTER, Due::Stalled));
-        flow.handle_stall();
+        flow.handle_stall(start);
         assert_eq!(flow.next_due(true, true), (start + DOUBT_AFTER, Due::Doubtful));
         flow.handle_doubt();
         assert_eq!(flow.next_due(true, true), (start + SILENCE_MAX, Due::Silent));

@@ -23,7 +23,7 @@ const HEADER_BYTES: usize = 3;
 const EARLY_BYTES_MAX: u64 = 64 << 10;
 
 /// Orders the handshake messages of one process, which travel on different connections and may overtake each other.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub(crate) process: u64,
     pub(crate) sequence: u64,
@@ -38,6 +38,8 @@ impl Stamp {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub(crate) stamp: Stamp,
+    /// For a link's second connection, the stamp of the first one's hello.
+    pub(crate) joins: Option<Stamp>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,10 +5,11 @@
 //! the link ends. The crate also finds dead links and paces bulk data, so its users need no heartbeats of their own.
 //!
 //! Each peer has one task (`peer`), which owns the dialing (`dial`, `handshake`) and the current connection
-//! (`connection`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
+//! (`connection`), and on a lossy link another (`second`). The byte format (`wire`), the queues (`outbox`) and the timing rules (`flow`, `pacer`)
 //! do no IO.
 
 mod beat;
+mod buffers;
 mod congestion;
 mod connection;
 mod dial;
@@ -17,9 +18,11 @@ mod flow;
 mod handshake;
 mod link;
 mod network;
+mod order;
 mod outbox;
 mod pacer;
 mod peer;
+mod second;
 mod socket;
 mod tcp_info;
 mod tls;
@@ -27,5 +30,5 @@ mod wire;
 
 pub use error::NetError;
 pub use link::{Handler, Lane, Link, LinkId};
-pub use network::{Network, PeerStatus, Want};
+pub use network::{Network, PeerStatus, PendingListener, Want};
 pub use tls::crypto_provider;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
@@ -10,6 +10,8 @@ use cellmesh_settings::Identity;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
+use crate::buffers::{Account, Buffers};
+use crate::order::Order;
 use crate::outbox::Outbox;
 
 /// An ordered stream of messages within a link. An earlier lane overtakes a later one, also in mid-message.
@@ -45,6 +47,16 @@ impl Lane {
         Self::SyncBulk,
         Self::Courier,
     ];
+
+    /// The lanes that a lossy link moves to a connection of their own.
+    pub const URGENT: [Self; 2] = [Self::Forward, Self::Fetch];
+}
+
+/// One of a link's connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Carrier {
+    First,
+    Second,
 }
 
 /// Names one connection. Ids rise, and are never reused within a process.
@@ -82,14 +94,21 @@ struct Shared {
     id: LinkId,
     peer: Identity,
     state: Mutex<LinkState>,
-    wake: Notify,
+    account: Arc<Account>,
+    /// For each [`Carrier`].
+    wake: [Notify; 2],
+    second_wanted: Notify,
 }
 
 /// What the handle and the connection's task share.
 pub(crate) struct LinkState {
     pub(crate) outbox: Outbox,
     pub(crate) close_reason: Option<String>,
-    pub(crate) stalled: bool,
+    /// For each [`Carrier`].
+    pub(crate) stalled: [bool; 2],
+    pub(crate) heard_at: Instant,
+    pub(crate) is_lossy: bool,
+    pub(crate) orders: [Order; Lane::ALL.len()],
     pub(crate) round_trip: Duration,
     pub(crate) rate_bytes_per_second: u64,
 }
@@ -98,18 +117,25 @@ impl Link {
     /// A queue this short still keeps a fast link busy while its sender wakes up.
     pub const READY_BYTES: usize = 256 * 1024;
 
-    /// Senders bound their own queues. If one does not, the link ends rather than the cell's memory.
-    const QUEUED_BYTES_MAX: usize = 1 << 30;
+    /// Senders bound their own queues. If one does not, or a peer asks for much and reads nothing, the link ends rather
+    /// than the cell's memory.
+    const QUEUED_BYTES_MAX: usize = 32 << 20;
+    /// Requests are bounded by the clients' buffers, and replies wait for room.
+    const QUEUED_FORWARD_BYTES_MAX: usize = 1 << 30;
 
-    pub(crate) fn new(id: LinkId, peer: Identity, round_trip: Duration) -> Self {
+    pub(crate) fn new(id: LinkId, peer: Identity, round_trip: Duration, buffers: Arc<Buffers>) -> Self {
         let state = LinkState {
             outbox: Outbox::default(),
             close_reason: None,
-            stalled: false,
+            stalled: [false; 2],
+            heard_at: Instant::now(),
+            is_lossy: false,
+            orders: Default::default(),
             round_trip,
             rate_bytes_per_second: 0,
         };
-        Self(Arc::new(Shared { id, peer, state: Mutex::new(state), wake: Notify::new() }))
+        let (account, (wake, second_wanted)) = (Account::new(buffers, peer.tier), Default::default());
+        Self(Arc::new(Shared { id, peer, state: Mutex::new(state), account, wake, second_wanted }))
     }
 
     /// This connection's id.
@@ -135,15 +161,14 @@ impl Link {
     pub fn send(&self, lane: Lane, message: impl Into<Bytes>) -> bool {
         let message = message.into();
         let mut state = self.state();
-        if state.outbox.queued_bytes(lane) > Self::QUEUED_BYTES_MAX {
+        let bytes_max = if lane == Lane::Forward { Self::QUEUED_FORWARD_BYTES_MAX } else { Self::QUEUED_BYTES_MAX };
+        if state.outbox.queued_bytes(lane) > bytes_max {
             state.close_reason.get_or_insert_with(|| format!("the queue of the {lane:?} lane is full"));
         }
         let open = state.close_reason.is_none();
-        if open {
-            state.outbox.push(lane, message);
-        }
+        let carriers = if open { state.outbox.push(lane, message) } else { &[Carrier::First] };
         drop(state);
-        self.0.wake.notify_one();
+        carriers.iter().for_each(|carrier| self.wake(*carrier));
         open
     }
 
@@ -166,7 +191,24 @@ impl Link {
     /// Whether the peer has been silent for half a second and a few round trips since a `Forward` message went out.
     /// It may be paused or only busy, so the link stays up for some seconds more, but new work should go elsewhere.
     pub fn is_stalled(&self) -> bool {
-        self.state().stalled
+        self.state().stalled.contains(&true)
+    }
+
+    /// The time since any byte came from the peer. On an idle link that is up to four seconds and a round trip.
+    pub fn silence(&self) -> Duration {
+        self.state().heard_at.elapsed()
+    }
+
+    /// Gets the [urgent lanes](Lane::URGENT) a connection of their own. A link that loses packets does this by itself.
+    pub fn note_lossy(&self) {
+        self.state().is_lossy = true;
+        self.0.second_wanted.notify_one();
+        self.wake(Carrier::First);
+    }
+
+    /// Whether the urgent lanes have a connection of their own.
+    pub fn has_second_connection(&self) -> bool {
+        self.state().outbox.has_second
     }
 
     /// Whether the link still takes messages.
@@ -180,7 +222,7 @@ impl Link {
         state.close_reason.get_or_insert_with(|| reason.to_string());
         state.outbox = Outbox::default();
         drop(state);
-        self.0.wake.notify_one();
+        self.wake(Carrier::First);
     }
 
     pub(crate) fn state(&self) -> MutexGuard<'_, LinkState> {
@@ -188,8 +230,24 @@ impl Link {
     }
 
     /// Resolves after a `send` or `close`.
-    pub(crate) async fn changed(&self) {
-        self.0.wake.notified().await;
+    pub(crate) async fn changed(&self, carrier: Carrier) {
+        self.0.wake[carrier as usize].notified().await;
+    }
+
+    fn wake(&self, carrier: Carrier) {
+        self.0.wake[carrier as usize].notify_one();
+    }
+
+    pub(crate) async fn second_is_wanted(&self) {
+        self.0.second_wanted.notified().await;
+    }
+
+    pub(crate) fn note_second(&self) {
+        self.state().outbox.has_second = true;
+    }
+
+    pub(crate) fn account(&self) -> Arc<Account> {
+        self.0.account.clone()
     }
 }
 

@@ -1,6 +1,7 @@
 //! The cell's whole view of its peers: who is wanted, who is linked, who may come in, and who handles each lane.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -14,8 +15,9 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::timeout;
 
 use crate::beat::Beat;
+use crate::buffers::Buffers;
 use crate::dial::HANDSHAKE_TIME_MAX;
-use crate::handshake::{Secured, Stamp};
+use crate::handshake::{Hello, Secured, Stamp};
 use crate::peer::{Incoming, Peer};
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
@@ -28,6 +30,9 @@ const INCOMING_PER_PEER_MAX: usize = 4;
 const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 /// A cell that had no link for this long was cut off, and its first link shows that its line is back.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
+
+/// A listener that may have to wait for its address.
+pub type PendingListener = Pin<Box<dyn Future<Output = TcpListener> + Send>>;
 
 type Admission = Box<dyn Fn(&Identity) -> Result<(), String> + Send + Sync>;
 
@@ -66,6 +71,9 @@ pub struct PeerStatus {
 struct PeerEntry {
     wants: watch::Sender<usize>,
     incoming: mpsc::Sender<Incoming>,
+    joining: mpsc::Sender<Incoming>,
+    /// Which of the addresses of its name the next dial tries first.
+    address_turn: usize,
     link: watch::Sender<Option<Link>>,
     since: Instant,
     failure: Option<String>,
@@ -89,6 +97,7 @@ pub(crate) struct Shared {
     pub(crate) tier: Tier,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) beat: Arc<Beat>,
+    pub(crate) buffers: Arc<Buffers>,
     runtime: Handle,
     process: u64,
     sequence: AtomicU64,
@@ -114,6 +123,7 @@ impl Network {
             tier: tls.identity.tier,
             traffic: Arc::default(),
             beat: Beat::new(Instant::now()),
+            buffers: Arc::default(),
             runtime: Handle::current(),
             process: rand::random(),
             sequence: AtomicU64::new(1),
@@ -137,8 +147,13 @@ impl Network {
         handlers.0.push((lanes.to_vec(), handler));
     }
 
-    /// Starts to dial the wanted cells, and to accept links if there is a listener.
-    pub fn start(&self, listener: Option<TcpListener>) {
+    /// Bounds what received messages take in all, until their handlers drop them. A link that would add more ends.
+    pub fn set_buffer_bytes(&self, bytes: usize) {
+        self.0.buffers.bytes_max.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Starts to dial the wanted cells, and to accept links once there is a listener.
+    pub fn start(&self, listener: Option<PendingListener>) {
         self.0.started.send_replace(true);
         if let Some(listener) = listener {
             self.0.runtime.spawn(self.0.clone().accept_all(listener));
@@ -232,6 +247,18 @@ impl Shared {
         self.via.get(cell).map(Address::to_string).or_else(|| self.addresses.read().get(cell).cloned())
     }
 
+    /// Each dial starts at the next of a name's addresses, until one works.
+    pub(crate) fn take_address_turn(self: &Arc<Self>, cell: &CellId) -> usize {
+        self.with_peer(cell, |entry| {
+            entry.address_turn += 1;
+            entry.address_turn - 1
+        })
+    }
+
+    pub(crate) fn keep_address_turn(self: &Arc<Self>, cell: &CellId, turn: usize) {
+        self.with_peer(cell, |entry| entry.address_turn = turn);
+    }
+
     pub(crate) fn admit(&self, peer: &Identity) -> Result<(), String> {
         if peer.name == self.name {
             return Err(format!("both ends of the link are {}", self.name));
@@ -259,14 +286,16 @@ impl Shared {
         action(peers.entry(cell.clone()).or_insert_with(|| {
             let (wants, wants_receiver) = watch::channel(0);
             let (incoming, incoming_receiver) = mpsc::channel(INCOMING_PER_PEER_MAX);
-            let peer = Peer::new(self.clone(), cell.clone(), wants_receiver, incoming_receiver);
+            let (joining, joining_receiver) = mpsc::channel(INCOMING_PER_PEER_MAX);
+            let peer = Peer::new(self.clone(), cell.clone(), wants_receiver, [incoming_receiver, joining_receiver]);
             let mut started = self.started.subscribe();
             self.runtime.spawn(async move {
                 if started.wait_for(|&started| started).await.is_ok() {
                     peer.run().await;
                 }
             });
-            PeerEntry { wants, incoming, link: watch::Sender::new(None), since: Instant::now(), failure: None }
+            let link = watch::Sender::new(None);
+            PeerEntry { wants, incoming, joining, address_turn: 0, link, since: Instant::now(), failure: None }
         }))
     }
 
@@ -319,7 +348,8 @@ impl Shared {
         self.with_peer(cell, |entry| entry.failure = None);
     }
 
-    async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+    async fn accept_all(self: Arc<Self>, listener: PendingListener) {
+        let listener = listener.await;
         let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
         while let Ok(permit) = handshakes.clone().acquire_owned().await {
             let (stream, from) = match listener.accept().await {
@@ -347,13 +377,15 @@ impl Shared {
         let started = Instant::now();
         let (stream, peer) = self.tls().accept(Socket::new(stream, self.traffic.clone())?).await?;
         let mut secured = Secured { stream, peer, round_trip: started.elapsed() };
-        let admitted = secured.read().await.and_then(|hello| {
+        let admitted = secured.read().await.and_then(|hello: Hello| {
             self.admit(&secured.peer).map_err(NetError::Refused)?;
             Ok(hello)
         });
         match admitted {
             Ok(hello) => {
-                let inbox = self.with_peer(&secured.peer.name, |entry| entry.incoming.clone());
+                let inbox = self.with_peer(&secured.peer.name, |entry| {
+                    if hello.joins.is_some() { entry.joining.clone() } else { entry.incoming.clone() }
+                });
                 inbox.send(Incoming { secured, hello }).await.map_err(|_| NetError::Closed("the cell stops".into()))
             }
             Err(NetError::Refused(reason)) => {

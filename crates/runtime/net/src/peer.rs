@@ -11,7 +11,9 @@ use tokio::time::{Instant, timeout};
 use crate::connection::{Connection, Role};
 use crate::dial::{Attempts, Backoff, PAUSE_AFTER_REFUSAL, dial};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
+use crate::link::Carrier;
 use crate::network::Shared;
+use crate::second::Second;
 use crate::{Link, NetError};
 
 /// The wait for an [`Answer`], beyond a few round trips.
@@ -30,12 +32,14 @@ pub(crate) struct Incoming {
 struct Agreed {
     secured: Secured,
     role: Role,
+    /// That of the dialer's hello.
+    stamp: Stamp,
 }
 
 /// A connection that ends the present link, because the side that dialed it has given that one up.
 enum Replacement {
     Ours(Secured),
-    Theirs(Secured),
+    Theirs(Incoming),
 }
 
 pub(crate) struct Peer {
@@ -43,6 +47,8 @@ pub(crate) struct Peer {
     name: CellId,
     wants: watch::Receiver<usize>,
     inbox: Inbox,
+    /// The peer's connections that are to be a link's second.
+    joining: mpsc::Receiver<Incoming>,
     backoff: Backoff,
     /// The dials for a spare that were under way when the last link ended. They are ahead of any new one.
     spare_attempts: Attempts,
@@ -57,11 +63,11 @@ struct Inbox {
 }
 
 impl Inbox {
-    async fn next(&mut self) -> Secured {
-        while let Some(Incoming { secured, hello }) = self.incoming.recv().await {
-            if !self.latest.is_some_and(|latest| hello.stamp.is_before(latest)) {
-                self.latest = Some(hello.stamp);
-                return secured;
+    async fn next(&mut self) -> Incoming {
+        while let Some(incoming) = self.incoming.recv().await {
+            if !self.latest.is_some_and(|latest| incoming.hello.stamp.is_before(latest)) {
+                self.latest = Some(incoming.hello.stamp);
+                return incoming;
             }
         }
         pending().await
@@ -73,13 +79,14 @@ impl Peer {
         network: Arc<Shared>,
         name: CellId,
         wants: watch::Receiver<usize>,
-        incoming: mpsc::Receiver<Incoming>,
+        [incoming, joining]: [mpsc::Receiver<Incoming>; 2],
     ) -> Self {
         Self {
             network,
             name,
             wants,
             inbox: Inbox { incoming, latest: None },
+            joining,
             backoff: Backoff::new(),
             spare_attempts: Attempts::new(),
             expects_welcome: true,
@@ -90,7 +97,7 @@ impl Peer {
         let mut replacement = None;
         loop {
             let agreed = match replacement.take() {
-                Some(Replacement::Theirs(secured)) => self.welcome(secured).await,
+                Some(Replacement::Theirs(incoming)) => self.welcome(incoming).await,
                 Some(Replacement::Ours(secured)) => self.greet(secured).await,
                 None => self.establish().await,
             };
@@ -123,7 +130,7 @@ impl Peer {
             }
             was_wanted = wanted;
             tokio::select! {
-                secured = self.inbox.next() => return self.welcome(secured).await,
+                incoming = self.inbox.next() => return self.welcome(incoming).await,
                 secured = dial(&self.network, &self.name, &mut self.backoff, &mut attempts), if wanted => {
                     drop(attempts);
                     return self.greet(secured).await;
@@ -133,17 +140,18 @@ impl Peer {
         }
     }
 
-    async fn welcome(&self, mut secured: Secured) -> Result<Agreed, NetError> {
+    async fn welcome(&self, Incoming { mut secured, hello }: Incoming) -> Result<Agreed, NetError> {
         secured.write(&Answer::Welcome(self.network.next_stamp())).await?;
-        Ok(Agreed { secured, role: Role::Acceptor })
+        Ok(Agreed { secured, role: Role::Acceptor, stamp: hello.stamp })
     }
 
     /// Offers a dialed connection. If the peer offers one at the same time, that of the lesser name wins on both sides.
     async fn greet(&mut self, mut secured: Secured) -> Result<Agreed, NetError> {
-        secured.write(&Hello { stamp: self.network.next_stamp() }).await?;
+        let stamp = self.network.next_stamp();
+        secured.write(&Hello { stamp, joins: None }).await?;
         if self.expects_welcome && (self.network.tier, secured.peer.tier) == (Tier::Field, Tier::Core) {
             // A core cell seldom dials a field cell, and on a ship's link the wait would cost over half a second.
-            return Ok(Agreed { secured, role: Role::UnansweredDialer });
+            return Ok(Agreed { secured, role: Role::UnansweredDialer, stamp });
         }
         let answer: Answer = {
             let time_max = ANSWER_TIME_MAX + secured.round_trip * ANSWER_ROUND_TRIPS;
@@ -156,29 +164,38 @@ impl Peer {
                             return self.welcome(crossing).await;
                         }
                         // The loser learns the same from our own hello, so this write may fail.
-                        _ = crossing.write(&Answer::Crossed).await;
+                        _ = crossing.secured.write(&Answer::Crossed).await;
                     }
                 }
             }
         };
         self.inbox.latest = Some(answer.welcome()?);
-        Ok(Agreed { secured, role: Role::Dialer })
+        Ok(Agreed { secured, role: Role::Dialer, stamp })
     }
 
     /// Runs the link to its end. Returns the new connection, if that is what ended it.
-    async fn serve(&mut self, Agreed { secured, role }: Agreed) -> Option<Replacement> {
+    async fn serve(&mut self, Agreed { secured, role, stamp }: Agreed) -> Option<Replacement> {
         let started = Instant::now();
-        let link = Link::new(self.network.next_link_id(), secured.peer, secured.round_trip);
+        let link =
+            Link::new(self.network.next_link_id(), secured.peer, secured.round_trip, self.network.buffers.clone());
         let handlers = self.network.link_up(&link);
-        let connection =
-            Connection::new(secured.stream, link.clone(), handlers.clone(), role, self.network.beat.clone());
+        let connection = Connection::new(
+            secured.stream,
+            link.clone(),
+            handlers.clone(),
+            role,
+            Carrier::First,
+            self.network.beat.clone(),
+        );
+        let second = Second { network: &self.network, link: &link, handlers: &handlers, first: (stamp, role) };
         let (needs_spare, spare_needed) = watch::channel(false);
         let mut attempts = Attempts::new();
         let (cause, replacement) = tokio::select! {
             // A link that is heard again wins over a spare that is ready at the same time.
             biased;
             Err(cause) = connection.run(&mut self.wants, needs_spare) => (cause, None),
-            secured = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(secured))),
+            Err(cause) = second.run(&mut self.joining) => (cause, None),
+            incoming = self.inbox.next() => (NetError::Closed("the peer opened a new link".into()), Some(Replacement::Theirs(incoming))),
             secured = dial_spare(&self.network, &self.name, spare_needed, &mut attempts) => (NetError::Silent, Some(Replacement::Ours(secured))),
         };
         self.network.link_down(&link, &handlers, &cause);

@@ -87,6 +87,12 @@ impl Socket {
         Ok(*self.is_end_to_end.get_or_init(|| least * 2 >= round_trip))
     }
 
+    /// Whether the stream to a distant peer waits for a lost packet now.
+    pub(crate) fn has_lost_packets(&self, round_trip: Duration) -> io::Result<bool> {
+        Ok(round_trip >= NEARBY
+            && TcpInfo::of(&self.stream).map(|info| info.peer_has_gap && info.least_round_trip >= NEARBY)?)
+    }
+
     /// Whether a distant peer is silent only because lost packets hold up the stream, in either direction. Bare
     /// acknowledgements do not count, since the kernel of a paused process sends them too.
     pub(crate) fn is_repairing(&mut self) -> io::Result<bool> {

@@ -2,23 +2,26 @@
 //!
 //! A piece is a kind byte, a 16-bit length, and that many bytes. The version is agreed in the handshake.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use crate::buffers::{Account, Buffer};
 use crate::{Lane, NetError};
 
 pub(crate) const HEADER_BYTES: usize = 3;
 /// With its header, a piece fits one TLS record.
 pub(crate) const PIECE_BYTES_MAX: usize = 16 * 1024 - HEADER_BYTES;
-/// Twice the largest value that a client may send.
-const MESSAGE_BYTES_MAX: usize = 1 << 30;
 
-/// Kinds below these are a lane's number, with this bit set on a message's last piece.
-const LAST: u8 = 0x08;
-const PING: u8 = 0x10;
-const ACK: u8 = 0x11;
-const RELEASE: u8 = 0x12;
+/// A lane's number is the kind of its pieces. It has the first bit on a message's last piece, and the second on the
+/// piece that gives its next message's number, where that is not one more than the last on this connection.
+const LAST: u8 = 0x20;
+const NUMBER: u8 = 0x40;
+const PING: u8 = 0x80;
+const ACK: u8 = 0x81;
+const RELEASE: u8 = 0x82;
+const LOSSY: u8 = 0x83;
 const ACK_BYTES: u16 = 20;
 
 /// The receiver's report on its progress.
@@ -35,17 +38,19 @@ pub(crate) struct Ack {
 /// What one piece meant.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Piece {
-    /// A part of a message, and the message if this completed it.
+    /// A part of a message, and the message with its number if this completed it.
     Data {
         wire_bytes: usize,
         lane: Lane,
-        message: Option<Bytes>,
+        message: Option<(u64, Bytes)>,
     },
     /// The sender wants the link, and an acknowledgement.
     Ping,
     /// The sender no longer wants the link, so its silence will be no failure.
     Release,
     Ack(Ack),
+    /// The sender has seen packets lost, and asks for a second connection.
+    Lossy,
 }
 
 pub(crate) fn put_data(out: &mut BytesMut, lane: Lane, last: bool, payload: &[u8]) {
@@ -59,6 +64,15 @@ pub(crate) fn put_ping_or_release(out: &mut BytesMut, wanted: bool) {
     out.put_u16(0);
 }
 
+pub(crate) fn put_lossy(out: &mut BytesMut) {
+    out.put_slice(&[LOSSY, 0, 0]);
+}
+
+pub(crate) fn put_number(out: &mut BytesMut, lane: Lane, number: u64) {
+    out.put_slice(&[lane as u8 | NUMBER, 0, 8]);
+    out.put_u64(number);
+}
+
 pub(crate) fn put_ack(out: &mut BytesMut, ack: Ack) {
     out.put_u8(ACK);
     out.put_u16(ACK_BYTES);
@@ -68,12 +82,17 @@ pub(crate) fn put_ack(out: &mut BytesMut, ack: Ack) {
 }
 
 /// Joins pieces into messages.
-#[derive(Default)]
 pub(crate) struct Decoder {
-    partial: [Vec<u8>; Lane::ALL.len()],
+    account: Arc<Account>,
+    partial: [Option<Buffer>; Lane::ALL.len()],
+    numbers: [u64; Lane::ALL.len()],
 }
 
 impl Decoder {
+    pub(crate) fn new(account: Arc<Account>) -> Self {
+        Self { account, partial: Default::default(), numbers: Default::default() }
+    }
+
     /// Takes the next piece off `input`, if all of it is there.
     pub(crate) fn next(&mut self, input: &mut BytesMut) -> Result<Option<Piece>, NetError> {
         let Some(&[kind, high, low]) = input.first_chunk() else { return Ok(None) };
@@ -83,25 +102,34 @@ impl Decoder {
         let piece = match (kind, length) {
             (PING, 0) => Piece::Ping,
             (RELEASE, 0) => Piece::Release,
+            (LOSSY, 0) => Piece::Lossy,
+            (NUMBER..PING, 8) => {
+                let lane = lane_of(kind & !NUMBER)?;
+                self.numbers[lane as usize] = payload.get_u64();
+                Piece::Data { wire_bytes, lane, message: None }
+            }
             (ACK, ACK_BYTES) => Piece::Ack(Ack {
                 received_bytes: payload.get_u64(),
                 received_at: Duration::from_micros(payload.get_u64()),
                 delay: Duration::from_micros(payload.get_u32().into()),
             }),
             _ => {
-                let lane = *Lane::ALL.get(usize::from(kind & !LAST)).ok_or(NetError::Protocol("an unknown piece"))?;
+                let lane = lane_of(kind & !LAST)?;
                 let partial = &mut self.partial[lane as usize];
-                if partial.len() + payload.len() > MESSAGE_BYTES_MAX {
-                    return Err(NetError::Protocol("a message of more than 1 GiB"));
-                }
-                // Copied, so that a small value that a handler keeps does not pin the whole read buffer.
-                partial.extend_from_slice(payload);
-                Piece::Data { wire_bytes, lane, message: (kind & LAST != 0).then(|| std::mem::take(partial).into()) }
+                partial.get_or_insert_with(|| Buffer::new(self.account.clone())).push(lane, payload)?;
+                let number = self.numbers[lane as usize];
+                let message = partial.take_if(|_| kind & LAST != 0).map(|whole| (number, whole.into_message()));
+                self.numbers[lane as usize] = number.wrapping_add(message.is_some().into());
+                Piece::Data { wire_bytes, lane, message }
             }
         };
         input.advance(wire_bytes);
         Ok(Some(piece))
     }
+}
+
+fn lane_of(number: u8) -> Result<Lane, NetError> {
+    Lane::ALL.get(usize::from(number)).copied().ok_or(NetError::Protocol("an unknown piece"))
 }
 
 #[cfg(test)]
@@ -111,13 +139,17 @@ mod tests {
 
     use super::*;
 
+    fn decoder() -> Decoder {
+        Decoder::new(Account::new(Arc::default(), cellmesh_crdt::Tier::Field))
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
 
         #[test]
         fn any_bytes_decode_or_fail_without_a_panic(bytes in prop::collection::vec(prop_oneof![0u8..20, any::<u8>()], 0..200)) {
             let mut input = BytesMut::from(&bytes[..]);
-            let mut decoder = Decoder::default();
+            let mut decoder = decoder();
             while let Ok(Some(_)) = decoder.next(&mut input) {}
         }
     }
@@ -128,7 +160,7 @@ mod tests {
         let mut encoded = BytesMut::new();
         put_ack(&mut encoded, ack);
         let mut input = encoded.split_to(encoded.len() - 1);
-        let mut decoder = Decoder::default();
+        let mut decoder = decoder();
         assert_eq!(decoder.next(&mut input).unwrap(), None);
         input.unsplit(encoded);
         assert_eq!(decoder.next(&mut input).unwrap(), Some(Piece::Ack(ack)));

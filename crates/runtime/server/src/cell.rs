@@ -64,10 +64,12 @@ impl Cell {
         let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
         Control::start(&options.folder, &network, &storage, mesh.view(), clock)?;
         let ahead = read_ahead::start(&network, &storage, &syncer, clock, options);
+        let config = cellmesh_session::Config::for_memory(options.memory_bytes);
+        network.set_buffer_bytes(config.buffered_bytes_max);
         let service = Service::new(Setup {
             cell: entry.name.clone(),
             tier: entry.tier,
-            config: cellmesh_session::Config::for_memory(options.memory_bytes),
+            config,
             replica: storage.replica().clone(),
             ahead: ahead.clone(),
             users,

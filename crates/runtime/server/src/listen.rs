@@ -5,31 +5,58 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use cellmesh_net::PendingListener;
 use cellmesh_settings::Address;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::time::{sleep, timeout};
 
 /// Sixty cells return at once, and a client pool opens all its connections at once.
 const BACKLOG: u32 = 4096;
+
+/// Nothing tells a program that a name resolves again. A start waits no longer than this for a name server either.
+const BIND_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 /// Accepting fails when file descriptors run out; trying again at once would spin.
 pub(crate) const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 
 /// Listens on `address`. `purpose` says for whom, in the error.
 pub(crate) async fn listen(address: &Address, purpose: &str) -> Result<TcpListener> {
-    bind(address).await.map_err(|error| {
-        let cause = match error.kind() {
-            ErrorKind::AddrInUse => format!("port {} is already in use by another program", address.port()),
-            ErrorKind::AddrNotAvailable => "this host does not have that address".into(),
-            _ => error.to_string(),
-        };
-        anyhow!("cannot listen for {purpose} on {address}: {cause}")
-    })
+    bind(address).await.map_err(|error| explain(&error, address, purpose))
 }
 
-/// The same for a port that a cell need not have.
-pub(crate) async fn listen_if_set(address: Option<&Address>, purpose: &str) -> Result<Option<TcpListener>> {
+/// The same for a port that a cell can serve its clients without. Its address may come and go with a link, so this
+/// fails only for what will not pass by itself.
+pub(crate) async fn listen_if_set(address: Option<&Address>, purpose: &'static str) -> Result<Option<PendingListener>> {
     let Some(address) = address else { return Ok(None) };
-    listen(address, purpose).await.map(Some)
+    match timeout(BIND_AGAIN_EVERY, bind(address)).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(listener) => Ok(Some(Box::pin(async { listener }))),
+        Err(error) if matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::PermissionDenied) => {
+            Err(explain(&error, address, purpose))
+        }
+        Err(error) => {
+            tracing::warn!("{}; the cell starts without, and will keep trying", explain(&error, address, purpose));
+            Ok(Some(Box::pin(bind_when_possible(address.clone(), purpose))))
+        }
+    }
+}
+
+async fn bind_when_possible(address: Address, purpose: &str) -> TcpListener {
+    loop {
+        sleep(BIND_AGAIN_EVERY).await;
+        if let Ok(listener) = bind(&address).await {
+            tracing::info!("listening for {purpose} on {address}");
+            return listener;
+        }
+    }
+}
+
+fn explain(error: &io::Error, address: &Address, purpose: &str) -> anyhow::Error {
+    let cause = match error.kind() {
+        ErrorKind::AddrInUse => format!("port {} is already in use by another program", address.port()),
+        ErrorKind::AddrNotAvailable => "this host does not have that address".into(),
+        _ => error.to_string(),
+    };
+    anyhow!("cannot listen for {purpose} on {address}: {cause}")
 }
 
 async fn bind(address: &Address) -> io::Result<TcpListener> {

@@ -202,3 +202,65 @@ async fn a_tls_handshake_takes_one_round_trip() {
     let stream = connector.connect(cellmesh_settings::SERVER_NAME.try_into().unwrap(), socket).await.unwrap();
     assert_eq!(stream.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn urgent_lanes_move_to_a_second_connection_in_order_and_then_pass_a_stuck_first_one() {
+    let cluster = Cluster::new();
+    // Either end may be the one that sees the loss.
+    for is_seen_by_dialer in [true, false] {
+        let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
+        let relay = Relay::start(a.address).await;
+        ship.network.set_address(&a.name, relay.address);
+        let _want = ship.network.want(&a.name);
+        let (up, down) = (ship.network.connect(&a.name).await, a.network.connect(&ship.name).await);
+        let numbered =
+            |number: u32| Bytes::from(number.to_be_bytes().repeat(if number.is_multiple_of(7) { 20_000 } else { 1 }));
+        if is_seen_by_dialer { &up } else { &down }.note_lossy();
+        let (mut sent, mut sent_since) = (0, 0);
+        while sent_since < 50 {
+            [&up, &down].iter().for_each(|link| assert!(link.send(Lane::Fetch, numbered(sent))));
+            sent += 1;
+            sent_since += u32::from(up.has_second_connection() && down.has_second_connection());
+            tokio::time::sleep(Duration::from_micros(100)).await;
+        }
+        for number in 0..sent {
+            assert_eq!(a.next_message().await, (Lane::Fetch, numbered(number)));
+            assert_eq!(ship.next_message().await, (Lane::Fetch, numbered(number)));
+        }
+        // This earns the next urgent messages a copy on the first connection.
+        [&up, &down].iter().for_each(|link| assert!(link.send(Lane::SyncBulk, vec![0; 10_000])));
+        assert_eq!([a.next_message().await.0, ship.next_message().await.0], [Lane::SyncBulk; 2]);
+
+        relay.first_open.send_replace(false);
+        up.send(Lane::Control, "stuck");
+        up.send(Lane::Forward, "request");
+        assert_eq!(a.next_message().await.1, "request");
+        down.send(Lane::Fetch, "key");
+        assert_eq!(ship.next_message().await.1, "key");
+        relay.first_open.send_replace(true);
+        assert_eq!(a.next_message().await.1, "stuck");
+        up.send(Lane::Control, "the copy came before this");
+        assert_eq!(a.next_message().await.0, Lane::Control);
+    }
+}
+
+#[tokio::test]
+async fn a_field_cell_cannot_fill_more_than_the_buffers_and_other_links_go_on() {
+    let cluster = Cluster::new();
+    let (ship, b, mut a) = (cluster.start("ship").await, cluster.start("b").await, cluster.start("a").await);
+    a.network.set_buffer_bytes(8 << 20);
+    let (from_ship, from_b) = (ship.connect(&a).await, b.connect(&a).await);
+    // What a handler has dropped counts no more.
+    for _ in 0..5 {
+        from_ship.send(Lane::Forward, vec![0; 6 << 20]);
+        a.next_message().await;
+    }
+    from_ship.send(Lane::Forward, vec![0; 6 << 20]);
+    let _kept = a.next_message().await;
+    from_ship.send(Lane::Notify, vec![0; 6 << 20]);
+    assert!(matches!(a.next().await, Event::Down(_)));
+    from_b.send(Lane::Control, "still here");
+    assert_eq!(a.next_message().await.1, "still here");
+    let failures = Vec::from_iter(a.network.peers().into_iter().filter_map(|peer| peer.failure));
+    assert!(failures[0].contains("fill this cell's buffers"), "{failures:?}");
+}

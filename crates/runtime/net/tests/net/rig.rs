@@ -73,7 +73,7 @@ impl Cluster {
         network.add_handler(&Lane::ALL, Arc::new(Recorder(sender)));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        network.start(Some(listener));
+        network.start(Some(Box::pin(async { listener })));
         Node { name: name.into(), network, address, events }
     }
 }
@@ -119,23 +119,30 @@ impl Node {
 pub struct Relay {
     pub address: SocketAddr,
     pub open: watch::Sender<bool>,
+    /// The same for the first connection alone.
+    pub first_open: watch::Sender<bool>,
 }
 
 impl Relay {
     pub async fn start(target: SocketAddr) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let relay = Self { address: listener.local_addr().unwrap(), open: watch::Sender::new(true) };
-        let open = relay.open.subscribe();
+        let [open, first_open] = [(); 2].map(|()| watch::Sender::new(true));
+        let relay = Self { address: listener.local_addr().unwrap(), open, first_open };
+        let (open, mut first_open) = (relay.open.subscribe(), Some(relay.first_open.subscribe()));
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
                 let (near, far) = (near.into_split(), TcpStream::connect(target).await.unwrap().into_split());
+                let own_gate = first_open.take();
                 for (mut from, mut to) in [(near.0, far.1), (far.0, near.1)] {
-                    let mut open = open.clone();
+                    let (mut open, mut own_gate) = (open.clone(), own_gate.clone());
                     tokio::spawn(async move {
                         use tokio::io::{AsyncReadExt, AsyncWriteExt};
                         let mut buffer = [0; 4096];
                         loop {
                             let length = from.read(&mut buffer).await.unwrap_or(0);
+                            if let Some(gate) = &mut own_gate {
+                                _ = gate.wait_for(|&open| open).await;
+                            }
                             let is_open = open.wait_for(|&open| open).await.is_ok();
                             if !is_open || length == 0 || to.write_all(&buffer[..length]).await.is_err() {
                                 break;

@@ -16,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use cellmesh_mesh::{Fleet, View};
+use cellmesh_net::PendingListener;
 use cellmesh_session::Service;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -23,7 +24,6 @@ use hyper_util::service::TowerToHyperService;
 use merge::Merge;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 use visitor::{Failure, Visitor};
 
@@ -62,7 +62,8 @@ pub(crate) struct Site {
 }
 
 impl Site {
-    pub(crate) async fn serve(self, listener: TcpListener) {
+    pub(crate) async fn serve(self, listener: PendingListener) {
+        let listener = listener.await;
         let asset = |kind, text| get(move || async move { ([(header::CONTENT_TYPE, kind)], text) });
         let merge = Merge::record(self.fleet.clone(), self.clock);
         let with_script =
