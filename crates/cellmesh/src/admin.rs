@@ -1,5 +1,6 @@
 //! `cellmesh status`, `fleet`, `slots`, `split`, `move`, `drain` and `retire`: the `MESH` commands, with tables for people.
 
+use std::cmp::Reverse;
 use std::io::{self, Write};
 use std::thread;
 use std::time::Duration;
@@ -12,6 +13,9 @@ use crate::client::{Client, Target};
 use crate::table;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// So that the status fits a screen.
+const ATTENTION_ROWS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -89,9 +93,15 @@ pub fn status(arguments: &Arguments) -> Result<()> {
         Ok(cells) if arguments.json => status["fleet"] = cells.into(),
         Ok(mut cells) => {
             let counts = cells.iter().filter_map(|cell| cell["state"].as_str()).counts().into_iter().sorted();
-            status["fleet"] = counts.map(|(state, count)| format!("{count} {state}")).join(", ").into();
+            let summary = counts.map(|(state, count)| format!("{count} {state}")).join(", ");
+            status["fleet"] = summary.clone().into();
             cells.retain(|cell| cell["state"] != "linked" && cell["state"] != "retired");
-            status["needs_attention"] = for_people(cells);
+            let mut cells = for_people(cells);
+            if cells.len() > ATTENTION_ROWS_MAX {
+                status["fleet"] = format!("{summary}; `cellmesh fleet` lists them all").into();
+                cells.truncate(ATTENTION_ROWS_MAX);
+            }
+            status["needs_attention"] = cells.into();
         }
     }
     arguments.print(&status)
@@ -99,19 +109,22 @@ pub fn status(arguments: &Arguments) -> Result<()> {
 
 pub fn fleet(arguments: &Arguments) -> Result<()> {
     let cells = list_cells(&mut arguments.target.connect()?)?;
-    arguments.print(&if arguments.json { cells.into() } else { for_people(cells) })
+    arguments.print(&if arguments.json { cells } else { for_people(cells) }.into())
 }
 
 fn list_cells(client: &mut Client) -> Result<Vec<Value>> {
     Ok(serde_json::from_value(client.json(&["MESH", "FLEET"])?)?)
 }
 
-/// Groups the cells by state, and leaves what a core cell holds to `cellmesh slots`.
-fn for_people(mut cells: Vec<Value>) -> Value {
-    let states = ["dark", "draining", "merging", "linked", "retired"];
-    cells.sort_by_key(|cell| states.iter().position(|state| cell["state"] == *state));
+/// Puts the most urgent first, and leaves what a core cell holds to `cellmesh slots`.
+fn for_people(mut cells: Vec<Value>) -> Vec<Value> {
+    cells.sort_by_key(|cell| {
+        let is_settled = cell["state"] == "linked" || cell["state"] == "retired";
+        let (backlog_bytes, heard_ms) = (cell["backlog_bytes"].as_u64(), cell["last_heard"].as_u64());
+        (is_settled, heard_ms.is_none(), cell["tier"] != "core", cell["state"] != "dark", Reverse(backlog_bytes))
+    });
     cells.iter_mut().filter(|cell| cell["tier"] == "core").for_each(|cell| cell["holds"] = Value::Null);
-    cells.into()
+    cells
 }
 
 pub fn slots(arguments: &Arguments) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cellmesh_crdt::{Actor, CellId, Spans};
+use cellmesh_crdt::{CellId, Spans};
 use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::links::{Link, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
 use super::table::{Fact, Table};
-use super::unsent::{Awaited, Unsent};
+use super::unsent::{Awaited, Run, Unsent};
 
 /// A time further ahead comes from a wrong clock, and would hide all later ones.
 const CLOCK_LEAD_MAX_MS: u64 = 60_000;
@@ -28,7 +28,7 @@ pub(super) struct Board {
 pub(crate) struct Facts {
     pub sightings: Vec<((CellId, CellId), Sighting)>,
     pub partings: Vec<(CellId, Parting)>,
-    pub unsent: Vec<((CellId, Actor), Awaited)>,
+    pub unsent: Vec<(Run, Awaited)>,
     pub tags: Vec<(String, ())>,
 }
 
@@ -120,7 +120,7 @@ impl Board {
 
     pub fn losses(&self, map: &Map) -> Vec<Loss> {
         let mut lost: BTreeMap<(u64, &CellId), Spans> = BTreeMap::new();
-        for ((cell, _), awaited) in self.unsent.iter() {
+        for (Run { cell, .. }, awaited) in self.unsent.iter() {
             if let Some(time_ms) = awaited.lost_ms {
                 lost.entry((time_ms, cell)).or_default().extend(map.ranges_over(&awaited.missing()).map(Range::span));
             }

@@ -59,6 +59,7 @@ impl Mesh {
             dials: &self.dials,
             hops: self.tree.hops,
             replica: &self.replica,
+            known: self.replica.published().knowledge,
             now: self.now,
         };
         Some(act(&mut self.roster, &around))

@@ -76,6 +76,10 @@ impl Sightings {
         own.filter_map(|((_, other), sighting)| Some((other, sighting.link?)))
     }
 
+    pub fn has_link(&self, cell: &CellId, other: &CellId) -> bool {
+        self.get(&(cell.clone(), other.clone())).is_some_and(|sighting| sighting.link.is_some())
+    }
+
     /// Makes the table say these links of this cell. That also corrects what its earlier runs said.
     pub fn tell(&mut self, own: &CellId, links: &BTreeMap<CellId, Link>) {
         let ended = self.links_of(own).map(|(cell, _)| cell.clone()).filter(|cell| !links.contains_key(cell));

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Spans, Vector};
-use cellmesh_map::{Map, Member, Range, Version};
+use cellmesh_map::{Member, Range, Version};
 use serde::{Deserialize, Serialize};
 
+use super::Surroundings;
 use super::table::{Fact, Table};
 
 /// A loss is listed for as long as a conflict is.
@@ -24,8 +25,6 @@ const RUNS_MAX: usize = 256;
 /// The awaited writes of one run of a cell.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Awaited {
-    /// The version that announced the disk that has them.
-    announced: Version,
     /// When some were last heard of, or arrived.
     changed_ms: u64,
     #[serde(with = "Packed")]
@@ -38,7 +37,6 @@ pub(crate) struct Awaited {
 
 impl Fact for Awaited {
     fn join(&mut self, other: &Self) {
-        self.announced = self.announced.max(other.announced);
         self.changed_ms = self.changed_ms.max(other.changed_ms);
         self.saved.join(&other.saved);
         self.arrived.join(&other.arrived);
@@ -54,45 +52,40 @@ impl Awaited {
     pub fn has_arrived(&self) -> bool {
         self.arrived.covers_all(&self.saved)
     }
-
-    /// The same, lost at this time.
-    fn lost(&self, now_ms: u64) -> Self {
-        Self { lost_ms: Some(now_ms), ..self.clone() }
-    }
 }
 
-/// Whether the cell keeps the range as a home, and takes frames for it.
-fn is_home(range: &Range, cell: &CellId) -> bool {
-    range.member(cell).is_some_and(Member::is_staying_home)
-}
-
-/// A cell's own writes among what it knows, in the ranges that list it and that this home does not have them in.
+/// A peer's own writes among what it knows, in the ranges that list it and that this home does not have them in.
 ///
 /// A write raises its author's knowledge of the whole range, so the least that is known there says it all.
-pub(super) fn own_writes_beyond(
-    map: &Map,
-    cell: &CellId,
-    theirs: &Knowledge,
-    home: (&CellId, &Knowledge),
-) -> Knowledge {
-    let (home, known) = home;
-    let is_own = |dot: &Dot| dot.actor.is_of(cell);
+pub(super) fn own_writes_beyond(peer: &CellId, theirs: &Knowledge, around: &Surroundings) -> Knowledge {
+    let (known, is_own) = (&around.known, |dot: &Dot| dot.actor.is_of(peer));
     let gains = known.gains(theirs).filter(|(_, known, theirs)| theirs.beyond(known).any(|dot| is_own(&dot)));
     let gains: Spans = gains.map(|(span, ..)| span).collect();
-    let shared = map.ranges_over(&gains).filter(|range| range.member(cell).is_some() && is_home(range, home));
+    let is_shared = |range: &&Range| {
+        range.member(peer).is_some() && range.member(around.own.name()).is_some_and(Member::is_staying_home)
+    };
     let beyond = |span| {
         let dots = Vector::from_iter(theirs.least(&span).beyond(&known.least(&span)).filter(is_own).take(RUNS_MAX));
         (span, dots)
     };
-    Vec::from_iter(shared.map(Range::span).map(beyond)).into()
+    Vec::from_iter(around.map.ranges_over(&gains).filter(is_shared).map(Range::span).map(beyond)).into()
 }
 
-pub(super) type Unsent = Table<(CellId, Actor), Awaited>;
+/// One run of a cell, on one disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub cell: CellId,
+    actor: Actor,
+    /// The version that announced the disk. A cell that is retired and admitted again runs on under a later one.
+    announced: Version,
+}
+
+pub(super) type Unsent = Table<Run, Awaited>;
 
 impl Unsent {
-    pub fn of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (Actor, &'a Awaited)> {
-        let own = self.from((cell.clone(), Actor(0))).take_while(move |((author, _), _)| author == cell);
-        own.map(|((_, actor), awaited)| (*actor, awaited))
+    pub fn of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a Run, &'a Awaited)> {
+        let first = Run { cell: cell.clone(), actor: Actor(0), announced: 0 };
+        self.from(first).take_while(move |(run, _)| run.cell == *cell)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -106,39 +99,37 @@ impl Unsent {
             vector.dots().for_each(|dot| by_run.entry(dot.actor).or_default().raise(span, &Vector::from_iter([dot])));
         }
         for (actor, saved) in by_run {
-            let key = (cell.clone(), actor);
+            let key = Run { cell: cell.clone(), actor, announced };
             let is_news = match self.get(&key) {
                 Some(known) => !known.saved.covers_all(&saved),
                 None => self.of(cell).count() < RUNS_MAX,
             };
             if is_news {
                 let arrived = Knowledge::default();
-                self.learn(key, Awaited { announced, changed_ms: now_ms, saved, arrived, lost_ms: None }, None);
+                self.learn(key, Awaited { changed_ms: now_ms, saved, arrived, lost_ms: None }, None);
             }
         }
     }
 
     /// Notes what has arrived on this disk, and then what is missing from disks that the map has replaced or retired.
-    pub fn review(&mut self, map: &Map, known: &Knowledge, now_ms: u64) {
-        let mut changes = Vec::new();
-        for (key, awaited) in self.iter().filter(|(_, awaited)| !awaited.has_arrived()) {
+    pub fn review(&mut self, around: &Surroundings) {
+        let (map, now_ms, mut changes) = (around.map, around.now.unix_ms, Vec::new());
+        for (run, awaited) in self.iter().filter(|(_, awaited)| !awaited.has_arrived()) {
             let mut later = awaited.clone();
-            for (span, _, saved) in awaited.arrived.gains(&awaited.saved) {
-                let pieces = map.ranges_over(&Spans::from_iter([span.clone()])).map(Range::span).collect::<Vec<_>>();
-                for piece in pieces.iter().filter_map(|piece| cellmesh_crdt::overlap(piece, &span)) {
-                    if known.covers(&piece, saved) {
-                        later.arrived.raise(&piece, saved);
-                        later.changed_ms = now_ms;
-                    }
+            for range in map.ranges_over(&awaited.missing()) {
+                let saved = awaited.saved.within(&range.span());
+                if around.known.covers_all(&saved) {
+                    later.arrived.join(&saved);
+                    later.changed_ms = now_ms;
                 }
             }
-            let is_gone = map.cell(&key.0).is_some_and(|cell| cell.is_retired() || cell.announced > later.announced);
+            let is_gone = map.cell(&run.cell).is_some_and(|cell| cell.is_retired() || cell.announced > run.announced);
             if is_gone && !later.has_arrived() {
                 later.lost_ms.get_or_insert(now_ms);
             }
-            changes.extend((later != *awaited).then(|| (key.clone(), later)));
+            changes.extend((later != *awaited).then(|| (run.clone(), later)));
         }
-        changes.into_iter().for_each(|(key, later)| self.learn(key, later, None));
+        changes.into_iter().for_each(|(run, later)| self.learn(run, later, None));
         self.retain(|_, awaited| {
             let is_younger = |since_ms: u64, age: Duration| u128::from(now_ms.abs_diff(since_ms)) < age.as_millis();
             match awaited.lost_ms {
@@ -149,23 +140,19 @@ impl Unsent {
         });
     }
 
-    /// What this home lacks of the writes that the cell should still have.
-    pub fn expected_of(&self, map: &Map, cell: &CellId, home: (&CellId, &Knowledge)) -> Knowledge {
+    /// What this home lacks of the writes that the peer should still have.
+    pub fn expected_of(&self, peer: &CellId, around: &Surroundings) -> Knowledge {
         let mut expected = Knowledge::default();
-        for (_, awaited) in self.of(cell).filter(|(_, awaited)| awaited.lost_ms.is_none()) {
+        for (_, awaited) in self.of(peer).filter(|(_, awaited)| awaited.lost_ms.is_none()) {
             expected.join(&awaited.saved.over(awaited.missing().iter()));
         }
-        own_writes_beyond(map, cell, &expected, home)
+        own_writes_beyond(peer, &expected, around)
     }
 
-    /// The cell says that its disk lacks writes of these runs that it once had.
-    pub fn note_forgotten(&mut self, cell: &CellId, runs: &[Actor], now_ms: u64) {
-        for actor in runs.iter().take(RUNS_MAX) {
-            let key = (cell.clone(), *actor);
-            if let Some(lost) = self.get(&key).filter(|awaited| !awaited.has_arrived()).map(|known| known.lost(now_ms))
-            {
-                self.learn(key, lost, None);
-            }
-        }
+    /// The cell says that its disk lacks writes of these actors that it once had.
+    pub fn note_forgotten(&mut self, cell: &CellId, actors: &[Actor], now_ms: u64) {
+        let forgotten = self.of(cell).filter(|(run, awaited)| actors.contains(&run.actor) && !awaited.has_arrived());
+        let lost = forgotten.map(|(run, awaited)| (run.clone(), Awaited { lost_ms: Some(now_ms), ..awaited.clone() }));
+        Vec::from_iter(lost).into_iter().for_each(|(run, lost)| self.learn(run, lost, None));
     }
 }

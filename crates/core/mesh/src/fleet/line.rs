@@ -1,0 +1,67 @@
+//! What the roster keeps for one link: its backlog, and the peer's writes that this home is waiting for.
+
+use std::collections::BTreeSet;
+
+use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_map::Version;
+
+use super::Surroundings;
+use super::links::{Link, LinkBacklog};
+use super::telling::Told;
+use super::unsent::{Unsent, own_writes_beyond};
+
+#[derive(Default)]
+pub(super) struct Line {
+    pub backlog: LinkBacklog,
+    /// When the backlog last changed.
+    pub moved_ms: u64,
+    /// The field cells that reach this one by way of the peer.
+    pub relayed: BTreeSet<CellId>,
+    pub told: Told,
+    readings: u32,
+    /// The peer's own writes that it has told of since the last reading, and those that were missing then.
+    fresh: Knowledge,
+    waiting: Knowledge,
+    is_overdue: bool,
+    /// The version that announced its disk, once the map has that.
+    announced: Option<Version>,
+}
+
+impl Line {
+    /// A new link has yet to show that it has no backlog.
+    pub fn link(&self) -> Link {
+        Link { is_merging: self.readings < 2 || self.is_overdue || self.backlog.seconds > 0, backlog: self.backlog }
+    }
+
+    pub fn needs_reading(&self) -> bool {
+        self.link().is_merging || self.fresh.stretch_count() + self.waiting.stretch_count() > 0
+    }
+
+    /// The peer has this on its disk.
+    pub fn note_known(&mut self, peer: &CellId, theirs: &Knowledge, around: &Surroundings) {
+        self.fresh.join(&own_writes_beyond(peer, theirs, around));
+        self.announced = around.announced(peer).or(self.announced);
+    }
+
+    /// Notes the writes that were missing at the last reading and still are. Steady writes arrive sooner.
+    pub fn take_reading(&mut self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) {
+        self.readings = self.readings.saturating_add(1);
+        self.announced = around.announced(peer).or(self.announced);
+        let overdue = self.note_missing(peer, unsent, around);
+        self.is_overdue = overdue.stretch_count() > 0;
+        self.waiting = std::mem::take(&mut self.fresh);
+        self.waiting.join(&overdue);
+    }
+
+    /// The link has ended, so all that is still missing stays so.
+    pub fn end(&mut self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) {
+        self.waiting.join(&self.fresh);
+        self.note_missing(peer, unsent, around);
+    }
+
+    fn note_missing(&self, peer: &CellId, unsent: &mut Unsent, around: &Surroundings) -> Knowledge {
+        let missing = own_writes_beyond(peer, &self.waiting, around);
+        self.announced.inspect(|announced| unsent.note_saved(peer, *announced, &missing, around.now.unix_ms));
+        missing
+    }
+}

@@ -1,0 +1,270 @@
+//! Keeps one cell's board up to date from its links, and derives the fleet from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Knowledge, Now, Tier};
+use cellmesh_map::{Cell, Map, Stretch};
+use cellmesh_replica::Replica;
+use itertools::Itertools;
+
+use super::board::{Board, Facts};
+use super::line::Line;
+use super::links::{Link, Parting};
+use super::{Fleet, LinkBacklog, Loss, Message, Surroundings, telling};
+use crate::NotebookError;
+use crate::notebook::{read, write};
+
+const NOTE: &str = "mesh/fleet";
+
+/// How often backlogs are read. Writes count as unsent once a home has waited this long for them.
+const READING_PERIOD: Duration = Duration::from_secs(1);
+
+/// News gathers for this long, so that a storm of it takes few messages.
+const NEWS_GAP: Duration = Duration::from_millis(200);
+
+/// News is no older than this when it has reached every linked core cell.
+const NEWS_AGE_MAX_MS: u64 = 3000;
+
+/// How long after a write every linked core cell knows that it is still unsent: a mark, two readings and the news.
+pub const UNSENT_WRITES_KNOWN_AFTER: Duration = Duration::from_millis(3500);
+
+/// How often the linked cells are noted as heard. A cell that stops forgets no more than this of their last contact.
+const SAVE_PERIOD: Duration = Duration::from_secs(60);
+
+/// The longest tag whose name is kept, and the most that a field cell may name.
+const TAG_BYTES_MAX: usize = 128;
+const TAGS_MAX: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Roster {
+    board: Board,
+    lines: BTreeMap<CellId, Line>,
+    /// The lines that have ended since the last look.
+    ended: Vec<(CellId, Line)>,
+    linked: BTreeSet<CellId>,
+    /// What a core cell has told this field cell.
+    told_losses: Vec<Loss>,
+    /// What the disk had at the last reading.
+    reviewed: Arc<Knowledge>,
+    is_changed: bool,
+    version: u64,
+    look_at: Duration,
+    read_at: Duration,
+    save_at: Duration,
+    pub fleet: Arc<Fleet>,
+    pub outbox: Vec<(CellId, Message)>,
+}
+
+impl Roster {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        let mut roster = Self::default();
+        roster.board.learn(read(replica, NOTE)?.unwrap_or_default(), None);
+        roster.board.clear_news();
+        Ok(roster)
+    }
+
+    pub fn link_up(&mut self, cell: &CellId) {
+        self.lines.insert(cell.clone(), Line::default());
+        self.is_changed = true;
+    }
+
+    pub fn link_down(&mut self, cell: &CellId) {
+        self.ended.extend(self.lines.remove_entry(cell));
+        self.outbox.retain(|(to, _)| to != cell);
+        self.is_changed = true;
+    }
+
+    pub fn name_tag(&mut self, tag: &str) {
+        if tag.starts_with('{') && tag.len() <= TAG_BYTES_MAX && tag.parse::<Stretch>().is_ok() {
+            self.board.tags.learn(tag.into(), (), None);
+            self.is_changed = true;
+        }
+    }
+
+    pub fn is_reading_due(&self, uptime: Duration) -> bool {
+        uptime >= self.read_at
+    }
+
+    pub fn note_backlog(&mut self, cell: &CellId, backlog: LinkBacklog, now: Now) {
+        if let Some(line) = self.lines.get_mut(cell).filter(|line| line.backlog != backlog) {
+            (line.backlog, line.moved_ms) = (backlog, now.unix_ms);
+            self.is_changed = true;
+        }
+    }
+
+    /// The linked cell has this on its disk.
+    pub(super) fn note_known(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
+        if let Some(line) = self.lines.get_mut(cell).filter(|_| around.own.is_core()) {
+            line.note_known(cell, theirs, around);
+        }
+    }
+
+    /// Takes a core cell's facts, which may come before the map does.
+    pub fn learn(&mut self, facts: Facts, from: &CellId) {
+        self.board.learn(facts, Some(from));
+        self.is_changed = true;
+    }
+
+    /// A field cell can be stolen, so it is believed only about itself, its neighbours and what it holds.
+    pub(super) fn hear(&mut self, from: &CellId, message: Message, around: &Surroundings) {
+        let (map, is_from_core) = (around.map, around.peers[from].tier == Tier::Core);
+        self.is_changed |= !matches!(message, Message::Saved(_));
+        match message {
+            Message::Losses(losses) if is_from_core => self.told_losses = losses,
+            Message::Expected(expected) if is_from_core => {
+                let lacking = around.known.gains(&expected).flat_map(|(_, known, expected)| expected.beyond(known));
+                let runs = lacking.map(|dot| dot.actor).unique().collect_vec();
+                self.outbox.extend((!runs.is_empty()).then(|| (from.clone(), Message::Forgotten(runs))));
+            }
+            Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
+            Message::Saved(saved) => self.note_known(from, &saved, around),
+            Message::Forgotten(runs) => self.board.unsent.note_forgotten(from, &runs, around.now.unix_ms),
+            Message::Relayed(cells) => {
+                let relayed = &neighborhood(map, from) & &cells;
+                self.lines.get_mut(from).into_iter().for_each(|line| line.relayed.clone_from(&relayed));
+            }
+            Message::Tags(tags) => {
+                // Many names have one position, and only the first is kept.
+                let mut named = self.board.named_tags();
+                for tag in tags.iter().take(TAGS_MAX) {
+                    let is_held = |stretch: &Stretch| {
+                        map.range_at(stretch.start).stretch.start == stretch.start
+                            && map.cell(from).is_some_and(|cell| cell.granted.overlaps(&stretch.span()))
+                    };
+                    if tag.parse().ok().filter(is_held).is_some_and(|held| named.insert(held, tag.clone()).is_none()) {
+                        self.name_tag(tag);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Does what is due, and returns the uptime at which there may be more to do.
+    pub(super) fn poll(&mut self, around: &Surroundings) -> Option<Duration> {
+        let uptime = around.now.uptime;
+        self.is_changed |= std::mem::replace(&mut self.version, around.map.version()) != around.map.version();
+        if self.is_reading_due(uptime) {
+            self.read_at = uptime + READING_PERIOD;
+            self.take_reading(around);
+        }
+        self.is_changed |= uptime >= self.save_at;
+        if self.is_changed && uptime >= self.look_at {
+            (self.is_changed, self.look_at) = (false, uptime + NEWS_GAP);
+            self.look(around);
+        }
+        let may_have_arrived = self.board.unsent.is_waiting() && around.known != self.reviewed;
+        let times = [
+            self.is_changed.then_some(self.look_at),
+            (may_have_arrived || self.lines.values().any(Line::needs_reading)).then_some(self.read_at),
+            around.own.is_core().then_some(self.save_at.max(self.look_at)),
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    fn take_reading(&mut self, around: &Surroundings) {
+        for (cell, line) in &mut self.lines {
+            let before = line.link();
+            line.take_reading(cell, &mut self.board.unsent, around);
+            self.is_changed |= line.link() != before;
+        }
+        self.board.unsent.review(around);
+        self.is_changed |= self.board.unsent.has_news();
+        self.reviewed = around.known.clone();
+    }
+
+    fn look(&mut self, around: &Surroundings) {
+        let (name, now_ms) = (around.own.name(), around.now.unix_ms);
+        self.board.forget_wrong_times(now_ms);
+        for (cell, mut line) in std::mem::take(&mut self.ended) {
+            line.end(&cell, &mut self.board.unsent, around);
+            self.note_parting(&cell, &line, around);
+        }
+        self.board.unsent.review(around);
+        self.tell_links(around);
+        let linked = self.board.sightings.reached_from(name);
+        if linked != self.linked {
+            // The cell that lost the link has usually said so. One that died with it has not.
+            for cell in self.linked.difference(&linked) {
+                let is_told = |parting: &Parting| parting.at_ms + NEWS_AGE_MAX_MS > now_ms;
+                if !self.board.partings.get(cell).is_some_and(is_told) {
+                    self.board.partings.learn(cell.clone(), self.parting_now(cell, now_ms), None);
+                }
+            }
+            (self.linked, self.save_at) = (linked, Duration::ZERO);
+        }
+        self.publish(around);
+        self.outbox.extend(telling::messages(&mut self.lines, &self.board, &self.fleet, around));
+        if self.board.has_lasting_news() || around.now.uptime >= self.save_at {
+            self.save(around);
+        }
+        self.board.clear_news();
+    }
+
+    /// Notes what a cell still had to send when its link ended.
+    fn note_parting(&mut self, cell: &CellId, line: &Line, around: &Surroundings) {
+        let now_ms = around.now.unix_ms;
+        // Its other links end at about the same time. Those that did so first have counted this one already.
+        let others = self.linked.iter().filter(|observer| *observer != around.own.name());
+        let others = others.flat_map(|observer| self.board.sightings.links_of(observer).find(|(to, _)| *to == cell));
+        let incoming = others.map(|(_, link)| link.backlog.incoming_bytes);
+        let unsent_bytes = incoming.fold(line.backlog.incoming_bytes, u64::saturating_add);
+        let earlier = self.board.partings.get(cell).filter(|earlier| earlier.at_ms >= line.moved_ms);
+        let unsent_bytes = unsent_bytes.max(earlier.map_or(0, |earlier| earlier.unsent_bytes));
+        self.board.partings.learn(cell.clone(), Parting { at_ms: now_ms, unsent_bytes }, None);
+    }
+
+    fn tell_links(&mut self, around: &Surroundings) {
+        let in_service =
+            self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
+        let direct = in_service.map(|(cell, line)| (cell.clone(), line.link()));
+        let relayed = self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), Link::default()));
+        self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
+    }
+
+    fn publish(&mut self, around: &Surroundings) {
+        let (map, is_core) = (around.map, around.own.is_core());
+        let is_shown = |cell: &&Cell| is_core || self.linked.contains(cell.name()) || around.dials.wants(cell.name());
+        let cells = self.board.contacts(map, map.cells().filter(is_shown), &self.linked);
+        let losses = if is_core { self.board.losses(map) } else { self.told_losses.clone() };
+        let fleet = Fleet { cells, losses, tags: self.board.named_tags() };
+        if fleet != *self.fleet {
+            self.fleet = Arc::new(fleet);
+        }
+    }
+
+    fn parting_now(&self, cell: &CellId, now_ms: u64) -> Parting {
+        Parting { at_ms: now_ms, unsent_bytes: self.fleet.cells.get(cell).map_or(0, |contact| contact.backlog_bytes) }
+    }
+
+    /// Saves the board as it would be if every link ended now.
+    fn save(&mut self, around: &Surroundings) {
+        let mut facts = self.board.lasting();
+        for cell in self.linked.iter().filter(|cell| *cell != around.own.name()) {
+            facts.partings.push((cell.clone(), self.parting_now(cell, around.now.unix_ms)));
+        }
+        // A full disk is tried again in the next period, and the other core cells have the facts meanwhile.
+        write(around.replica, NOTE, &facts).ok();
+        self.save_at = around.now.uptime + SAVE_PERIOD;
+    }
+}
+
+/// The field cells that chains of neighbours join to this one.
+fn neighborhood(map: &Map, cell: &CellId) -> BTreeSet<CellId> {
+    let mut found = BTreeSet::from([cell.clone()]);
+    loop {
+        let is_next = |other: &&Cell| {
+            let is_named =
+                |near: &CellId| map.cell(near).is_some_and(|near| near.spec.neighbors.contains(other.name()));
+            !other.is_core()
+                && !found.contains(other.name())
+                && found.iter().any(|near| other.spec.neighbors.contains(near) || is_named(near))
+        };
+        let next = map.cells().filter(is_next).map(|other| other.name().clone()).collect_vec();
+        if next.is_empty() {
+            return found;
+        }
+        found.extend(next);
+    }
+}

@@ -1,0 +1,92 @@
+//! What a cell tells each of its peers about the fleet.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{Actor, CellId, Tier};
+use itertools::Itertools;
+
+use super::board::{Board, Facts};
+use super::line::Line;
+use super::{Fleet, Loss, Message, Surroundings};
+use crate::view::affinity;
+
+/// What one peer has been told on the present link.
+#[derive(Default)]
+pub(super) struct Told {
+    has_board: bool,
+    has_tags: bool,
+    expected: BTreeSet<Actor>,
+    relayed: BTreeSet<CellId>,
+    losses: Vec<Loss>,
+}
+
+/// All that the peers have yet to be told.
+pub(super) fn messages(
+    lines: &mut BTreeMap<CellId, Line>,
+    board: &Board,
+    fleet: &Fleet,
+    around: &Surroundings,
+) -> Vec<(CellId, Message)> {
+    let further = lines.iter().filter(|(cell, _)| !is_nearer_to_core(cell, around));
+    let relayed: BTreeSet<_> = further.flat_map(|(cell, line)| line.relayed.iter().chain([cell])).cloned().collect();
+    let for_peer = |(peer, Line { told, .. }): (&CellId, &mut Line)| {
+        let messages = match (around.own.spec.tier, around.peers[peer].tier) {
+            (Tier::Core, Tier::Core) => [told.expected(peer, board, around), told.facts(peer, board, around)],
+            (Tier::Core, Tier::Field) => [told.expected(peer, board, around), told.losses(peer, fleet, around)],
+            (Tier::Field, Tier::Core) => [told.relayed(peer, &relayed, around), told.tags(fleet)],
+            (Tier::Field, Tier::Field) => [told.relayed(peer, &relayed, around), None],
+        };
+        messages.into_iter().flatten().map(|message| (peer.clone(), message)).collect_vec()
+    };
+    lines.iter_mut().flat_map(for_peer).collect()
+}
+
+impl Told {
+    /// Asks, once for each run, whether the peer still has the writes that this home is waiting for.
+    fn expected(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
+        around.announced(peer)?;
+        let (expected, asked_before) = (board.unsent.expected_of(peer, around), self.expected.len());
+        self.expected.extend(expected.iter().flat_map(|(_, vector)| vector.dots()).map(|dot| dot.actor));
+        (self.expected.len() > asked_before).then_some(Message::Expected(expected))
+    }
+
+    fn facts(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
+        let own = around.own.name();
+        let is_used = needs_news_from(own, peer, board, around) || needs_news_from(peer, own, board, around);
+        let had_board = std::mem::replace(&mut self.has_board, is_used);
+        let facts = is_used.then(|| if had_board { board.news_for(peer) } else { board.all() })?;
+        (facts != Facts::default()).then_some(Message::Facts(facts))
+    }
+
+    fn losses(&mut self, peer: &CellId, fleet: &Fleet, around: &Surroundings) -> Option<Message> {
+        let is_held = |loss: &&Loss| around.map.ranges_in(loss.stretch).any(|range| range.member(peer).is_some());
+        let losses = fleet.losses.iter().filter(is_held).cloned().collect_vec();
+        (std::mem::replace(&mut self.losses, losses.clone()) != losses).then_some(Message::Losses(losses))
+    }
+
+    fn relayed(&mut self, peer: &CellId, relayed: &BTreeSet<CellId>, around: &Surroundings) -> Option<Message> {
+        let relayed = if is_nearer_to_core(peer, around) { relayed.clone() } else { BTreeSet::new() };
+        (std::mem::replace(&mut self.relayed, relayed.clone()) != relayed).then_some(Message::Relayed(relayed))
+    }
+
+    fn tags(&mut self, fleet: &Fleet) -> Option<Message> {
+        let is_due = !std::mem::replace(&mut self.has_tags, true) && !fleet.tags.is_empty();
+        is_due.then(|| Message::Tags(fleet.tags.values().cloned().collect()))
+    }
+}
+
+/// Names pass only towards the core, so no ring of neighbours can keep a dark cell's going round.
+fn is_nearer_to_core(cell: &CellId, around: &Surroundings) -> bool {
+    let peer = &around.peers[cell];
+    peer.tier == Tier::Core || peer.attached_in.1.is_some_and(|hops| around.hops.is_none_or(|own| hops < own))
+}
+
+/// Voters exchange news with each other, and every other core cell with one voter. It turns to another voter too if
+/// those two are not linked, and to all its peers if it reaches none.
+fn needs_news_from(cell: &CellId, other: &CellId, board: &Board, around: &Surroundings) -> bool {
+    let (voters, sightings) = (around.map.voters(), &board.sightings);
+    let linked_voters = voters.iter().filter(|voter| sightings.has_link(cell, voter));
+    linked_voters
+        .min_by_key(|voter| affinity(cell, voter))
+        .is_none_or(|chosen| voters.contains(other) && (voters.contains(cell) || !sightings.has_link(other, chosen)))
+}
