@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command};
+use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command, render};
+use itertools::Itertools;
 use serde_json::Value;
 
 use crate::data::{Crates, noise, placement, run_all, start_unbalanced};
@@ -153,6 +154,26 @@ async fn a_disk_that_is_lost_in_mid_upload_is_reported_everywhere_and_across_res
     }
     cluster.serve("core-2").await?;
     wait_for_loss_at(&cluster, &["core-2"], "{bank}").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_lost_in_mid_upload_leaves_each_transaction_whole_or_absent() -> Result<()> {
+    for has_synced_before in [false, true] {
+        let cluster = start(3, 1).await?;
+        if has_synced_before {
+            run_all(&cluster, "core-1", ["SET {bank}opened 1".into(), "DEL {bank}opened".into()]).await?;
+            cluster.wait_until_caught_up().await?;
+        }
+        kill_in_mid_upload(&cluster).await?;
+        cluster.wipe("field-1")?;
+        cluster.serve("field-1").await?;
+        cluster.wait_until_caught_up().await?;
+        let sides =
+            (0..1000).map(|index| command!["EXISTS", format!("{{bank}}from:{index}"), format!("{{bank}}to:{index}")]);
+        let counts = cluster.connect("core-2").await?.pipeline(&sides.collect_vec()).await?.iter().map(render).counts();
+        assert_eq!(counts.keys().sorted().collect_vec(), ["0", "2"], "{counts:?}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,6 +46,8 @@ pub struct Record {
     pub origin: Origin,
     /// The touched items with their state after the change, sorted by [`KeyDelta::order`].
     pub keys: Vec<KeyDelta>,
+    /// Whether one of its writes, made at this cell, changed several keys. Such a record is kept short.
+    pub has_transaction: bool,
 }
 
 impl Record {

@@ -12,11 +12,16 @@ use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::tail::Commit;
 use crate::{Config, Event, Origin, Record, Refusal, Replica, StorageError};
 
+/// A record with a transaction ends at about this size, so that a slow link can carry it in one piece.
+const TRANSACTIONS_BYTES_MAX: usize = 16 << 10;
+
 /// Local writes to one map range that will share a record.
 struct Writes {
     last: u64,
     dot: Dot,
     keys: Vec<KeyDelta>,
+    bytes: usize,
+    has_transaction: bool,
 }
 
 #[derive(Default)]
@@ -55,10 +60,15 @@ impl Publisher {
             let mut keys = entry.keys();
             match entry.head {
                 Head::Write { actor, ranges, .. } => {
+                    let is_transaction = ranges.len() > 1;
+                    ranges.iter().for_each(|range| self.keep_transactions_short(*range, is_transaction));
                     for range in ranges {
                         let delta =
                             if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
-                        self.writes_to(range, Dot { actor, sequence: entry.sequence }).extend(delta);
+                        let writes = self.writes_to(range, Dot { actor, sequence: entry.sequence });
+                        writes.has_transaction |= is_transaction;
+                        writes.bytes += delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
+                        writes.keys.extend(delta);
                     }
                 }
                 Head::Merge { span, .. } => {
@@ -88,15 +98,25 @@ impl Publisher {
         Ok(())
     }
 
-    /// The deltas that a write with this dot to this range joins.
-    fn writes_to(&mut self, range: WrittenRange, dot: Dot) -> &mut Vec<KeyDelta> {
+    /// Ends the range's record before the next write, if it is long and would have a transaction.
+    fn keep_transactions_short(&mut self, range: WrittenRange, is_transaction: bool) {
+        let is_long =
+            |writes: &Writes| (is_transaction || writes.has_transaction) && writes.bytes > TRANSACTIONS_BYTES_MAX;
+        if self.writes.get(&range.first).is_some_and(is_long) {
+            self.end_writes(&range.span());
+        }
+    }
+
+    /// The writes that one with this dot to this range joins.
+    fn writes_to(&mut self, range: WrittenRange, dot: Dot) -> &mut Writes {
         let WrittenRange { first, last } = range;
         if self.writes.get(&first).is_none_or(|writes| writes.last != last || writes.dot.actor != dot.actor) {
             self.end_writes(&range.span());
         }
-        let writes = self.writes.entry(first).or_insert_with(|| Writes { last, dot, keys: Vec::new() });
+        let empty = || Writes { last, dot, keys: Vec::new(), bytes: 0, has_transaction: false };
+        let writes = self.writes.entry(first).or_insert_with(empty);
         writes.dot = dot;
-        &mut writes.keys
+        writes
     }
 
     /// Makes records of the gathered writes that overlap the span, so that they come before its next change.
@@ -106,7 +126,8 @@ impl Publisher {
         let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start.0);
         let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(Position(*first)) < span.end);
         for first in overlapping.collect_vec() {
-            let Writes { last, dot, keys } = self.writes.remove(&first).expect("it was just found");
+            let Writes { last, dot, keys, has_transaction, .. } =
+                self.writes.remove(&first).expect("it was just found");
             let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
             let mut pieces = self.knowledge.pieces(&range.span());
             // Keys that were merged one by one can leave thousands of stretches. A record for each of them, every
@@ -116,7 +137,9 @@ impl Publisher {
                 pieces.retain(|(piece, _)| KeyDelta::all_within(&keys, piece).next().is_some());
                 self.deferred.insert((range, dot.actor), dot.sequence);
             }
+            let first_new = self.records.len();
             self.record(pieces, &Origin::Local, keys, |before| before.with(dot));
+            self.records[first_new..].iter_mut().for_each(|record| record.has_transaction = has_transaction);
         }
     }
 
@@ -147,7 +170,7 @@ impl Publisher {
                 continue;
             }
             self.knowledge.set(span.clone(), after.clone());
-            let record = Record { span, before, after, origin: origin.clone(), keys };
+            let record = Record { span, before, after, origin: origin.clone(), keys, has_transaction: false };
             match self.records[self.sealed..].last_mut() {
                 Some(last) if continues(last, &record) => {
                     last.span.end = record.span.end;

@@ -21,6 +21,9 @@ pub struct Config {
     pub is_in_core: bool,
     /// How many receipts are read at a time, which is also the most in a message.
     pub receipts_per_read: usize,
+    /// Whether history that has transactions is sent in their order, in frames that are not cut. The peer then has each
+    /// whole or not at all, should this cell's disk be lost in mid-upload.
+    pub keeps_transactions_whole: bool,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
     pub batch_time: Duration,
     /// The least weight that a batch is filled to, if there is that much to send.
@@ -64,6 +67,7 @@ impl Default for Config {
             shares_line: false,
             is_to_holder: false,
             is_in_core: false,
+            keeps_transactions_whole: false,
             receipts_at_once: 4096,
             receipts_per_read: 4096,
             batch_time: Duration::from_millis(200),
@@ -100,6 +104,7 @@ impl Config {
                 pace: Pace::FIELD,
                 shares_line: peer == Tier::Core,
                 is_to_holder: own == Tier::Core,
+                keeps_transactions_whole: own == Tier::Field,
                 ..Self::default()
             },
         }

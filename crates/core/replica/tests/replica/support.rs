@@ -108,6 +108,6 @@ impl Cell {
 }
 
 pub fn frame_of(record: &Record) -> Frame {
-    let Record { span, before, after, origin, keys } = record.clone();
+    let Record { span, before, after, origin, keys, .. } = record.clone();
     Frame { span, base: before, upto: after, swept: matches!(origin, Origin::Frame { swept: true, .. }), keys }
 }

@@ -7,10 +7,22 @@ use cellmesh_crdt::{Border, Frame, KeyDelta, Span, Spans, overlap, probe};
 use crate::spans::{Priorities, border_between, name_between, push_unit};
 use crate::weight;
 
+/// Whether a frame that outweighs a batch is cut into several.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Cutting {
+    #[default]
+    Allowed,
+    /// It has transactions, and is cut only if it would take too much memory.
+    Avoided,
+}
+
+/// The most that a frame weighs which is not cut for the sake of its transactions.
+const UNCUT_WEIGHT_MAX: usize = 1 << 20;
+
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Each frame with its weight. No level is empty.
-    levels: BTreeMap<i64, VecDeque<(Frame, usize)>>,
+    /// No level is empty.
+    levels: BTreeMap<i64, VecDeque<(Frame, usize, Cutting)>>,
     weight: usize,
 }
 
@@ -24,37 +36,40 @@ impl Queue {
         self.levels.last_key_value().map(|(priority, _)| *priority)
     }
 
-    pub fn push(&mut self, frame: Frame, priorities: &Priorities) {
+    pub fn push(&mut self, frame: Frame, cutting: Cutting, priorities: &Priorities) {
         match priorities.pieces(&frame.span).as_slice() {
-            [(_, priority)] => self.push_at(*priority, frame),
+            [(_, priority)] => self.push_at(*priority, frame, cutting),
             pieces => {
                 for (span, priority) in pieces {
-                    frame.within(span).into_iter().for_each(|piece| self.push_at(*priority, piece));
+                    frame.within(span).into_iter().for_each(|piece| self.push_at(*priority, piece, cutting));
                 }
             }
         }
     }
 
-    fn push_at(&mut self, priority: i64, frame: Frame) {
+    fn push_at(&mut self, priority: i64, frame: Frame, cutting: Cutting) {
         let weight = weight::of_frame(&frame);
         self.weight += weight;
-        self.levels.entry(priority).or_default().push_back((frame, weight));
+        self.levels.entry(priority).or_default().push_back((frame, weight, cutting));
     }
 
     /// Takes the next frame, or its first piece if it weighs much more than `weight_max`. Returns its weight too.
     pub fn pop(&mut self, weight_max: usize) -> Option<(Frame, usize)> {
         let mut level = self.levels.last_entry()?;
         let frames = level.get_mut();
-        if let Some((frame, weight)) = frames.pop_front_if(|(_, weight)| *weight > 2 * weight_max) {
+        let is_cut = |(_, weight, cutting): &mut (Frame, usize, Cutting)| {
+            *weight > 2 * weight_max && (*cutting == Cutting::Allowed || *weight > UNCUT_WEIGHT_MAX)
+        };
+        if let Some((frame, weight, _)) = frames.pop_front_if(is_cut) {
             probe!("sync: a window was cut into several frames");
             self.weight -= weight;
             for piece in cut(frame, weight_max).into_iter().rev() {
                 let weight = weight::of_frame(&piece);
                 self.weight += weight;
-                frames.push_front((piece, weight));
+                frames.push_front((piece, weight, Cutting::Allowed));
             }
         }
-        let (frame, weight) = frames.pop_front()?;
+        let (frame, weight, _) = frames.pop_front()?;
         self.weight -= weight;
         if frames.is_empty() {
             level.remove();
@@ -64,24 +79,28 @@ impl Queue {
 
     /// Forgets all that lies in the span.
     pub fn discard(&mut self, span: &Span) {
-        if self.levels.values().flatten().all(|(frame, _)| overlap(&frame.span, span).is_none()) {
+        if self.levels.values().flatten().all(|(frame, ..)| overlap(&frame.span, span).is_none()) {
             return;
         }
         let unwanted = Spans::from_iter([span.clone()]);
         for (priority, frames) in std::mem::take(self).levels {
-            for (frame, _) in frames {
+            for (frame, _, cutting) in frames {
                 if unwanted.overlaps(&frame.span) {
                     let kept = unwanted.gaps(&frame.span).filter_map(|gap| frame.within(&gap));
-                    kept.for_each(|piece| self.push_at(priority, piece));
+                    kept.for_each(|piece| self.push_at(priority, piece, cutting));
                 } else {
-                    self.push_at(priority, frame);
+                    self.push_at(priority, frame, cutting);
                 }
             }
         }
     }
 
     pub fn reorder(&mut self, priorities: &Priorities) {
-        std::mem::take(self).levels.into_values().flatten().for_each(|(frame, _)| self.push(frame, priorities));
+        std::mem::take(self)
+            .levels
+            .into_values()
+            .flatten()
+            .for_each(|(frame, _, cutting)| self.push(frame, cutting, priorities));
     }
 }
 

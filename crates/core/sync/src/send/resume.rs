@@ -1,6 +1,8 @@
 //! Where in history a peer can carry on, and where it must be swept.
 
-use cellmesh_crdt::{Border, KeyDelta, Knowledge, Span, Spans, Vector, probe};
+use std::collections::HashSet;
+
+use cellmesh_crdt::{Blob, Border, KeyDelta, Knowledge, Position, Span, Spans, Vector, probe};
 use cellmesh_replica::{Origin, Record, Replica, Source};
 use rangemap::RangeMap;
 
@@ -23,12 +25,16 @@ pub(super) fn cursors(
 ) -> RangeMap<Border, u64> {
     let published = replica.published();
     let (mut current, mut search) = (RangeMap::new(), Search::default());
+    let mut blank = Spans::new();
+    search.units = config.keeps_transactions_whole.then(HashSet::new);
     for (piece, mine, theirs) in overlay(&published.knowledge, theirs, span) {
         if theirs.covers(&mine) {
             current.insert(piece, published.history.end);
         } else if !theirs.is_empty() {
-            // A peer that knows nothing is always swept: history would tell it of all that is long gone.
             search.open.insert(piece);
+        } else if config.keeps_transactions_whole {
+            search.open.insert(piece.clone());
+            blank.insert(piece);
         }
     }
     let mut end = published.history.end;
@@ -40,6 +46,14 @@ pub(super) fn cursors(
         }
         end = start;
     }
+    // A sweep would tear transactions, so they are worth up to twice the bytes.
+    if search.has_transaction && search.known_bytes + search.repeated_bytes <= window_bytes.max(search.all_bytes / 2) {
+        probe!("sync: history was chosen for its transactions");
+        current.extend(search.found);
+        return current;
+    }
+    // Otherwise a peer that knows nothing is swept: history would tell it of all that is long gone.
+    blank.into_iter().for_each(|piece| search.found.remove(piece));
     // Beyond one window, hot items go more than once.
     let wasted = search.known_bytes + search.all_bytes.saturating_sub(window_bytes) / 4;
     let notable = wasted > config.waste_bytes_free && wasted > search.all_bytes / 16;
@@ -61,6 +75,10 @@ struct Search {
     all_bytes: usize,
     /// The weight in them of items that the peer has.
     known_bytes: usize,
+    /// The units passed, if the link keeps transactions whole, and the weight of those that came again.
+    units: Option<HashSet<(Position, Blob)>>,
+    repeated_bytes: usize,
+    has_transaction: bool,
 }
 
 impl Search {
@@ -74,6 +92,7 @@ impl Search {
                 Origin::Frame { source, upto, .. } if *source == peer && theirs.covers(upto) => (),
                 _ => KeyDelta::all_within(&record.keys, &piece).for_each(|delta| self.weigh(&delta, &theirs)),
             }
+            self.has_transaction |= record.has_transaction && self.units.is_some();
             if theirs.covers(&record.before) {
                 self.open.remove(piece.clone());
                 self.found.insert(piece, position);
@@ -84,5 +103,9 @@ impl Search {
     fn weigh(&mut self, delta: &KeyDelta, theirs: &Vector) {
         self.all_bytes += weight::of_key(delta);
         self.known_bytes += weight::known(delta, theirs);
+        if let Some(units) = &mut self.units {
+            let repeated = delta.units.iter().filter(|unit| !units.insert((delta.position, unit.name.clone())));
+            self.repeated_bytes += repeated.map(|unit| weight::OVERHEAD_BYTES + weight::of_unit(unit)).sum::<usize>();
+        }
     }
 }

@@ -10,11 +10,11 @@ use cellmesh_replica::{Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
-use super::queue::Queue;
+use super::queue::{Cutting, Queue};
 use super::window::Window;
-use crate::Config;
 use crate::peer::Peer;
 use crate::spans::{Priorities, entries_within};
+use crate::{Config, weight};
 
 pub(super) struct Tail {
     source: Source,
@@ -22,14 +22,16 @@ pub(super) struct Tail {
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
     pub window: Window,
+    /// That of the open window's frames.
+    cutting: Cutting,
     pub queue: Queue,
     pub priorities: Priorities,
 }
 
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
-        let (cursors, window, queue, priorities) = Default::default();
-        Self { source, peer, cursors, window, queue, priorities }
+        let (cursors, window, cutting, queue, priorities) = Default::default();
+        Self { source, peer, cursors, window, cutting, queue, priorities }
     }
 
     pub fn weight(&self) -> usize {
@@ -53,7 +55,23 @@ impl Tail {
     }
 
     fn close_window_over(&mut self, span: &Span) {
-        self.window.take(span).into_iter().for_each(|frame| self.queue.push(frame, &self.priorities));
+        self.window.take(span).into_iter().for_each(|frame| self.queue.push(frame, self.cutting, &self.priorities));
+        if self.window.is_empty() {
+            self.cutting = Cutting::Allowed;
+        }
+    }
+
+    /// A window's frames are in the order of their keys. So one with transactions closes while a batch can hold it.
+    fn keep_transactions_whole(&mut self, record: &Record, config: &Config) {
+        if record.has_transaction || self.cutting == Cutting::Avoided {
+            if self.window.weight() + record.keys.iter().map(weight::of_key).sum::<usize>() > 2 * config.batch_bytes_min
+            {
+                self.close_window();
+            }
+            if record.has_transaction {
+                self.cutting = Cutting::Avoided;
+            }
+        }
     }
 
     /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
@@ -73,6 +91,9 @@ impl Tail {
                     break;
                 }
                 for (span, cursor) in entries_within(&self.cursors, &record.span) {
+                    if cursor <= reached && config.keeps_transactions_whole {
+                        self.keep_transactions_whole(record, config);
+                    }
                     if cursor <= reached && !self.take(record, &span, weight_max) {
                         self.abandon(&span);
                         lost.push(span);
@@ -121,7 +142,11 @@ impl Tail {
                 self.close_window_over(span);
                 let keys = KeyDelta::all_within(&record.keys, span).collect();
                 let (base, upto) = (record.before.clone(), record.after.clone());
-                self.queue.push(Frame { span: span.clone(), base, upto, swept: true, keys }, &self.priorities);
+                self.queue.push(
+                    Frame { span: span.clone(), base, upto, swept: true, keys },
+                    Cutting::Allowed,
+                    &self.priorities,
+                );
             }
         }
         true
