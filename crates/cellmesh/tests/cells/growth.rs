@@ -3,11 +3,11 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, Cut, command};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command};
 use tokio::process::Command;
 
 use crate::data::{noise, run_all};
-use crate::start;
+use crate::{plan, start};
 
 /// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
 fn processor_ticks(cluster: &Cluster, cell: &str) -> Result<u64> {
@@ -97,4 +97,44 @@ async fn a_large_ranked_list_has_the_same_ranks_everywhere_after_a_crash_and_a_m
     cluster.run("field-1", "DEL list").await?;
     cluster.run("field-1", "ZADD list 1 fresh").await?;
     cluster.wait_for_reply_everywhere("ZCOUNT list -inf inf", "1").await
+}
+
+fn peak_mebibytes(cluster: &Cluster, cell: &str) -> Result<u64> {
+    let status =
+        fs::read_to_string(format!("/proc/{}/status", cluster.process_id(cell).context("it is not running")?))?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("there is no peak")?;
+    Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? >> 10)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_on_many_large_keys_or_for_many_subscribers_stays_within_memory() -> Result<()> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, ..plan(1, 0) }).await?;
+    let (mut client, value) = (cluster.connect("core-1").await?, noise(0, 1_000_000));
+    let on_all = |name: &str| (0..600).fold(command![name], |command, number| command.with(format!("k{number}")));
+    for number in 0..600 {
+        client.run(command!["SET", format!("k{number}"), value]).await?;
+    }
+    assert_eq!(client.show(on_all("EXISTS")).await?, "600");
+    let lengths = (0..600).map(|number| command!["STRLEN", format!("k{number}")]);
+    let transaction: Vec<_> = [command!["MULTI"]].into_iter().chain(lengths).chain([command!["EXEC"]]).collect();
+    let lengths = client.pipeline(&transaction).await?.pop();
+    assert_eq!(lengths, Some(Reply::Array(vec![Reply::Integer(1_000_000); 600])));
+    assert_eq!([client.show(on_all("DEL")).await?, client.show(on_all("EXISTS")).await?], ["600", "0"]);
+
+    let mut subscribers = Vec::new();
+    for _ in 0..500 {
+        subscribers.push(cluster.connect("core-1").await?);
+        subscribers.last_mut().context("one was just added")?.run("PSUBSCRIBE *").await?;
+    }
+    client
+        .run((0..20_000).fold(command!["MSET"], |command, number| command.with(format!("n{number}")).with("1")))
+        .await?;
+    let (_requests, mut messages) = subscribers.pop().context("there are many")?.split();
+    for _ in 0..2 * 20_000 {
+        ensure!(!messages.next().await?.is_error(), "the subscriber was closed");
+    }
+    let peak = peak_mebibytes(&cluster, "core-1")?;
+    ensure!(peak < 256 + 128, "the cell took {peak} MiB, which is over its budget and its buffers");
+    Ok(())
 }

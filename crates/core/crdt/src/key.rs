@@ -47,6 +47,9 @@ pub trait Key {
     /// Says that these units are about to be used, so that a large key can wait for their memory all at once.
     fn prefetch(&mut self, _names: &mut dyn Iterator<Item = Blob>) {}
 
+    /// Says that the key will not be used for a while, so that one of many need not stay in memory meanwhile.
+    fn rest(&mut self) {}
+
     /// The actor that writes.
     fn actor(&self) -> Actor;
 

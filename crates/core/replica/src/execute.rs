@@ -7,10 +7,11 @@ use cellmesh_crdt::{Dot, Key, Now, Position};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use crate::cache::entry::Entry;
 use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Appended;
-use crate::open_key::OpenKey;
+use crate::open_key::{OpenKey, Residence};
 use crate::scope::Served;
 use crate::{Lsn, Note, Notes, Refusal, Replica};
 
@@ -114,16 +115,31 @@ impl Replica {
         if access.is_load() {
             positions.iter().for_each(|&position| shards.shard(position).ledger.count_use(position, now));
         }
-        let taken = keys.iter().zip(&positions).map(|(key, &at)| shards.shard(at).take(&self.cache, at, key));
+        // Once they take this much, further keys are in memory only while the command looks at them.
+        let mut room_bytes = self.config.cache_bytes / 8;
+        let taken = keys.iter().zip(&positions).map(|(key, &at)| {
+            if room_bytes == 0 && shards.shard(at).must_read(&self.cache, at, key) {
+                return Ok((Box::new(Entry::absent(at, key)), Residence::Away));
+            }
+            let entry = shards.shard(at).take(&self.cache, at, key)?;
+            room_bytes = room_bytes.saturating_sub(entry.memory_bytes());
+            Ok((entry, Residence::Cached))
+        });
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 
-        let open = entries.iter_mut().zip(served).map(|(entry, served)| OpenKey::new(self, entry, served, epoch, now));
+        let open = entries.iter_mut().zip(served).map(|((entry, residence), served)| {
+            let mut key = OpenKey::new(self, entry, served, epoch, now);
+            key.residence = *residence;
+            key
+        });
         let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
         let value = command(&mut open.iter_mut().map(|key| key as &mut dyn Key).collect_vec(), &mut notes);
         let outcome = self.finish(&mut open, notes, value);
-        drop(open);
-        entries.into_iter().for_each(|entry| shards.shard(entry.position).put_back(entry));
+        let stays = open.into_iter().map(|key| key.residence == Residence::Cached || key.entry.unwritten).collect_vec();
+        for ((entry, _), _) in entries.into_iter().zip(stays).filter(|(_, stays)| *stays) {
+            shards.shard(entry.position).put_back(entry);
+        }
         outcome
     }
 

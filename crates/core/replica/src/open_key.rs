@@ -17,10 +17,21 @@ use crate::{Lsn, Replica, StorageError};
 /// A command's changes are made one by one until there are this many.
 const UNGATHERED_MAX: usize = 4;
 
+/// Where an open key's content is. While its shard is locked, the store's copy of a key that is not cached stays as it is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Residence {
+    Cached,
+    /// Only in the store, and the entry is blank.
+    Away,
+    /// In the entry until the key rests, unless it changes.
+    Visiting,
+}
+
 pub(crate) struct OpenKey<'a> {
     replica: &'a Replica,
     pub entry: &'a mut Entry,
     pub served: Served,
+    pub residence: Residence,
     epoch: Epoch,
     clock_ms: u64,
     /// The unit and part of each item that was changed.
@@ -33,7 +44,8 @@ impl<'a> OpenKey<'a> {
     pub fn new(replica: &'a Replica, entry: &'a mut Entry, served: Served, epoch: Epoch, now: Now) -> Self {
         entry.usage.count_use();
         let (touched, gathered) = Default::default();
-        Self { replica, entry, served, epoch, clock_ms: now.unix_ms, touched, gathered, cleared: false }
+        let residence = Residence::Cached;
+        Self { replica, entry, served, residence, epoch, clock_ms: now.unix_ms, touched, gathered, cleared: false }
     }
 
     pub fn is_changed(&self) -> bool {
@@ -62,6 +74,21 @@ impl<'a> OpenKey<'a> {
     fn gather(&mut self, unit: &[u8], part: Part) {
         self.touched.push((unit.into(), part.name.clone()));
         self.gathered.set(unit, part);
+    }
+
+    #[inline]
+    fn load(&mut self) {
+        if self.residence == Residence::Away {
+            self.residence = Residence::Visiting;
+            or_stop(self.replica, self.entry.load(&self.replica.cache.backing));
+        }
+    }
+
+    /// Makes the entry ready to be read.
+    #[inline]
+    fn prepare(&mut self) {
+        self.load();
+        self.catch_up();
     }
 
     /// Makes the changes that were put off. The entry may be used only after this.
@@ -120,16 +147,17 @@ fn or_stop<T>(replica: &Replica, result: Result<T, StorageError>) -> Option<T> {
 
 impl Key for OpenKey<'_> {
     fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
-        self.catch_up();
+        self.prepare();
         or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, name)).flatten()
     }
 
     fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
-        self.catch_up();
+        self.prepare();
         or_stop(self.replica, self.entry.scan(&self.replica.cache.backing, from, visit));
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        self.load();
         let version = Version { dot: Dot::pending(self.served.actor), time_ms, payload };
         if self.gathers(unit) {
             return self.gather(unit, Part { name: part.into(), versions: smallvec![version] });
@@ -144,6 +172,7 @@ impl Key for OpenKey<'_> {
     }
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        self.load();
         let stored = or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, unit)).flatten();
         let versions = stored.map_or(&[][..], |unit| self.gathered.versions(unit, part));
         if versions.iter().all(keep) {
@@ -155,6 +184,7 @@ impl Key for OpenKey<'_> {
     }
 
     fn clear(&mut self) {
+        self.load();
         self.entry.clear(self.epoch);
         self.touched.clear();
         self.gathered = Gathered::default();
@@ -162,22 +192,29 @@ impl Key for OpenKey<'_> {
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
-        self.catch_up();
+        self.prepare();
         &mut self.entry.memo
     }
 
     fn index(&mut self) -> Option<&mut dyn Index> {
-        self.catch_up();
+        self.prepare();
         self.entry.index().is_some().then_some(self)
     }
 
     fn ensure_index(&mut self) {
-        self.catch_up();
+        self.prepare();
         or_stop(self.replica, self.entry.ensure_index(&self.replica.cache.backing, self.epoch));
     }
 
     fn prefetch(&mut self, names: &mut dyn Iterator<Item = Blob>) {
         self.entry.prefetch(names);
+    }
+
+    fn rest(&mut self) {
+        if self.residence == Residence::Visiting && !self.is_changed() && !self.entry.unwritten {
+            *self.entry = Entry::absent(self.entry.position, &self.entry.key);
+            self.residence = Residence::Away;
+        }
     }
 
     fn actor(&self) -> Actor {

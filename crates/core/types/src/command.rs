@@ -15,6 +15,9 @@ use crate::commands;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 
+/// The largest reply that any cell sends.
+const GATHERED_BYTES_MAX: usize = 256 << 20;
+
 /// The distinct keys of one command, in order of first mention.
 pub type KeyNames<'a> = SmallVec<[&'a [u8]; 4]>;
 
@@ -170,6 +173,22 @@ impl<'a> Keys<'a> {
         let mut keys = Self(keys.collect());
         keys.0.sort_unstable_by_key(|(name, _)| *name);
         keys
+    }
+
+    /// One reply for each name. It gives up as soon as they are too large, since all are held in memory.
+    pub(crate) fn gather(&mut self, names: Args, read: impl Fn(&mut Entry) -> Reply) -> Outcome {
+        let (mut replies, mut bytes) = (Vec::with_capacity(names.len()), 0);
+        for name in names {
+            let reply = self.with(name, |entry| read(entry));
+            bytes += reply.wire_bytes();
+            if bytes > GATHERED_BYTES_MAX {
+                return Ok(Reply::error(format!(
+                    "ERR the reply is larger than the limit of {GATHERED_BYTES_MAX} bytes"
+                )));
+            }
+            replies.push(reply);
+        }
+        Ok(Reply::Array(replies))
     }
 
     /// Works on the key with this name.

@@ -49,6 +49,7 @@ impl<'a> Entry<'a> {
         };
         let result = work(&mut entry);
         entry.finish();
+        entry.stored.rest();
         result
     }
 

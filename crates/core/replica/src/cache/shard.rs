@@ -180,6 +180,11 @@ impl Shard {
         Ok((entry, &mut self.ledger))
     }
 
+    /// Whether opening the key would read the store.
+    pub fn must_read(&self, cache: &Cache, position: Position, key: &[u8]) -> bool {
+        self.find(position, key).is_none() && !self.ledger.layout.hides(position, cache.stored_epoch())
+    }
+
     /// Takes a key out, so that it can be used beside others of this shard. It must be [`Shard::put_back`].
     pub fn take(&mut self, cache: &Cache, position: Position, key: &[u8]) -> Result<Box<Entry>, StorageError> {
         let opened = std::ptr::from_ref(self.open(cache, position, key, None)?.0);

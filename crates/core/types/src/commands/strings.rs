@@ -163,7 +163,7 @@ fn set_range(entry: &mut Entry, args: Args) -> Outcome {
 }
 
 fn get_many(keys: &mut Keys, names: Args) -> Outcome {
-    Ok(Reply::Array(names.iter().map(|name| keys.with(name, |entry| get(entry).unwrap_or(None).into())).collect()))
+    keys.gather(names, |entry| get(entry).unwrap_or(None).into())
 }
 
 fn set_many(keys: &mut Keys, args: Args) -> Outcome {

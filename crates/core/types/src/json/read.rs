@@ -51,13 +51,7 @@ pub fn get_many(keys: &mut Keys, args: Args) -> Outcome {
     let (names, path) = args.split_at(args.len() - 1);
     let paths = [parse_path(path[0])?];
     let read = |entry: &mut Entry| with_root(entry, |root, _| gather(&root.ok_or_else(no_document)?, &paths));
-    let mut reply_bytes = 0;
-    let replies = names.iter().map(|name| {
-        let json = keys.with(name, read).ok();
-        reply_bytes += json.as_ref().map_or(0, Vec::len);
-        (reply_bytes <= BYTES_MAX).then(|| json.map_or(Reply::Null, Reply::bulk)).ok_or_else(too_large)
-    });
-    replies.try_collect().map(Reply::Array)
+    keys.gather(names, |entry| read(entry).map_or(Reply::Null, Reply::bulk))
 }
 
 /// The matches of one path, or an object with those of each path.
