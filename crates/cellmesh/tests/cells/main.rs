@@ -10,6 +10,7 @@ mod collection;
 mod data;
 mod deadlines;
 mod disks;
+mod documents;
 mod fleet;
 mod growth;
 mod http;

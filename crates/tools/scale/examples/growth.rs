@@ -151,7 +151,10 @@ async fn build(cluster: &Cluster, clients: &mut [Client; 2], value: &Value, size
     }
     let before = cluster.relay.traffic(CELLS[1]).sent_bytes;
     cluster.relay.heal();
-    cluster.wait_until("the link", || cluster.relay.traffic(CELLS[1]).sent_bytes > before).await?;
+    while cluster.relay.traffic(CELLS[1]).sent_bytes == before {
+        cluster.check_alive()?;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
     Ok(merge(&mut clients[0]).await? + merge(&mut clients[1]).await?)
 }
 
