@@ -170,11 +170,12 @@ async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
 async fn an_export_names_the_dark_cells() -> Result<()> {
     let (cluster, folder) = (start(1, 2).await?, tempfile::tempdir()?);
     cluster.relay.isolate("field-1", Cut::Reset);
-    for (cell, dark) in [("field-1", "core-1"), ("core-1", "field-1\n"), ("field-2", "field-1\n")] {
+    let cases = [("field-1", "cells: core-1\n"), ("core-1", "cells: field-1\n"), ("field-2", "only a core cell knows")];
+    for (cell, warning) in cases {
         let named = || async {
             let output = run(&cluster, cell, "export", &folder.path().join("all.csv"), &[]).await?;
             let warnings = String::from_utf8(output.stderr)?;
-            ensure!(output.status.success() && warnings.contains(&format!("dark cells: {dark}")), "{warnings}");
+            ensure!(output.status.success() && warnings.contains(warning), "{warnings}");
             Ok(())
         };
         cluster.wait_for("the dark cell's name", named).await?;

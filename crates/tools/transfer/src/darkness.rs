@@ -13,7 +13,7 @@ use crate::connection::{Connection, ask_mesh};
 pub(crate) struct Darkness {
     cells: BTreeSet<String>,
     /// Why the cell could not tell of the whole fleet.
-    refusal: Option<String>,
+    blindness: Option<String>,
 }
 
 impl Darkness {
@@ -21,12 +21,14 @@ impl Darkness {
     pub fn look(&mut self, connection: &mut dyn Connection) -> Result<()> {
         match ask_mesh(connection, "FLEET")? {
             Ok(fleet) => self.add(&fleet, "name", |cell| cell["state"] == "dark"),
-            Err(refusal) => self.refusal = Some(refusal),
+            Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
-        if let Ok(status) = ask_mesh(connection, "STATUS")?
-            && status["attached"] == false
-        {
+        let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
+        if status["attached"] == false {
             self.add(&status["links"], "cell", |link| link["up"] == false);
+        }
+        if status["tier"] == "field" {
+            self.blindness = Some("only a core cell knows the whole fleet".into());
         }
         Ok(())
     }
@@ -43,8 +45,6 @@ impl fmt::Display for Darkness {
         if !self.cells.is_empty() {
             writeln!(out, "the file lacks any unsent writes of these dark cells: {}", self.cells.iter().join(", "))?;
         }
-        let mut refusals = self.refusal.iter();
-        refusals
-            .try_for_each(|refusal| writeln!(out, "other cells may be dark too, since MESH FLEET failed: {refusal}"))
+        self.blindness.iter().try_for_each(|why| writeln!(out, "the file may lack writes of unnamed dark cells: {why}"))
     }
 }
