@@ -58,9 +58,10 @@ async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_aft
     cluster.wait_for("the backlog's size", has_figures).await?;
 
     let cut_at = now_ms()?;
-    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.relay.isolate("ship", Cut::BlackHole);
     let dark = wait_for_fleet(&cluster, &[("ship", "dark")]).await?.remove(0);
-    assert!((cut_at..=now_ms()?).contains(&dark["last_heard"].as_u64().context("no time")?), "{dark}");
+    // It is the time of the last byte, which is long before the links are given up.
+    assert!(dark["last_heard"].as_u64().context("no time")?.abs_diff(cut_at) < 4000, "{dark}");
     assert!(dark["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4) && dark["unsent_writes"] == true, "{dark}");
     assert_eq!(dark["holds"], json!(["0-99", "{crates}"]));
     let status = at(&cluster, "core-7", &["status"], output_of).await?;
@@ -74,10 +75,10 @@ async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_aft
     cluster.names_in(Tier::Core).iter().try_for_each(|core| cluster.spawn(core))?;
     let is_kept = || async {
         let row = wait_for_fleet(&cluster, &[("ship", "dark")]).await?.remove(0);
-        ensure!(row["last_heard"].as_u64() >= Some(cut_at) && row["backlog_bytes"] == dark["backlog_bytes"], "{row}");
-        Ok(row)
+        ensure!(row["last_heard"] == dark["last_heard"] && row["backlog_bytes"] == dark["backlog_bytes"], "{row}");
+        Ok(())
     };
-    assert!(cluster.wait_for("the same ship", is_kept).await?["last_heard"].as_u64() < Some(cut_at + 60_000));
+    cluster.wait_for("the same ship", is_kept).await?;
 
     cluster.relay.shape("ship", Shape::default());
     cluster.relay.heal();

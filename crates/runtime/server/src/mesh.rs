@@ -304,6 +304,7 @@ impl Driver {
                 }
                 Input::LinkDown(link) if self.is_current(&link) => {
                     self.note_confirmed(link.peer());
+                    self.mesh.handle_silence(link.peer(), link.silence(), now);
                     self.mesh.handle_link_down(link.peer());
                     self.links.remove(link.peer());
                 }

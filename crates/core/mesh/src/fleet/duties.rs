@@ -1,6 +1,7 @@
 //! Connects the roster to the rest of the mesh, and to the driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Now, Tier};
 
@@ -22,6 +23,12 @@ impl Mesh {
     pub fn handle_link_reading(&mut self, cell: &CellId, backlog: LinkBacklog, confirmed: &Knowledge) {
         self.roster.note_backlog(cell, backlog, self.now);
         self.note_known_to(cell, confirmed);
+    }
+
+    /// The link to this cell is about to end, and has brought nothing for this long.
+    pub fn handle_silence(&mut self, cell: &CellId, silence: Duration, now: Now) {
+        self.set_time(now);
+        self.roster.note_last_byte(cell, self.now.unix_ms.saturating_sub(silence.as_millis() as u64));
     }
 
     /// Some hold was given as this hash tag, such as `{east}`. The map has only its positions.

@@ -13,8 +13,10 @@ use super::unsent::{Unsent, own_writes_beyond};
 #[derive(Default)]
 pub(super) struct Line {
     pub backlog: LinkBacklog,
-    /// When the backlog last changed.
+    /// When the peer's part of the backlog last changed.
     pub moved_ms: u64,
+    /// When its last byte came, once the link has ended.
+    pub heard_ms: Option<u64>,
     /// The field cells that reach this one by way of the peer.
     pub relayed: BTreeSet<CellId>,
     pub told: Told,

@@ -24,8 +24,8 @@ const READING_PERIOD: Duration = Duration::from_secs(1);
 /// News gathers for this long, so that a storm of it takes few messages.
 const NEWS_GAP: Duration = Duration::from_millis(200);
 
-/// News is no older than this when it has reached every linked core cell.
-const NEWS_AGE_MAX_MS: u64 = 3000;
+/// A cell's last byte is no older than this when every core cell has heard that its link has ended.
+const PARTING_AGE_MAX_MS: u64 = 30_000;
 
 /// How long after a write every linked core cell knows that it is still unsent: a mark, two readings and the news.
 pub const UNSENT_WRITES_KNOWN_AFTER: Duration = Duration::from_millis(3500);
@@ -89,9 +89,15 @@ impl Roster {
 
     pub fn note_backlog(&mut self, cell: &CellId, backlog: LinkBacklog, now: Now) {
         if let Some(line) = self.lines.get_mut(cell).filter(|line| line.backlog != backlog) {
-            (line.backlog, line.moved_ms) = (backlog, now.unix_ms);
+            if std::mem::replace(&mut line.backlog, backlog).incoming_bytes != backlog.incoming_bytes {
+                line.moved_ms = now.unix_ms;
+            }
             self.is_changed = true;
         }
+    }
+
+    pub fn note_last_byte(&mut self, cell: &CellId, unix_ms: u64) {
+        self.lines.get_mut(cell).into_iter().for_each(|line| line.heard_ms = Some(unix_ms));
     }
 
     /// The linked cell has this on its disk.
@@ -187,7 +193,7 @@ impl Roster {
         if linked != self.linked {
             // The cell that lost the link has usually said so. One that died with it has not.
             for cell in self.linked.difference(&linked) {
-                let is_told = |parting: &Parting| parting.at_ms + NEWS_AGE_MAX_MS > now_ms;
+                let is_told = |parting: &Parting| parting.at_ms + PARTING_AGE_MAX_MS > now_ms;
                 if !self.board.partings.get(cell).is_some_and(is_told) {
                     self.board.partings.learn(cell.clone(), self.parting_now(cell, now_ms), None);
                 }
@@ -204,15 +210,16 @@ impl Roster {
 
     /// Notes what a cell still had to send when its link ended.
     fn note_parting(&mut self, cell: &CellId, line: &Line, around: &Surroundings) {
-        let now_ms = around.now.unix_ms;
         // Its other links end at about the same time. Those that did so first have counted this one already.
         let others = self.linked.iter().filter(|observer| *observer != around.own.name());
         let others = others.flat_map(|observer| self.board.sightings.links_of(observer).find(|(to, _)| *to == cell));
         let incoming = others.map(|(_, link)| link.backlog.incoming_bytes);
         let unsent_bytes = incoming.fold(line.backlog.incoming_bytes, u64::saturating_add);
-        let earlier = self.board.partings.get(cell).filter(|earlier| earlier.at_ms >= line.moved_ms);
+        let stood_still_from = line.moved_ms.saturating_sub(2 * READING_PERIOD.as_millis() as u64);
+        let earlier = self.board.partings.get(cell).filter(|earlier| earlier.at_ms >= stood_still_from);
         let unsent_bytes = unsent_bytes.max(earlier.map_or(0, |earlier| earlier.unsent_bytes));
-        self.board.partings.learn(cell.clone(), Parting { at_ms: now_ms, unsent_bytes }, None);
+        let at_ms = line.heard_ms.unwrap_or(around.now.unix_ms);
+        self.board.partings.learn(cell.clone(), Parting { at_ms, unsent_bytes }, None);
     }
 
     fn tell_links(&mut self, around: &Surroundings) {
