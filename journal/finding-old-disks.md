@@ -50,3 +50,37 @@ each copy a new id at once was simpler, but moving a whole cluster to new hosts 
   It now has itself listed as joining, so that `MESH RECOVER` applies.
 - A home kept a leaver's requests by the range in its own map. When the leaver had heard of a split first, the request
   for one half replaced the other, and the leaver never left. They are now kept by the leaver's ranges.
+
+## Old disks in the dark
+
+A restored ship that linked for 12 s learned that it was old, went dark again, and refused its own keys until it next caught up. Knowing that it
+is old does not make refusing better: it served the same data an hour before. So the rule is now about reach alone. A copy or an old disk serves
+while no replica is in reach, and stops whenever one is, until it has caught up once. A copy used to become an ordinary disk by serving in the dark;
+with the shorter wait below, that would have let a slow first answer excuse it.
+
+The wait at a dark start was 4 s, or 8 s for a copy, sized for a satellite. It is now 7 or 14 times the last measured round trip, and at least 1.5 s,
+since a lost SYN costs a second. With every peer frozen, on loopback, from start to the first accepted write:
+
+| cell | 0.2.0 | now |
+| --- | --- | --- |
+| ship, own disk | 4.33 s | 1.53 s |
+| ship, copy | 8.03 s | 1.54 s |
+| depot, own disk | 4.03 s | 1.53 s |
+| depot, copy | 8.03 s | 1.53 s |
+
+A copy taken in port may be restored at sea, where the first handshake takes longer than that. So a copy dials all its homes at once, and any byte
+from a peer brings back the long wait. That covers round trips up to about 700 ms. Beyond it, the copy serves its old data from 1.5 s until the link is up.
+An accepted TCP connection would be earlier evidence, but a relay or satellite proxy accepts one for a peer that is not there.
+
+## What a stolen field cell could say
+
+Going through every control message found more than the unsealed version that reached Raft.
+
+| it could | now |
+| --- | --- |
+| name any map version, which the voters then jumped past | It must show that map under the core's seal. |
+| name a high version and never send it, so that empty voters asked nobody else | The next cell is asked after 4 s. |
+| claim a mark from a depot's future, which stopped that depot and saturated its count | Marks carry 32 bits of the owner's HMAC, in half of the field that named the run, so stored marks still decode. |
+| send an answer that nobody had asked for, with the same effect | It is ignored. |
+| pin every hash slot, or put megabytes in its zone's name | Pins and claims are cut to its grants, and its description to 8 kB. |
+| have one knowledge copied for each of 100,000 overlapping claims | Claims must lie apart, their stretches are counted, and its messages unpack to 2 MiB at most. |

@@ -99,7 +99,6 @@ impl Mesh {
             return;
         }
         let round_trip = self.now.uptime.saturating_sub(asked_at);
-        self.round_trips.note(from, round_trip, &self.replica);
         if round_trip > Duration::from_millis(TOLERANCE_MS) {
             return self.ask_time(from);
         }

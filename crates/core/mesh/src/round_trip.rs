@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_replica::Replica;
 
-use crate::NotebookError;
 use crate::notebook::{read, write};
+use crate::{Mesh, NotebookError};
 
 const NOTE: &str = "mesh/round-trip";
 
@@ -24,12 +24,21 @@ pub(crate) struct RoundTrips {
     saved: Option<Duration>,
 }
 
+impl Mesh {
+    /// The link to this cell has this round trip, without its queues.
+    pub fn handle_round_trip(&mut self, cell: &CellId, round_trip: Duration) {
+        if self.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core) {
+            self.round_trips.note(cell, round_trip, &self.replica);
+        }
+    }
+}
+
 impl RoundTrips {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
         Ok(Self { measured: BTreeMap::new(), saved: read(replica, NOTE)? })
     }
 
-    pub fn note(&mut self, cell: &CellId, round_trip: Duration, replica: &Replica) {
+    fn note(&mut self, cell: &CellId, round_trip: Duration, replica: &Replica) {
         self.measured.insert(cell.clone(), round_trip);
         let longest = self.measured.values().copied().max().unwrap_or(round_trip);
         let is_news = self.saved.is_none_or(|saved| saved.abs_diff(longest) > saved.max(DIAL_TIME_MIN / 20) / 4);

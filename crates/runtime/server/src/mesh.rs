@@ -300,6 +300,7 @@ impl Driver {
                 Input::LinkUp(link) => {
                     self.note_confirmed(link.peer());
                     self.mesh.handle_link_up(link.peer(), link.peer_tier(), now);
+                    self.mesh.handle_round_trip(link.peer(), link.round_trip());
                     self.links.insert(link.peer().clone(), link);
                 }
                 Input::LinkDown(link) if self.is_current(&link) => {
@@ -348,6 +349,7 @@ impl Driver {
                 outgoing_bytes: status.outgoing.bytes,
                 seconds: status.incoming.milliseconds.max(status.outgoing.milliseconds).div_ceil(1000),
             };
+            self.mesh.handle_round_trip(cell, connection.socket.round_trip());
             self.mesh.handle_link_reading(cell, backlog, &connection.link.confirmed());
         }
     }

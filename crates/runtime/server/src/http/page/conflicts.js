@@ -24,12 +24,16 @@ export async function searchConflicts() {
       search = { ...page, keys: [...search.keys, ...page.keys], isDone: page.cursor === "0" };
     } while (!search.isDone && search.keys.length < enough && Date.now() < stopAt);
     const found = search.keys.length > 0 ? `${count(search.keys.length, "key")} with conflicts` : "None found";
-    const scope = search.held ? " Some homes are out of reach, so the search goes by the keys that this cell holds." : "";
+    const scope = search.held
+      ? " Some homes are out of reach, so the search goes by the keys that this cell holds."
+      : "";
     summary = element("span", "", `${found}${search.isDone ? "" : " so far"}.${scope}`);
   } catch (error) {
     summary = element("span", "bad", refusal({ error: error.message }));
   }
   byId("conflict-summary").replaceChildren(summary);
-  byId("conflicts").replaceChildren(table(["Key", "Path", "Value that lost", "Written"], search.keys.flatMap(rowsOf), ""));
+  byId("conflicts").replaceChildren(
+    table(["Key", "Path", "Value that lost", "Written"], search.keys.flatMap(rowsOf), ""),
+  );
   Object.assign(button, { disabled: false, textContent: search.isDone ? "Search again" : "Search on" });
 }

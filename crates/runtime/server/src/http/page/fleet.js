@@ -16,7 +16,8 @@ function describe(cell, nowMs) {
   if (cell.state === "dark") {
     const since = `for ${duration((nowMs - cell.last_heard) / 1000)}, since ${moment(cell.last_heard)}`;
     facts.push(cell.last_heard === null ? "never heard" : since);
-    if (cell.unsent_writes) facts.push(cell.backlog_bytes > 1 ? `${bytes(cell.backlog_bytes)} unsent` : "has unsent writes");
+    if (cell.unsent_writes)
+      facts.push(cell.backlog_bytes > 1 ? `${bytes(cell.backlog_bytes)} unsent` : "has unsent writes");
   } else if (cell.backlog_bytes > 0) {
     facts.push(`${bytes(cell.backlog_bytes)} to go, about ${duration(cell.seconds_left)}`);
   }
@@ -73,12 +74,16 @@ function showLosses(losses) {
 
 function showAllCells({ fleet, now_ms: nowMs }) {
   const wanted = byId("filter").value.toLowerCase();
-  const matches = (cell) => [cell.name, cell.state, cell.tier, cell.zone, ...cell.holds].join(" ").toLowerCase().includes(wanted);
+  const matches = (cell) =>
+    [cell.name, cell.state, cell.tier, cell.zone, ...cell.holds].join(" ").toLowerCase().includes(wanted);
   const byName = (one, other) => one.name.localeCompare(other.name, [], { numeric: true });
-  const rows = fleet.filter(matches).sort(byName).map((cell) => {
-    const role = [cell.tier, cell.zone].filter(Boolean).join(", ");
-    return [cell.name, stateOf(cell), role, holdings(cell), describe(cell, nowMs)];
-  });
+  const rows = fleet
+    .filter(matches)
+    .sort(byName)
+    .map((cell) => {
+      const role = [cell.tier, cell.zone].filter(Boolean).join(", ");
+      return [cell.name, stateOf(cell), role, holdings(cell), describe(cell, nowMs)];
+    });
   byId("cells").replaceChildren(table(["Cell", "State", "Role", "Holds", ""], rows, "No cell matches."));
 }
 
@@ -94,7 +99,8 @@ export function showFleet(answer) {
   const inState = (state) => fleet.filter((cell) => cell.state === state);
   const states = Object.keys(TONES).filter((state) => inState(state).length > 0);
   const counts = states.map((state) => element("span", `badge ${TONES[state]}`, `${inState(state).length} ${state}`));
-  const scope = status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
+  const scope =
+    status.tier === "core" ? [] : [element("span", "quiet", "A field cell knows only the cells that it dials.")];
   byId("counts").replaceChildren(...counts, ...scope);
   const urgent = states.filter((state) => !["linked", "retired"].includes(state));
   const groups = urgent.map((state) => attentionGroup(state, inState(state).sort(byUrgency), answer));

@@ -22,7 +22,8 @@ function showSilence(reason) {
 function showSummary(status, earlier) {
   document.title = `${status.name} · cellmesh`;
   byId("name").textContent = status.name;
-  byId("subtitle").textContent = `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`;
+  byId("subtitle").textContent =
+    `${status.tier} cell · map ${status.map_version} · up ${duration(status.uptime_seconds)}`;
   if (!status.writable) showState("bad", status.disk);
   else if (status.caught_up) showState("good", "caught up");
   else if (status.attached) showState("busy", "merging");

@@ -12,7 +12,10 @@ export function showMerge({ fleet, merge, now_ms: nowMs }) {
   const peak = Math.max(...points.map(([, backlog]) => backlog));
   const place = ([ms, backlog]) => `${((ms - startMs) / (endMs - startMs || 1)) * 100},${100 - (backlog / peak) * 98}`;
   const line = [...points, [endMs, left]].map(place).join(" ");
-  byId("plot").replaceChildren(shape("polygon", { points: `0,100 ${line} 100,100` }), shape("polyline", { points: line }));
+  byId("plot").replaceChildren(
+    shape("polygon", { points: `0,100 ${line} 100,100` }),
+    shape("polyline", { points: line }),
+  );
   byId("merge-peak").textContent = bytes(peak);
   const ends = [moment(startMs), left > 0 ? "now" : moment(endMs)];
   byId("merge-times").replaceChildren(...ends.map((end) => element("span", "", end)));

@@ -25,11 +25,16 @@ export function showRing({ slots, status }) {
     for (const id of ["ring-note", "moves"]) byId(id).replaceChildren(element("span", "quiet", refusal(slots)));
     return;
   }
-  const homes = [...new Set(slots.flatMap((slot) => slot.homes))].sort((a, b) => a.localeCompare(b, [], { numeric: true }));
+  const homes = [...new Set(slots.flatMap((slot) => slot.homes))].sort((a, b) =>
+    a.localeCompare(b, [], { numeric: true }),
+  );
   const colour = (name) => `oklch(68% 0.13 ${(250 + homes.indexOf(name) * 137.5) % 360})`;
   const band = Math.min(14, 50 / Math.max(1, ...slots.map((slot) => slot.homes.length)));
   const moving = slots.filter((slot) => slot.moving).length;
-  const captions = [shape("text", { y: -2 }, count(slots.length, "slot")), shape("text", { y: 12 }, `${moving} moving`)];
+  const captions = [
+    shape("text", { y: -2 }, count(slots.length, "slot")),
+    shape("text", { y: 12 }, `${moving} moving`),
+  ];
   byId("ring").replaceChildren(...slots.map((slot) => arcOf(slot, band, colour)), ...captions);
   byId("ring-note").textContent = "Each band is one copy of the data, coloured by its home.";
 
