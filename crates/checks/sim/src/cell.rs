@@ -5,13 +5,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, RING, Tier};
 use cellmesh_map::{CellSpec, Map};
 use cellmesh_mesh::{Identity, Mesh, Proof};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
 use cellmesh_session::Service;
-use cellmesh_sync::{Budget, ReadAhead};
+use cellmesh_sync::Budget;
 use rand::RngExt;
 
 use crate::Script;
@@ -162,7 +163,7 @@ impl World {
         cell.disk.durable = replica.published().knowledge;
         let (wake, woken) = mpsc::channel();
         let surroundings = Surroundings::new(wake);
-        let ahead = Arc::new(ReadAhead::new(self.limits.ahead.clone(), replica.clone()));
+        let ahead = ReadAhead::new(self.limits.ahead, replica.clone());
         cell.process = Some(Process {
             service: surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session),
             ahead,

@@ -12,7 +12,7 @@ use crate::{Action, Script};
 pub struct Limits {
     pub replica: cellmesh_replica::Config,
     pub sync: cellmesh_sync::Config,
-    pub ahead: cellmesh_sync::AheadConfig,
+    pub ahead: cellmesh_ahead::Config,
     pub mesh: cellmesh_mesh::Config,
     pub session: cellmesh_session::Config,
     /// The longest that a message is on its way, and that a step of the disk takes.
@@ -65,12 +65,13 @@ impl Limits {
         }
         let [delay_max, disk_time_max] =
             [[1, 5, 40, 150], [1, 2, 10, 40]].map(|choices| Duration::from_millis(choices[random.random_range(0..4)]));
-        let mut ahead = cellmesh_sync::AheadConfig::default();
+        let mut ahead = cellmesh_ahead::Config::default();
         // With one frame in flight at a time, any burst of writes is a backlog that reads go ahead of.
         if random.random_ratio(1, 3) {
             (sync.batch_bytes_min, sync.batch_bytes_max, sync.share_bytes_min, sync.share_bytes_max) = (1, 1, 1, 1);
-            (sync.report_every, ahead.tick) = (delay_max, delay_max);
-            ahead.overlay_bytes_max = random.random_range(1000..=100_000);
+            (sync.report_every, ahead.merged, ahead.strict) =
+                (delay_max, Duration::from_secs(6), Duration::from_secs(2));
+            ahead.memory_bytes = random.random_range(1000..=100_000);
         }
         Self { replica, sync, ahead, mesh: Self::draw_mesh(script, random), session, delay_max, disk_time_max }
     }

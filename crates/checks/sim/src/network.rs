@@ -37,6 +37,8 @@ pub struct End {
     pub link: Arc<Link>,
     pub home: Home,
     is_stalled: bool,
+    /// When it last received anything.
+    pub heard_at: Duration,
     /// What the sending and the receiving half asked for at their last polls.
     pub waits: [Step; 2],
     /// What is on its way to this end.
@@ -125,6 +127,7 @@ impl World {
             ..self.limits.sync.clone()
         };
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);
+        let heard_at = self.now;
         let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: self.limits.delay_max };
         let process = self.process(cell);
         let link = Arc::new(Link::new(&name, config, &process.budget));
@@ -133,10 +136,19 @@ impl World {
         process.service.handle_link_up(facts, now);
         process.ends.insert(
             peer,
-            End { connection, link, home, is_stalled: false, waits: Default::default(), incoming: Default::default() },
+            End {
+                connection,
+                link,
+                home,
+                is_stalled: false,
+                heard_at,
+                waits: Default::default(),
+                incoming: Default::default(),
+            },
         );
         process.mesh.handle_link_up(&name, tier, now);
         self.run_soon(cell, Task::Mesh);
+        self.run_soon(cell, Task::Ahead);
     }
 
     pub fn close_end(&mut self, cell: usize, peer: usize) {
@@ -219,8 +231,10 @@ impl World {
 
     fn receive(&mut self, cell: usize, peer: usize, lane: Lane) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
+        let time = self.now;
         let process = self.process(cell);
         let end = process.ends.get_mut(&peer).expect("the end is open");
+        end.heard_at = time;
         let bytes = end.incoming[lane as usize].pop_front().expect("each arrival has its message");
         let task = match lane {
             Lane::Control => {

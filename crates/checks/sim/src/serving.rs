@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::task::{Wake, Waker};
 
+use cellmesh_ahead::{Neighbor, ReadAhead};
 use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::{Half, Link, Neighbor, Path, ReadAhead};
+use cellmesh_sync::{Half, Link, Path};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
@@ -110,13 +111,19 @@ impl World {
     pub fn poll_ahead(&mut self, cell: usize) {
         let (now, path) =
             (self.cells[cell].now(self.now), Path { round_trip: self.limits.delay_max, ..Path::default() });
+        let time = self.now;
         let process = self.process(cell);
-        let neighbors =
-            Vec::from_iter(process.ends.values().map(|end| Neighbor { id: end.connection, link: &end.link, path }));
+        let neighbors = process.ends.values();
+        let neighbors = Vec::from_iter(neighbors.map(|end| Neighbor {
+            id: end.connection,
+            link: &end.link,
+            path,
+            silence: time - end.heard_at,
+        }));
         let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
         let step = process.ahead.poll(messages, &neighbors, &waker, now);
         assert!(step.failures.is_empty(), "cell {cell} refused fetches: {:?}", step.failures);
-        process.ahead_awaits_log = step.on_synced.is_some();
+        process.ahead_awaits_log = step.on_synced.is_some() || step.on_history;
         let hurried = process.ends.iter().filter(|(_, end)| step.hurried.contains(&end.connection));
         Vec::from_iter(hurried.map(|(&peer, _)| peer))
             .into_iter()

@@ -37,7 +37,10 @@ pub(crate) struct Health {
     /// Whether the cache may hold half a change, so that reads must stop too.
     unreadable: AtomicBool,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
+    pub frame_observer: OnceLock<FrameObserver>,
 }
+
+type FrameObserver = Box<dyn Fn(&cellmesh_crdt::Frame) + Send + Sync>;
 
 impl Health {
     pub fn announce(&self, event: Event) {

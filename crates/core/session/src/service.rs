@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::task::Waker;
 
-use cellmesh_crdt::{CellId, Now, Spans, Tier};
+use cellmesh_ahead::ReadAhead;
+use cellmesh_crdt::{CellId, Now, Tier};
 use cellmesh_mesh::View;
 use cellmesh_replica::{Refusal, Replica};
-use cellmesh_sync::ReadAhead;
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
 
@@ -84,11 +84,6 @@ impl Service {
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
             router.handle_view(&view, now);
-            self.executor.ahead.set_listings(move |span| {
-                let spans = Spans::from_iter([span.clone()]);
-                let ranges = view.map.iter().flat_map(|map| map.ranges_over(&spans));
-                ranges.flat_map(|range| range.members().iter().map(|it| (it.cell.clone(), range.span()))).collect()
-            });
         }
     }
 
@@ -143,8 +138,8 @@ impl Service {
             ("tier", json!(self.executor.tier.to_string())),
             ("map_version", json!(view.map.as_ref().map_or(0, |map| map.version()))),
             ("attached", json!(view.attached)),
-            ("stale_reads", json!(self.executor.stale_reads.load(Ordering::Relaxed))),
-            ("fetched_reads", json!(ahead.fetches)),
+            ("stale_reads", json!(ahead.stale_reads)),
+            ("fetched_reads", json!(ahead.waits)),
             ("fetch_bytes_sent", json!(ahead.bytes_sent)),
             ("fetch_bytes_received", json!(ahead.bytes_received)),
             ("connections", json!(counts.connections.load(Ordering::Relaxed))),

@@ -5,11 +5,11 @@
 //! snapshot elsewhere. Nothing here does IO or reads a clock, and nothing is stored: the replicas' knowledge is the
 //! only record of progress, so a new link carries on where any other left off.
 
-mod ahead;
 mod background;
 mod budget;
 mod config;
 mod difference;
+pub mod fetch;
 mod fingerprint;
 mod link;
 mod peer;
@@ -20,11 +20,9 @@ mod sketch;
 mod spans;
 mod spool;
 mod status;
-mod steadiness;
 mod weight;
 mod wire;
 
-pub use ahead::{AheadConfig, AheadStep, AheadTotals, Freshness, Neighbor, ReadAhead};
 pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};

@@ -14,7 +14,6 @@ use crate::receipts::{self, Escort};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
-use crate::steadiness::Steadiness;
 use crate::wire::{self, Malformed, Message, ToReceiver, ToSender, span_set};
 use crate::{Budget, Config, Error, Pace, Status};
 
@@ -60,7 +59,7 @@ pub struct Step {
     pub on_synced: Option<Lsn>,
     /// Whether the half is working off a backlog, so that its next poll can yield to other work.
     pub backlog: bool,
-    /// Whether the spans that are worth reading ahead in may have changed.
+    /// Whether the spans that both ends want may have changed.
     pub pending_changed: bool,
     /// What an operator should know.
     pub warnings: Vec<String>,
@@ -81,24 +80,13 @@ impl Step {
 /// The two full `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
 pub struct Link {
-    pub(crate) source: Source,
+    source: Source,
     config: Arc<Config>,
     peer: Arc<Mutex<Peer>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     escort: Mutex<Escort>,
     receiver: Mutex<Receiver>,
-    steadiness: Mutex<Steadiness>,
-}
-
-/// What reading ahead needs to know of a link's sending half.
-pub(crate) struct Outlook {
-    /// The spans that both ends want.
-    pub shared: Spans,
-    pub confirmed: Knowledge,
-    pub has_backlog: bool,
-    /// The age from which a write that the peer has not confirmed is overdue.
-    pub lag_max: Duration,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -151,7 +139,6 @@ impl Link {
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             escort,
             inbox: Mutex::default(),
-            steadiness: Mutex::default(),
             source,
             config,
             peer,
@@ -179,7 +166,7 @@ impl Link {
     }
 
     /// Sets the spans that go first, since reads wait for them.
-    pub(crate) fn set_urgent(&self, spans: Spans) {
+    pub fn set_urgent(&self, spans: Spans) {
         let mut inbox = self.inbox.lock();
         if inbox.urgent != spans {
             inbox.urgent = spans;
@@ -279,8 +266,9 @@ impl Link {
             inbox.answer_bytes = 0;
             std::mem::take(&mut inbox.for_sender)
         };
-        let pending_changed =
-            events.iter().any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..)));
+        let pending_changed = events
+            .iter()
+            .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
         let step =
             escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
@@ -352,64 +340,45 @@ impl Link {
         self.peer.lock().confirmed.covers(span, vector)
     }
 
-    pub(crate) fn spans(&self) -> Spans {
+    /// What history calls the peer.
+    pub fn source(&self) -> Source {
+        self.source
+    }
+
+    /// The spans that this end wants.
+    pub fn spans(&self) -> Spans {
         self.inbox.lock().spans.clone()
     }
 
+    /// Whether this end wants all of the span.
+    pub fn syncs(&self, span: &Span) -> bool {
+        self.inbox.lock().spans.gaps(span).next().is_none()
+    }
+
     /// Whether it leads from a field cell to the core.
-    pub(crate) fn is_uplink(&self) -> bool {
+    pub fn is_uplink(&self) -> bool {
         self.config.shares_line
     }
 
     /// Whether it leads from a core cell to a field cell.
-    pub(crate) fn is_to_holder(&self) -> bool {
+    pub fn is_to_holder(&self) -> bool {
         self.config.is_to_holder
     }
 
-    /// Whether it joins two core cells, so that a backlog on it is mostly gone in a moment.
-    pub(crate) fn is_in_core(&self) -> bool {
+    /// Whether it joins two core cells.
+    pub fn is_in_core(&self) -> bool {
         self.config.is_in_core
     }
 
-    /// Whether the peer has confirmed all this.
-    pub(crate) fn confirms_all(&self, knowledge: &Knowledge) -> bool {
-        self.peer.lock().confirmed.covers_all(knowledge)
-    }
-
     /// The spans that both ends want.
-    pub(crate) fn shared(&self) -> Spans {
+    pub fn shared(&self) -> Spans {
         &self.spans() & &self.peer.lock().wanted
-    }
-
-    pub(crate) fn outlook(&self) -> Outlook {
-        let (shared, peer) = (self.shared(), self.peer.lock());
-        Outlook {
-            shared,
-            confirmed: peer.confirmed.clone(),
-            has_backlog: peer.outgoing.bytes > 0,
-            lag_max: self.config.long_backlog,
-        }
     }
 
     /// The time that the longer of the two backlogs is expected to take.
     pub fn backlog_time(&self) -> Duration {
         let peer = self.peer.lock();
         Duration::from_millis(peer.incoming.milliseconds.max(peer.outgoing.milliseconds))
-    }
-
-    /// Whether the link has no backlog and trails writes that never pause by no more than a few seconds.
-    ///
-    /// It is judged over calls that come at most two seconds apart, and is false for their first three seconds.
-    pub fn keeps_up(&self, replica: &Replica, now: Now) -> bool {
-        // A window that takes several batches is reported as a backlog for a moment.
-        const TRICKLE_BYTES: u64 = 16 << 10;
-        let (spans, published) = (self.spans(), replica.published());
-        let (peer, mut steadiness) = (self.peer.lock(), self.steadiness.lock());
-        if peer.incoming.bytes.max(peer.outgoing.bytes) > TRICKLE_BYTES {
-            steadiness.end_run();
-            return false;
-        }
-        peer.wanted == spans && steadiness.look(spans, &published.knowledge, &peer.confirmed, now.uptime)
     }
 
     /// The state of the link.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::Bytes;
+use cellmesh_ahead::{Config, Neighbor, ReadAhead, Step};
 use cellmesh_net::{Handler, Lane, Link, Network};
-use cellmesh_sync::{AheadConfig, AheadStep, Half, Neighbor, ReadAhead};
+use cellmesh_sync::Half;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -37,9 +38,9 @@ pub(crate) fn start(
     clock: Clock,
     options: &Options,
 ) -> Arc<ReadAhead> {
-    let overlay_bytes_max = (options.memory_bytes / MEMORY_DIVISOR) as usize;
-    let config = AheadConfig::for_overlay(overlay_bytes_max);
-    let (ahead, (woken, waker)) = (Arc::new(ReadAhead::new(config, storage.replica().clone())), notifying_waker());
+    let memory_bytes = (options.memory_bytes / MEMORY_DIVISOR) as usize;
+    let config = Config { memory_bytes, deadline: cellmesh_session::Config::default().wait_max, ..Config::default() };
+    let (ahead, (woken, waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
     let driver =
         Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });
     network.add_handler(&[Lane::Fetch], driver.clone());
@@ -66,28 +67,33 @@ impl Handler for Driver {
 impl Driver {
     async fn run(self: Arc<Self>, woken: Arc<Notify>, storage: Storage) {
         let pending_changed = self.syncer.pending_changed();
+        let mut published = storage.watch_published();
         loop {
+            published.mark_unchanged();
             let driver = self.clone();
-            let Ok(AheadStep { again, on_synced, .. }) = tokio::task::spawn_blocking(move || driver.poll()).await
+            let Ok(Step { again, on_history, on_synced, .. }) =
+                tokio::task::spawn_blocking(move || driver.poll()).await
             else {
                 return;
             };
             tokio::select! {
                 () = woken.notified() => (),
                 () = pending_changed.notified() => (),
+                Ok(()) = published.changed(), if on_history => (),
                 () = sleep_until(self.clock.instant_at(again.unwrap_or_default()).into()), if again.is_some() => (),
                 Ok(()) = storage.synced(on_synced.unwrap_or_default()), if on_synced.is_some() => (),
             }
         }
     }
 
-    fn poll(&self) -> AheadStep {
+    fn poll(&self) -> Step {
         let (messages, _) = std::mem::take(&mut *self.inbox.lock());
         let connections = self.syncer.connections();
         let neighbors = connections.iter().map(|connection| Neighbor {
             id: connection.socket.id().0,
             link: &connection.link,
             path: connection.path(Lane::Fetch),
+            silence: connection.socket.silence(),
         });
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
         let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);

@@ -4,12 +4,13 @@ use std::fs::read_to_string;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Knowledge, Position};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fleet, Loss, ProposalError};
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{Host, Pending};
-use cellmesh_sync::{ReadAhead, Status};
+use cellmesh_sync::Status;
 use serde_json::{Map, Value, json};
 
 use crate::{Clock, MeshHandle, Storage, Syncer};
@@ -67,11 +68,14 @@ impl Host for CellHost {
 
     fn status(&self) -> Map<String, Value> {
         let mut syncs = self.syncer.status();
-        // Chunks that are passed on from another cell's backlog look like steady writes, but they are announced.
-        for peer in self.syncer.peers_keeping_up().iter().filter(|_| !self.ahead.is_active()) {
-            syncs.get_mut(peer).into_iter().for_each(|sync| sync.caught_up = true);
+        let is_level = syncs.values().all(|sync| sync.caught_up);
+        for connection in self.syncer.connections() {
+            let Some(sync) = syncs.get_mut(connection.socket.peer()) else { continue };
+            sync.caught_up = self.ahead.is_caught_up(connection.socket.id().0, sync.caught_up, self.clock.now());
         }
         let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
+        // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
+        (caught_up && !is_level).then(|| self.syncer.hurry());
         let backlog_bytes: u64 = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes).sum();
         let map = self.mesh.view().borrow().map.clone();
         let is_retired =
@@ -84,6 +88,7 @@ impl Host for CellHost {
             .filter(|peer| !is_retired(&peer.name));
         let fields = [
             ("caught_up", json!(caught_up)),
+            ("level", json!(caught_up && is_level)),
             ("backlog_bytes", json!(backlog_bytes)),
             ("link_bytes_sent", json!(self.network.bytes_sent())),
             ("link_bytes_received", json!(self.network.bytes_received())),

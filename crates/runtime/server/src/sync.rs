@@ -35,7 +35,7 @@ struct Shared {
     sending_turns: [Semaphore; 2],
     state: RwLock<State>,
     changed: watch::Sender<()>,
-    /// Tells reading ahead that what is pending has changed.
+    /// Tells reading ahead that a link, or what it syncs, has changed.
     pending_changed: Arc<Notify>,
 }
 
@@ -152,13 +152,6 @@ impl Syncer {
     pub fn status(&self) -> BTreeMap<CellId, Status> {
         let (state, replica) = (self.0.state.read(), self.0.storage.replica());
         state.connections.iter().map(|(peer, connection)| (peer.clone(), connection.link.status(replica))).collect()
-    }
-
-    /// The peers whose links keep up with writes that never pause. It takes a few seconds of calls to tell.
-    pub fn peers_keeping_up(&self) -> Vec<CellId> {
-        let (state, replica, now) = (self.0.state.read(), self.0.storage.replica(), self.0.clock.now());
-        let steady = state.connections.iter().filter(|(_, connection)| connection.link.keeps_up(replica, now));
-        steady.map(|(peer, _)| peer.clone()).collect()
     }
 
     /// The longest time that any link expects its backlog to take, either way.

@@ -14,12 +14,14 @@ pub struct Status {
     pub map_version: u64,
     /// It is linked for all that it holds, and knows of no backlog.
     pub caught_up: bool,
-    /// Reads answered without waiting for a backlog.
+    /// It has caught up, and no write is on its way. Older cells do not say.
+    pub level: Option<bool>,
+    /// Default reads that may have lacked a write of the last minute.
     pub stale_reads: u64,
-    /// Reads that fetched their key ahead of a backlog.
+    /// Reads that waited for their key.
     #[serde(default)]
     pub fetched_reads: u64,
-    /// What it sent for fetches and for the filters of pending keys.
+    /// What it sent for fetches and for lists of changed keys.
     #[serde(default)]
     pub fetch_bytes_sent: u64,
     /// What it received for them.

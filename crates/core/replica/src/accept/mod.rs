@@ -40,6 +40,11 @@ struct Merge<'a> {
 }
 
 impl Replica {
+    /// Sets the one observer that sees each frame before any read can.
+    pub fn observe_frames(&self, observer: impl Fn(&Frame) + Send + Sync + 'static) {
+        assert!(self.health.frame_observer.set(Box::new(observer)).is_ok(), "a replica has one observer of frames");
+    }
+
     /// Merges a frame. It may read the store, and waits for merges that overlap it.
     pub fn accept(&self, frame: &Frame, source: Source, now: Now) -> Result<Verdict, Refusal> {
         let _span = self.span_lock.lock(&frame.span);
@@ -52,6 +57,7 @@ impl Replica {
             probe!("a frame is rejected");
             return Ok(Verdict::Rejected { known, lsn });
         }
+        self.health.frame_observer.get().inspect(|observer| observer(frame));
         self.adopt_time(frame, now);
         let round = frame.upto.get(Actor::ROUND);
         self.hear_of_round(&frame.span, round);

@@ -8,7 +8,7 @@ use cellmesh_mesh::View;
 use cellmesh_resp::Reply;
 
 use super::{SYNTAX, error, integer, keyword};
-use crate::connection::{Next, Port, ReadMode, Session};
+use crate::connection::{BEHIND_A_BACKLOG, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::work::{Filter, Page, Purpose, Scan, Work};
 
@@ -52,17 +52,8 @@ impl Walk {
 
     /// The pages joined into one, whose `next` is the cursor.
     pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
-        let page = self.join_pages(port, mode).await?;
-        if page.is_stale {
-            mode.answer_stale(&port.service.executor).map_err(str::to_owned)?;
-        }
-        Ok(page)
-    }
-
-    async fn join_pages(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
         let (mut all, mut bytes) = (Page { next: Some(self.from.max(bounds.start)), ..Page::default() }, 0);
-        let mut reads_ahead = mode != ReadMode::Local;
         loop {
             if self.is_held_only {
                 all.next = all.next.and_then(|next| first_served(&port.service.executor.view.load(), next));
@@ -76,7 +67,7 @@ impl Walk {
                 count,
                 filter: self.filter.clone(),
                 purpose: self.purpose,
-                reads_ahead,
+                is_strict: mode == ReadMode::Strict,
             };
             let is_write = self.purpose == Purpose::Delete;
             let page: Page = match port.fetch(Job { is_write, ..Job::read(Work::Scan(Box::new(scan)), start) }).await {
@@ -84,20 +75,21 @@ impl Walk {
                 page => page?,
             };
             if page.is_put_off {
+                if port.now().uptime + port.service.config.wait_max / 8 >= port.deadline() {
+                    let is_part_done = is_write && all.wanted_count > 0;
+                    return Err(if is_part_done { Failure::Uncertain } else { BEHIND_A_BACKLOG.to_owned().into() });
+                }
                 port.sleep(RETRY).await;
-                reads_ahead = port.now().uptime + port.service.config.wait_max / 8 < port.deadline();
                 continue;
             }
             port.renew_deadline();
-            // One stale step makes the whole walk so.
-            reads_ahead &= !page.is_stale;
             bytes += page.keys.iter().map(|key| key.len() + size_of::<Reply>()).sum::<usize>();
             if bytes > port.service.config.request.request_bytes_max {
                 return Err("ERR too many keys for one reply; use SCAN".to_owned().into());
             }
             all.keys.extend(page.keys);
             (all.next, all.wanted_count) = (page.next, all.wanted_count + page.wanted_count);
-            (all.seen_count, all.is_stale) = (all.seen_count + page.seen_count, all.is_stale || page.is_stale);
+            all.seen_count += page.seen_count;
         }
     }
 }
@@ -170,5 +162,5 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
         return Err(error("NOPERM No permissions to access all keys"));
     }
     let walk = Walk::everything(Filter::default(), Purpose::Delete);
-    Ok(session.task(async |port| walk.join_pages(&port, ReadMode::Local).await.map(|_| Reply::OK.into())))
+    Ok(session.task(async |port| walk.run(&port, ReadMode::Local).await.map(|_| Reply::OK.into())))
 }

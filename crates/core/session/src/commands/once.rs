@@ -246,7 +246,10 @@ async fn await_write(port: &Port, job: &Job, home: &CellId, time_left: &mut Dura
         probe!("session: a repeat waits for its write");
         let now = port.now();
         // Behind a backlog, only a fetch can bring it in time.
-        let _ = executor.ahead.poll_current(&keys.iter().map(Blob::as_ref).collect_vec(), Waker::noop(), now);
+        for key in &keys {
+            let written = reported.least(&cellmesh_crdt::Border::around_key(cellmesh_crdt::Position::of(key), key));
+            let _ = executor.ahead.poll_cover(key, &written, 0, Waker::noop(), now);
+        }
         port.sleep(port.service.config.tick).await;
         *time_left = time_left.checked_sub(port.now().uptime - now.uptime).ok_or(Failure::Uncertain)?;
     }

@@ -1,13 +1,13 @@
 //! Reads of keys that a backlog may hold something newer for: `MESH READS`.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+pub(crate) use cellmesh_ahead::Mode as ReadMode;
+use cellmesh_ahead::{Freshness, Read};
 use cellmesh_crdt::{Blob, Now, Position};
 use cellmesh_resp::{Reply, RequestParser};
-use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -15,31 +15,14 @@ use serde::{Deserialize, Serialize};
 use super::{Next, Session};
 use crate::work::{Executor, Work};
 
-/// What a session's reads do when a backlog may hold a newer value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ReadMode {
-    #[default]
-    Merged,
-    Local,
-    Strict,
-}
+/// The reply to a read that would break the promise of its mode.
+pub(crate) const BEHIND_A_BACKLOG: &str =
+    "BEHIND a backlog may hold a newer value, and its link has not brought it yet";
 
-impl ReadMode {
+impl Work {
     /// The work for a command's request, for a replica that may have to fetch first.
-    pub(super) fn work(self, command: &Command, request: Blob) -> Work {
-        if command.is_write || self == Self::Local { Work::Command(request) } else { Work::Read(request, self) }
-    }
-
-    /// Counts a read that is about to be stale, or returns the error that stands in for it.
-    pub fn answer_stale(self, executor: &Executor) -> Result<(), &'static str> {
-        match self {
-            Self::Merged => _ = executor.stale_reads.fetch_add(1, Ordering::Relaxed),
-            Self::Local => (),
-            Self::Strict => {
-                return Err("BEHIND a backlog may hold a newer value, and its link cannot bring it in time");
-            }
-        }
-        Ok(())
+    pub(super) fn of_command(command: &Command, request: Blob, mode: ReadMode) -> Self {
+        if command.is_write || mode == ReadMode::Local { Self::Command(request) } else { Self::Read(request, mode) }
     }
 }
 
@@ -57,10 +40,7 @@ impl Reads {
 
     /// Fetches the keys where a backlog may hold something newer.
     pub fn poll(&self, executor: &Executor, since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
-        if self.mode == ReadMode::Local {
-            return Poll::Ready(Freshness::Current);
-        }
-        executor.ahead.poll_current_as_of(&self.names(), since, waker, now)
+        executor.ahead.poll_current(&self.names(), Read { mode: self.mode, since, reader: 0, waker }, now)
     }
 }
 
@@ -107,7 +87,7 @@ impl Session {
                 self.ahead.is_waiting = true;
                 Some(Next::Later)
             }
-            _ => self.ahead.mode.answer_stale(&self.service.executor).err().map(|error| Reply::error(error).into()),
+            _ => Some(Reply::error(BEHIND_A_BACKLOG).into()),
         }
     }
 
@@ -116,7 +96,11 @@ impl Session {
             return Poll::Ready(Freshness::Current);
         };
         let held = keys.iter().copied().filter(|key| self.table.is_local(Position::of(key))).collect_vec();
-        self.service.executor.ahead.poll_current_as_of(&held, since, waker, now)
+        self.service.executor.ahead.poll_current(
+            &held,
+            Read { mode: self.ahead.mode, since, reader: self.id, waker },
+            now,
+        )
     }
 
     /// Ends a turn that ran `used` bytes. If the next command waits, the reads behind it start to share its round trip.

@@ -72,7 +72,7 @@ impl Session {
                 return self.run_on_copies(command, args, &keys, now);
             }
         }
-        let work = self.ahead.mode.work(command, encode_request(args));
+        let work = Work::of_command(command, encode_request(args), self.ahead.mode);
         self.run_job(Job { work, positions, is_write: command.is_write, goal: Goal::Run }, now)
     }
 

@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-pub(crate) use ahead::{ReadMode, Reads};
+pub(crate) use ahead::{BEHIND_A_BACKLOG, ReadMode, Reads};
 use arrivals::Arrivals;
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Refusal};

@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::ReadMode;
 use super::replies::Part;
 use crate::forward::{Failure, Goal, Job, Table, decode_value};
+use crate::work::Work;
 use crate::work::{Executor, encode_request};
 
 /// How the replies of a command's jobs make its own.
@@ -81,7 +82,7 @@ impl Split {
         }
         let jobs = parts.into_iter().map(|(mut args, positions)| {
             args.extend_from_slice(shared);
-            let work = mode.work(command, encode_request(&args));
+            let work = Work::of_command(command, encode_request(&args), mode);
             Job { work, positions: positions.into(), is_write: command.is_write, goal: Goal::Run }
         });
         Some(Self { jobs: jobs.collect(), join })

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use cellmesh_ahead::Freshness;
 use cellmesh_crdt::{Blob, Border, Now, Position};
-use cellmesh_sync::Freshness;
 
 use super::wire::Ask;
 use crate::work::{Executor, Work};

@@ -275,7 +275,7 @@ impl Home {
             Lookahead::Idle => Vec::new(),
             Lookahead::NotServed => return Err(Stop::NotServed),
             Lookahead::Ready(keys, freshness) => {
-                work.admit(freshness, executor)?;
+                Work::admit(freshness)?;
                 keys
             }
         };

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
+use cellmesh_ahead::Freshness;
 use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, planted};
 use cellmesh_map::{Map, Range, Status, Stretch};
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
-use cellmesh_sync::Freshness;
 use smallvec::SmallVec;
 
 use super::ledger::{Generation, Trail};
@@ -391,7 +391,7 @@ impl Router {
         if !self.sessions.contains_key(&request.session) {
             return true;
         }
-        if let Err(error) = request.job.work.admit(freshness, &self.executor) {
+        if let Err(error) = crate::work::Work::admit(freshness) {
             self.fail(&request, error.into());
             return true;
         }

@@ -31,7 +31,6 @@ pub(crate) struct Executor {
     pub table: ArcSwap<Table>,
     /// The id of the newest session.
     pub last_session: AtomicU64,
-    pub stale_reads: AtomicU64,
 }
 
 impl Deref for Executor {
@@ -132,7 +131,6 @@ impl Executor {
             view,
             table: ArcSwap::from_pointee(Table::empty()),
             last_session: AtomicU64::new(0),
-            stale_reads: AtomicU64::new(0),
         })
     }
 

@@ -6,11 +6,11 @@ mod scan;
 mod tokens;
 
 pub(crate) use answered::{Answered, UNKNOWN, Writes};
+use cellmesh_ahead::Freshness;
 use cellmesh_crdt::{Blob, Dot, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
-use cellmesh_sync::Freshness;
 use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::connection::{ReadMode, Reads};
+use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
 
 /// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -111,12 +111,9 @@ impl Work {
         }
     }
 
-    /// For work that runs now: counts it if it is not current, or returns the error that stands in for it.
-    pub fn admit(&self, freshness: Freshness, executor: &Executor) -> Result<(), String> {
-        match freshness {
-            Freshness::Current => Ok(()),
-            Freshness::Stale => Ok(self.reads().mode.answer_stale(executor)?),
-        }
+    /// The error that stands in for work that is not current.
+    pub fn admit(freshness: Freshness) -> Result<(), String> {
+        (freshness == Freshness::Current).then_some(()).ok_or_else(|| BEHIND_A_BACKLOG.to_owned())
     }
 
     /// The bytes of the client's commands in it.

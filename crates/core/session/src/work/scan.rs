@@ -1,11 +1,8 @@
 //! One step of a walk over the ring: the keys at the start of one range.
 
-use std::task::Poll;
-
 use cellmesh_crdt::{Blob, Key, Now, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::{Access, KeyPage, Lsn, Refusal};
-use cellmesh_sync::Freshness;
 use cellmesh_types::{Command, conflicts, glob_matches, kind_of};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -22,8 +19,8 @@ pub(crate) struct Scan {
     pub count: usize,
     pub filter: Filter,
     pub purpose: Purpose,
-    /// Whether a backlog in the stretch is to be brought first.
-    pub reads_ahead: bool,
+    /// Whether it must wait while a backlog lies in the stretch.
+    pub is_strict: bool,
 }
 
 /// Which of the keys that exist are wanted.
@@ -51,9 +48,7 @@ pub(crate) struct Page {
     pub seen_count: usize,
     /// Where the next step starts, unless the ring has ended.
     pub next: Option<Position>,
-    /// Whether a backlog may hold other keys of the step.
-    pub is_stale: bool,
-    /// Whether the step was not taken, because links are bringing those keys.
+    /// Whether the step was not taken, because of a backlog.
     pub is_put_off: bool,
 }
 
@@ -98,18 +93,15 @@ impl Executor {
         let stretch = self.table.load().clip(scan.stretch);
         self.permit(caller, Some(&mut [stretch.start].into_iter()), |user| scan.purpose.check(user))?;
         let count = scan.count.clamp(1, self.config.scan_page_keys_max);
-        let freshness =
-            if scan.reads_ahead { self.ahead.poll_span(&stretch.span(), now) } else { Poll::Ready(Freshness::Stale) };
-        let Poll::Ready(freshness) = freshness else {
+        if scan.is_strict && !self.ahead.is_complete(&stretch.span()) {
             return Ok(Ran::value(&Page { is_put_off: true, ..Page::default() }, Lsn::default(), &[]));
-        };
+        }
         let found = self.keys_shown(stretch, count)?;
         // Checked after the read, so that a range that was dropped meanwhile does not pass for an empty one.
         if !self.view.load().serves(stretch.start) {
             return Err(Stop::NotServed);
         }
         let (mut page, mut lsn) = (Page { next: found.next.or(stretch.next()), ..Page::default() }, Lsn::default());
-        page.is_stale = freshness == Freshness::Stale;
         for (_, key) in found.keys {
             if scan.filter.pattern.as_ref().is_some_and(|pattern| !glob_matches(pattern, &key)) {
                 page.seen_count += 1;

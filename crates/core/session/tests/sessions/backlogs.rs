@@ -3,16 +3,21 @@
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_ahead::Neighbor;
+use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_map::Change;
-use cellmesh_sync::{Budget, Config, Link, Neighbor, Path};
+use cellmesh_sync::{Budget, Config, Link, Path};
 
 use crate::world::{FIELD, World, core_besides};
 
-/// Gives a cell a new uplink that never says what it has pending, so that all its reads wait, and then are stale.
+/// Gives a cell a link that for a minute has not said what is in reach through it, so that all its reads wait.
 fn await_backlog(world: &World, cell: &str) {
-    let link = Link::new(&"silent".into(), Config { shares_line: true, ..Config::default() }, &Budget::new(1 << 20));
-    let neighbor = Neighbor { id: 1, link: &link, path: Path::default() };
-    world.cells[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), world.now);
+    let link = Link::new(&"silent".into(), Config::default(), &Budget::new(1 << 20));
+    link.set_spans(Spans::from_iter([RING.clone()]));
+    for uptime in [world.now.uptime, world.now.uptime + Duration::from_secs(60)] {
+        let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence: Duration::ZERO };
+        world.cells[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), Now { uptime, ..world.now });
+    }
 }
 
 #[test]
@@ -38,11 +43,16 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
     }
 }
 
-/// Lets time pass while new uplinks keep coming, so that the cell's reads wait for as long as any may.
+fn end_backlog(world: &World, cell: &str) {
+    let later = Now { uptime: world.now.uptime + Duration::from_secs(120), ..world.now };
+    world.cells[cell].ahead.poll(Vec::new(), &[], Waker::noop(), later);
+}
+
+/// Lets time pass while such links keep coming, so that the cell's reads wait for as long as any may.
 fn stall_fetches(world: &mut World, cell: &str, time: Duration) {
     let turn = Duration::from_millis(500);
     for _ in 0..time.as_millis() / turn.as_millis() {
-        world.cells[cell].ahead.poll(Vec::new(), &[], Waker::noop(), world.now);
+        end_backlog(world, cell);
         await_backlog(world, cell);
         world.pass(turn);
     }
@@ -126,6 +136,7 @@ fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
     }
 
     assert_eq!(world.receive(reader, 1), "-BEHIND");
+    end_backlog(&world, server);
     world.replicate(server, heir);
     world.pass(Duration::from_secs(20));
     assert_eq!([world.run(writer, "GET k"), world.run(writer, "INCR k")], ["5", "6"]);

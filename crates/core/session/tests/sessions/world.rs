@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{Actor, CellId, Frame, Knowledge, Now, Position, RING, Spans, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, Status};
 use cellmesh_mesh::{ProposalError, View};
@@ -15,7 +16,6 @@ use cellmesh_session::{
     Account, Config, Connection, Direction, Home, Host, LinkFacts, Passwords, Pending, RulesError, Service, Setup,
     Users,
 };
-use cellmesh_sync::ReadAhead;
 use itertools::Itertools;
 
 pub const CORES: [&str; 3] = ["a", "b", "c"];
@@ -142,7 +142,7 @@ impl World {
         let actor = Actor::of_cell(&name.into(), self.counter);
         let replica = Arc::new(disk.open(cellmesh_replica::Config::default(), actor).unwrap());
         replica.set_accepted(Spans::from_iter([RING.clone()]));
-        let ahead = Arc::new(ReadAhead::new(Default::default(), replica.clone()));
+        let ahead = ReadAhead::new(Default::default(), replica.clone());
         let setup = Setup {
             cell: name.into(),
             tier: tier_of(name),

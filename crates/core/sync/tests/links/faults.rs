@@ -1,12 +1,12 @@
 //! Seeded runs of writes and faults, with every limit shrunk so that short runs reach every path.
 
 use std::panic::RefUnwindSafe;
-use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_ahead::Mode;
 use cellmesh_crdt::{Border, Position, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sync::{AheadConfig, Config, Pace};
+use cellmesh_sync::{Config, Pace};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -73,7 +73,7 @@ fn write(net: &mut Net, random: &mut StdRng, cell: usize) {
 /// Starts to fetch a few keys, and checks them as they are now.
 fn read(net: &Net, random: &mut StdRng, cell: usize) {
     for key in [0..2, 2..60, 2..60].map(|keys| format!("key-{}", random.random_range(keys))) {
-        let _ = net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+        let _ = net.poll_read(cell, &key, Mode::Strict, (0, net.now));
         net.oracle.read(&net.cells[cell], net.clock(), &key);
     }
 }
@@ -83,9 +83,7 @@ fn run(seed: u64, reads_ahead: bool) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = shrunken_net(random);
     if reads_ahead {
-        (net.config.report_every, net.config.long_backlog) = (TICK, Duration::ZERO);
-        net.ahead_config =
-            AheadConfig { tick: TICK, recheck_after: 10 * TICK, orphan_after: 400 * TICK, ..AheadConfig::default() };
+        (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 10 * TICK);
         (0..CELLS).for_each(|cell| net.restart(cell, MemoryDisk::default()));
     }
     let mut backups = vec![MemoryDisk::default(); CELLS];

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
-use std::task::{Poll, Waker};
+use std::task::Poll;
 use std::time::Duration;
 
+use cellmesh_ahead::{Freshness, Mode};
 use cellmesh_crdt::Knowledge;
-use cellmesh_sync::{AheadConfig, Freshness};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -19,9 +19,10 @@ use crate::oracle::Change;
 /// Two homes, with two ships each.
 const TREE: [(usize, usize); 5] = [(0, 1), (0, 2), (0, 3), (1, 4), (1, 5)];
 const CELLS: usize = 6;
-const LAG: Duration = Duration::from_secs(1);
-/// Each of three hops may lag, and so may the answer.
-const OVERDUE: Duration = Duration::from_secs(6);
+const STRICT: Duration = Duration::from_secs(1);
+const MERGED: Duration = Duration::from_secs(8);
+/// A write crosses three links at most.
+const BOUNDS: [(Mode, Duration); 2] = [(Mode::Strict, Duration::from_secs(3)), (Mode::Merged, MERGED)];
 /// What a link's first announcement takes to reach every cell.
 const ANNOUNCED: Duration = Duration::from_millis(600);
 
@@ -50,11 +51,9 @@ fn all_known(net: &Net) -> Knowledge {
 fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = Net::new(0, *[1, 20_000, 1 << 20].choose(random).expect("there are three"));
-    (net.config.long_backlog, net.config.is_in_core) = (LAG, is_in_core);
-    let overlay_bytes_max = *[100_000, 1 << 20].choose(random).expect("there are two");
-    let (recheck_after, relayed_for) = (LAG / 2, LAG / 2);
-    net.ahead_config =
-        AheadConfig { trusted_for: LAG, recheck_after, relayed_for, overlay_bytes_max, ..Default::default() };
+    net.config.is_in_core = is_in_core;
+    let memory_bytes = *[100_000, 1 << 20].choose(random).expect("there are two");
+    net.ahead_config = cellmesh_ahead::Config { merged: MERGED, strict: STRICT, deadline: STRICT, memory_bytes };
     (0..CELLS).for_each(|_| _ = net.add_cell());
     (0..400).for_each(|_| write(&mut net, random));
     TREE.into_iter().for_each(|(left, right)| net.connect(left, right));
@@ -63,11 +62,13 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     (0..200).for_each(|_| write(&mut net, random));
     for cell in 0..CELLS {
         let prefix = if random.random() { "{east}" } else { "bulk" };
-        fill(&mut net, cell, &format!("{prefix}:{cell}"), random.random_range(0..150), 5000);
+        fill(&mut net, cell, &format!("{prefix}:{cell}"), random.random_range(0..300), 5000);
     }
-    net.run(OVERDUE);
+    net.run(MERGED);
     (net.bytes_per_second, net.delay) = (100_000, TICK * random.random_range(1..10));
     let (mut history, mut linked_at) = (VecDeque::from([(Duration::ZERO, all_known(&net))]), net.now);
+    // A link that is back within a second does not start the time again.
+    let (mut joined_at, mut cut_at) = (net.now, Some(Duration::ZERO));
     let (mut reads, mut counts) = (Vec::new(), (0, 0));
     for _ in 0..1000 {
         let (left, right) = *TREE.choose(random).expect("there are links");
@@ -76,18 +77,22 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
             (false, 0..100) => net.connect(left, right),
             _ => (0..random.random_range(0..2)).for_each(|_| write(&mut net, random)),
         }
-        linked_at = if net.ends.len() < 2 * TREE.len() { net.now } else { linked_at };
+        cut_at = (net.ends.len() < 2 * TREE.len()).then(|| cut_at.unwrap_or(net.now));
+        linked_at = cut_at.map_or(linked_at, |_| net.now);
+        joined_at = cut_at.filter(|at| net.now >= *at + STRICT).map_or(joined_at, |_| net.now);
         net.run(6 * TICK);
         history.push_back((net.now, all_known(&net)));
-        while history.get(1).is_some_and(|(at, _)| *at + OVERDUE <= net.now) {
+        while history.get(1).is_some_and(|(at, _)| *at + 2 * MERGED <= net.now) {
             history.pop_front();
         }
-        reads.extend([(); 3].map(|()| (random.random_range(0..CELLS), some_key(random))));
-        reads.retain(|(cell, key)| {
-            let cell = &net.cells[*cell];
-            let poll = cell.ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
-            if poll == Poll::Ready(Freshness::Current) && net.now >= linked_at + ANNOUNCED {
-                net.oracle.check_shows(cell, net.clock(), key, &history[0].1);
+        reads.extend([0, 1, 1].map(|mode| (random.random_range(0..CELLS), some_key(random), BOUNDS[mode], net.now)));
+        reads.retain(|(cell, key, (mode, bound), since)| {
+            let (poll, cell) = (net.poll_read(*cell, key, *mode, (0, *since)), &net.cells[*cell]);
+            let is_promised =
+                *since >= linked_at + ANNOUNCED && (*mode == Mode::Strict || *since >= joined_at + MERGED);
+            let due = history.iter().rfind(|(at, _)| *at + *bound <= *since);
+            if let Some((_, due)) = due.filter(|_| is_promised && poll == Poll::Ready(Freshness::Current)) {
+                net.oracle.check_shows(cell, net.clock(), key, due);
                 counts.1 += usize::from(cell.ahead.is_active());
             }
             counts.0 += usize::from(poll.is_ready());

@@ -10,13 +10,18 @@ use cellmesh_sync::{Background, Budget, Pace};
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
 use crate::net::{Net, TICK, everything, tag};
 
+fn is_caught_up(net: &Net, from: usize, to: usize) -> bool {
+    let (cell, end) = (&net.cells[from], &net.ends[&(from, to)]);
+    cell.ahead.is_caught_up(end.id, end.link.status(&cell.replica).caught_up, net.clock())
+}
+
 /// Writes a key at a cell in each tick, and returns at how many of them the link of cell 0 kept up.
 fn write_for(net: &mut Net, cell: usize, key: &str, seconds: u32) -> usize {
     let ticks = (Duration::from_secs(seconds.into()).div_duration_f64(TICK)) as u32;
     let look = |tick: &u32| {
         net.set(cell, key, &tick.to_le_bytes());
         net.tick();
-        net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock())
+        is_caught_up(net, 0, 1)
     };
     (0..ticks).filter(look).count()
 }
@@ -27,19 +32,25 @@ fn set_spans(net: &mut Net, spans: Spans) {
 }
 
 #[test]
-fn a_link_under_steady_writes_keeps_up_but_not_once_they_stop() {
-    let mut net = Net::new(2, LONG_HISTORY);
-    net.config.pace = Pace::FIELD;
-    net.connect(0, 1);
-    let keeps_up = |net: &Net| net.ends[&(0, 1)].link.keeps_up(&net.cells[0].replica, net.clock());
-    for tick in 0..800_u32 {
-        net.set(0, "hot", &tick.to_le_bytes());
-        net.tick();
-        assert!(!net.is_caught_up());
-        assert!(keeps_up(&net) == (tick > 700) || (600..=700).contains(&tick), "at tick {tick}");
+fn a_link_under_steady_writes_is_caught_up_however_rarely_it_is_asked() {
+    for ticks_between_looks in [1, 700] {
+        let mut net = Net::new(2, LONG_HISTORY);
+        net.config.pace = Pace::FIELD;
+        net.connect(0, 1);
+        for tick in 1..=2800_u32 {
+            net.set(0, "hot", &tick.to_le_bytes());
+            net.tick();
+            assert!(!net.is_caught_up());
+            if tick % ticks_between_looks == 0 && !(500..700).contains(&tick) {
+                assert_eq!(is_caught_up(&net, 0, 1), tick >= 700, "at tick {tick}");
+            }
+        }
+        // Once the writes have stopped, the last of them counts again.
+        net.delay = Duration::from_secs(60);
+        net.set(0, "hot", b"last");
+        net.run(Duration::from_secs(2));
+        assert!(!is_caught_up(&net, 0, 1));
     }
-    assert!(!keeps_up(&net));
-    net.catch_up();
 }
 
 #[test]
@@ -51,7 +62,7 @@ fn a_link_keeps_up_though_its_windows_take_several_batches() {
     for tick in 0..1000_u32 {
         net.set(0, &format!("key{}", tick % 8), &tick.to_le_bytes());
         net.tick();
-        has_kept_up |= net.ends[&(1, 0)].link.keeps_up(&net.cells[1].replica, net.clock());
+        has_kept_up |= is_caught_up(&net, 1, 0);
     }
     assert!(has_kept_up);
 }

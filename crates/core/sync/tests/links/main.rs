@@ -1,6 +1,7 @@
 //! Real replicas on memory disks, joined by links on a simulated clock.
 
 mod ahead;
+mod bounds;
 mod costs;
 mod faults;
 mod freshness;

@@ -1,8 +1,8 @@
 //! What reads at core cells notice of reading ahead while a slot moves.
 
-use std::task::Waker;
 use std::time::Duration;
 
+use cellmesh_ahead::Mode;
 use cellmesh_crdt::Spans;
 
 use crate::costs::fill;
@@ -21,12 +21,12 @@ fn set_spans(net: &mut Net, left: usize, right: usize, spans: &Spans) {
     net.link(right, left).set_spans(spans.clone());
 }
 
-fn read(net: &Net, cell: usize, key: &str) {
-    let _ = net.cells[cell].ahead.poll_current(&[key.as_bytes()], Waker::noop(), net.clock());
+fn read(mode: Mode, net: &Net, cell: usize, key: &str) {
+    let _ = net.poll_read(cell, key, mode, (0, net.now));
 }
 
 #[test]
-fn no_read_fetches_when_busy_homes_pair_anew() {
+fn no_default_read_waits_when_busy_homes_pair_anew() {
     let mut net = core(3);
     [(0, 1), (0, 2), (1, 2)].into_iter().for_each(|(left, right)| net.connect(left, right));
     set_spans(&mut net, 1, 2, &Spans::new());
@@ -37,9 +37,9 @@ fn no_read_fetches_when_busy_homes_pair_anew() {
         }
         net.set(1, &format!("key:{turn}"), b"value");
         net.tick();
-        (turn > 200).then(|| read(&net, 2, &format!("key:{turn}")));
+        (turn > 200).then(|| read(Mode::Merged, &net, 2, &format!("key:{turn}")));
     }
-    assert_eq!(net.cells[2].ahead.totals().fetches, 0);
+    assert_eq!(net.cells[2].ahead.totals().waits, 0);
 }
 
 /// A new home that is being filled, for about a second a megabyte.
@@ -56,29 +56,12 @@ fn a_new_home_stops_fetching_as_soon_as_it_is_filled() {
         let mut net = joining(keys);
         net.catch_up();
         let mut fetches = |prefix: &str| {
-            (0..50).for_each(|number| read(&net, 1, &format!("{prefix}:{number}")));
+            (0..50).for_each(|number| read(Mode::Strict, &net, 1, &format!("{prefix}:{number}")));
             net.run(TICK * 8);
-            net.cells[1].ahead.totals().fetches
+            net.cells[1].ahead.totals().waits
         };
         assert_eq!(fetches("first"), fetches("later"), "after {keys} keys");
     }
-}
-
-#[test]
-fn a_survey_starts_only_once_reads_have_kept_fetching() {
-    let mut net = joining(5000);
-    net.run(Duration::from_secs(1));
-    let mut fetches_in = |turns: std::ops::Range<usize>| {
-        let before = net.cells[1].ahead.totals().fetches;
-        for turn in turns {
-            read(&net, 1, &format!("{{tag}}{turn}"));
-            net.tick();
-        }
-        net.cells[1].ahead.totals().fetches - before
-    };
-    assert_eq!(fetches_in(0..80), 80);
-    fetches_in(80..200);
-    assert_eq!(fetches_in(200..280), 0);
 }
 
 #[test]
@@ -90,6 +73,6 @@ fn a_home_behind_a_backlog_tells_a_new_partner_at_once() {
     net.run(Duration::from_millis(1100));
     set_spans(&mut net, 1, partner, &everything());
     net.run(TICK * 4);
-    (0..50).for_each(|number| read(&net, partner, &format!("key:{number}")));
-    assert!(net.cells[partner].ahead.totals().fetches > 0);
+    (0..50).for_each(|number| read(Mode::Strict, &net, partner, &format!("key:{number}")));
+    assert!(net.cells[partner].ahead.totals().waits > 0);
 }

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::task::Waker;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use cellmesh_ahead::{Config as AheadConfig, Freshness, Mode, Neighbor, Read, ReadAhead};
 use cellmesh_crdt::{Actor, Border, CellId, Now, Position, RING, Span, Spans};
 use cellmesh_replica::Replica;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sync::{AheadConfig, Budget, Config, Counters, Half, Lane, Link, Neighbor, Path, ReadAhead, Step};
+use cellmesh_sync::{Budget, Config, Counters, Half, Lane, Link, Path, Step};
 
 use crate::oracle::{Change, Oracle};
 
@@ -18,14 +19,14 @@ pub const TICK: Duration = Duration::from_millis(5);
 pub struct Cell {
     pub disk: MemoryDisk,
     pub replica: Arc<Replica>,
-    pub ahead: ReadAhead,
+    pub ahead: Arc<ReadAhead>,
     fetch_messages: Vec<(u64, Bytes)>,
     pub budget: Arc<Budget>,
 }
 
 /// One end of a link, and what it has sent that has not arrived.
 pub struct End {
-    id: u64,
+    pub id: u64,
     pub link: Link,
     /// What the sending and the receiving half wait for.
     waits: [Step; 2],
@@ -35,6 +36,9 @@ pub struct End {
     fetch_lane: VecDeque<(Duration, Bytes)>,
     /// When the wire will have carried all the batches so far.
     pub free_at: Duration,
+    /// The same for fetches, which overtake those.
+    fetches_free_at: Duration,
+    heard_at: Duration,
 }
 
 impl End {
@@ -104,7 +108,7 @@ impl Net {
         replica.set_served(vec![Position(0)..=Position(u64::MAX / 2), Position(u64::MAX / 2 + 1)..=Position(u64::MAX)]);
         replica.set_accepted(everything());
         let replica = Arc::new(replica);
-        let ahead = ReadAhead::new(self.ahead_config.clone(), replica.clone());
+        let ahead = ReadAhead::new(self.ahead_config, replica.clone());
         Cell { disk, replica, ahead, fetch_messages: Vec::new(), budget: Budget::new(64 << 20) }
     }
 
@@ -131,7 +135,17 @@ impl Net {
             let (waits, lanes, fetch_lane) = Default::default();
             self.ends.insert(
                 (from, to),
-                End { id: self.names, link, waits, history_seen: 0, lanes, fetch_lane, free_at: self.now },
+                End {
+                    id: self.names,
+                    link,
+                    waits,
+                    history_seen: 0,
+                    lanes,
+                    fetch_lane,
+                    free_at: self.now,
+                    fetches_free_at: self.now,
+                    heard_at: self.now,
+                },
             );
             self.link(from, to).set_spans(everything());
         }
@@ -156,6 +170,12 @@ impl Net {
         Now { uptime: self.now, unix_ms: 1_800_000_000_000 + self.now.as_millis() as u64 }
     }
 
+    /// Whether a read that came then may run now, for the connection with this number.
+    pub fn poll_read(&self, cell: usize, key: &str, mode: Mode, (reader, since): (u64, Duration)) -> Poll<Freshness> {
+        let read = Read { mode, since, reader, waker: Waker::noop() };
+        self.cells[cell].ahead.poll_current(&[key.as_bytes()], read, self.clock())
+    }
+
     /// Makes a saved write.
     pub fn write(&mut self, cell: usize, key: &str, change: Change) {
         self.oracle.write(&self.cells[cell], self.clock(), key, change);
@@ -177,23 +197,33 @@ impl Net {
 
     /// Fetches overtake batches, and take the time of their own bytes.
     fn poll_ahead(&mut self, cell: usize) {
-        let path = Path { round_trip: 2 * self.delay, bytes_per_second: self.bytes_per_second, queued_bytes: 0 };
         let (messages, clock) = (std::mem::take(&mut self.cells[cell].fetch_messages), self.clock());
         let own = (cell, 0)..(cell + 1, 0);
-        let neighbors = self.ends.range(own.clone()).map(|(_, end)| Neighbor { id: end.id, link: &end.link, path });
+        let neighbors = self.ends.range(own.clone()).map(|(_, end)| {
+            let queued_bytes =
+                (end.fetches_free_at.saturating_sub(self.now).as_secs_f64() * self.bytes_per_second as f64) as usize;
+            let path = Path { round_trip: 2 * self.delay, bytes_per_second: self.bytes_per_second, queued_bytes };
+            Neighbor { id: end.id, link: &end.link, path, silence: self.now - end.heard_at }
+        });
         let step = self.cells[cell].ahead.poll(messages, &Vec::from_iter(neighbors), Waker::noop(), clock);
         assert!(step.failures.is_empty(), "{:?}", step.failures);
+        let mut hearers = Vec::new();
         for ((_, to), end) in self.ends.range_mut(own) {
             step.hurried.contains(&end.id).then(|| end.wake());
             for (_, message) in step.messages.iter().filter(|(id, _)| *id == end.id) {
                 let sending = Duration::from_secs_f64(message.len() as f64 / self.bytes_per_second as f64);
-                end.fetch_lane.push_back((self.now + sending + self.delay, message.clone()));
+                end.fetches_free_at = end.fetches_free_at.max(self.now) + sending;
+                end.fetch_lane.push_back((end.fetches_free_at + self.delay, message.clone()));
             }
             while let Some((_, message)) = end.fetch_lane.pop_front_if(|(at, _)| *at <= self.now) {
                 self.fetch_bytes += message.len();
                 self.cells[*to].fetch_messages.push((end.id, message));
+                hearers.push(*to);
             }
         }
+        hearers
+            .into_iter()
+            .for_each(|to| self.ends.get_mut(&(to, cell)).expect("a link has two ends").heard_at = self.now);
     }
 
     fn deliver(&mut self, from: usize, to: usize) {
@@ -204,6 +234,7 @@ impl Net {
         for (_, message) in Vec::from_iter(lanes.iter_mut().flat_map(arrived)) {
             *self.carried.entry((from, to)).or_default() += message.len();
             let end = self.ends.get_mut(&(to, from)).expect("a link has two ends");
+            end.heard_at = self.now;
             let half = end.link.handle_message(&message).expect("the message is good");
             end.waits[half as usize].again = Some(Duration::ZERO);
         }

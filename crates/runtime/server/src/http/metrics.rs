@@ -35,7 +35,7 @@ const OF_CELL: [Metric; 19] = [
     ("connections", "connections", Gauge, "Open client connections."),
     ("commands", "commands", Counter, "Commands from clients."),
     ("forwarded_commands", "forwarded", Counter, "Commands that were sent on to another cell."),
-    ("stale_reads", "stale_reads", Counter, "Reads that were answered without waiting for a backlog."),
+    ("stale_reads", "stale_reads", Counter, "Default reads that may have lacked a write of the last minute."),
     ("link_sent_bytes", "link_bytes_sent", Counter, "Bytes sent to other cells."),
     ("link_received_bytes", "link_bytes_received", Counter, "Bytes received from other cells."),
 ];

@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -184,6 +185,17 @@ impl Cluster {
 
     /// Waits until every running cell says that it has caught up, all on the same map.
     pub async fn wait_until_caught_up(&self) -> Result<()> {
+        /// Cells that trail steady writes go on saying so for a moment after the last.
+        const TRAILING: Duration = Duration::from_secs(2);
+        if !self.wait_for_statuses().await? {
+            tokio::time::sleep(TRAILING).await;
+            self.wait_for_statuses().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether no write is on its way either.
+    async fn wait_for_statuses(&self) -> Result<bool> {
         let running = self.running();
         self.wait_for("the cells to catch up", || async {
             let ask = |cell| async move { self.connect(cell).await?.status().await };
@@ -192,7 +204,7 @@ impl Cluster {
             let behind: Vec<_> = statuses.iter().filter(|cell| !cell.caught_up || cell.map_version < newest).collect();
             let (count, first) = (behind.len(), &behind[..behind.len().min(5)]);
             ensure!(count == 0, "the newest map is {newest}, and {count} cells are behind, such as {first:?}");
-            Ok(())
+            Ok(statuses.iter().all(|status| status.level != Some(false)))
         })
         .await
     }

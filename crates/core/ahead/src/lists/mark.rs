@@ -1,4 +1,4 @@
-//! Marks: the short names by which peers tell each other of pending keys.
+//! Marks: the short names by which peers tell each other of changed keys.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -16,7 +16,7 @@ const KEY_BITS: u32 = 24;
 /// Unlike the bits of a Bloom filter, marks can be cut to a span and joined by the cells that pass them on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(Rust, packed)]
-pub(super) struct Mark(u64, u8);
+pub(crate) struct Mark(u64, u8);
 
 impl Mark {
     pub fn of(position: Position, key: &[u8]) -> Self {
@@ -36,7 +36,7 @@ impl Mark {
     }
 
     /// Where the keys with this mark lie.
-    pub fn positions(self) -> RangeInclusive<Position> {
+    fn positions(self) -> RangeInclusive<Position> {
         let (position, tag) = (self.position(), self.position().tag_range());
         if *tag.start() == position { tag } else { position..=position }
     }
@@ -48,7 +48,7 @@ impl Mark {
 
 /// Marks on the wire.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct PackedMarks {
+pub(crate) struct PackedMarks {
     /// The gaps between their positions. The last bit says that a gap's low zeros and its mark's byte are left out.
     gaps: Vec<u128>,
     bytes: Vec<u8>,

@@ -7,9 +7,12 @@ use std::sync::Arc;
 use cellmesh_crdt::{Blob, Knowledge, Unit, Vector};
 use cellmesh_replica::{Note, Refusal, Replica};
 
-use super::overlay::{Fetched, beyond};
+use super::Fetched;
 
 const NOTE_PREFIX: &[u8] = b"ahead/";
+
+/// What a key takes in the overlay besides its state.
+const ENTRY_BYTES: usize = 192;
 
 /// The notes of an earlier run that are deleted in one go.
 const OLD_NOTES_MAX: usize = 64;
@@ -30,9 +33,12 @@ impl Kept {
         }
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        let state_bytes = if let Self::InMemory(fetched) = self { fetched.weight() } else { 0 };
-        state_bytes + self.upto().memory_bytes()
+    /// The memory that stays taken until the backlog brings the key, and that which the disk can take over.
+    pub fn memory_bytes(&self) -> (usize, usize) {
+        match self {
+            Self::InMemory(fetched) => (ENTRY_BYTES, fetched.weight() + self.upto().memory_bytes()),
+            Self::OnDisk(lacked) => (ENTRY_BYTES + lacked.memory_bytes(), 0),
+        }
     }
 
     /// Whether one is a clone of the other.
@@ -61,7 +67,7 @@ impl Kept {
         let (delta, known) = (fetched.delta(), known.least(&fetched.frame.span));
         let value = postcard::to_stdvec(&(self.upto(), &delta.units[..])).expect("a key is plain data");
         replica.put_notes(vec![Note { name: note_name(&delta.key), value: Some(value.into()) }])?;
-        Ok(Self::OnDisk(Arc::new(beyond(self.upto(), &known))))
+        Ok(Self::OnDisk(Arc::new(self.upto().beyond(&known).collect())))
     }
 }
 

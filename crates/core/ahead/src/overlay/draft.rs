@@ -10,7 +10,8 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Actor, Blob, Closings, Dot, Gathered, Key, Memo, NAME_BYTES, Part, Unit, Vector, Version};
 use cellmesh_replica::Replica;
 
-use super::overlay::{Fetched, MergedKey};
+use super::Fetched;
+use super::merged::MergedKey;
 
 /// Runs a write on `local` if the fetched state makes no difference to what it writes. Returns its merged reply.
 pub(super) fn write_beside<R>(

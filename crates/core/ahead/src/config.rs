@@ -1,0 +1,63 @@
+//! The promises that reads make, and the memory for keeping them. Every other time is a part of one of these.
+
+use std::time::Duration;
+
+/// The bounds and limits of reading ahead.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// A `MERGED` read shows every write that has been in reach for this long.
+    pub merged: Duration,
+    /// The same for a `STRICT` read, for each link on the way.
+    pub strict: Duration,
+    /// A link that has brought no bytes for this long is down. It is also how long a request waits.
+    pub deadline: Duration,
+    /// The memory for fetched keys. Lists and answers take up to three quarters as much again.
+    pub memory_bytes: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            merged: Duration::from_secs(60),
+            strict: Duration::from_secs(5),
+            deadline: Duration::from_millis(2700),
+            memory_bytes: 64 << 20,
+        }
+    }
+}
+
+impl Config {
+    /// A write is due a little early, since a path works for some seconds before a dial finds it.
+    pub(crate) fn due(&self) -> Duration {
+        self.merged - self.margin()
+    }
+
+    pub(crate) fn margin(&self) -> Duration {
+        self.merged / 10
+    }
+
+    /// A backlog that is out of reach for less keeps its age, and so does one that is between two links.
+    pub(crate) fn gap(&self) -> Duration {
+        2 * self.strict + self.margin()
+    }
+
+    /// A peer is told of what it has not confirmed after half of the strict bound. The rest is for the way there.
+    pub(crate) fn lag(&self) -> Duration {
+        self.strict / 2
+    }
+
+    /// How often goals are worked out.
+    pub(crate) fn tick(&self) -> Duration {
+        self.strict / 10
+    }
+
+    /// How often lists are brought up to date.
+    pub(crate) fn round(&self) -> Duration {
+        self.strict
+    }
+
+    /// How often a queue or a confirmation is looked at, while a read waits for it.
+    pub(crate) fn look(&self) -> Duration {
+        self.strict / 200
+    }
+}

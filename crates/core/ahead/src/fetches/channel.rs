@@ -1,0 +1,229 @@
+//! One link's fetches, both ways, and the order in which they leave.
+//!
+//! What reads wait for goes first, shared fairly among their connections. The rest has a small part of the link.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
+use cellmesh_sync::fetch::{self, Carried};
+use cellmesh_sync::{Error, Malformed};
+
+use super::fair::FairQueue;
+use super::responder::{KEY_WIRE_BYTES, Request, Responder, Said};
+use super::{Claim, Note};
+use crate::overlay::{Fetched, bare};
+use crate::share::Share;
+use crate::{Neighbor, ReadAhead, name_of};
+
+/// The most fetches under way on one link, and the most of them that nobody waits for.
+const FETCHES_MAX: usize = 1 << 14;
+const BACKGROUND_MAX: usize = 256;
+
+struct Asked {
+    need: Vector,
+    claim: Claim,
+}
+
+enum Item {
+    Ask(Blob),
+    Answer(Request),
+}
+
+#[derive(Default)]
+pub(crate) struct Fetcher {
+    asked: BTreeMap<Blob, Asked>,
+    background_count: usize,
+    /// What was asked for in the fetches that ended since the last tick. It would be in vain to ask for it again so soon.
+    answered: BTreeMap<Blob, Vector>,
+    /// The keys that outgrew the overlay with their answers, and are asked for again as frames.
+    too_large: BTreeSet<Blob>,
+    /// The keys that the peer waits for.
+    owed: BTreeSet<Blob>,
+    waited_for: FairQueue<Item>,
+    background_asks: Vec<Blob>,
+    /// By bytes for each read, then in order, with the bytes once they are known.
+    background_answers: BTreeMap<(usize, Blob), (Request, Option<usize>)>,
+    background_share: Share<20>,
+    responder: Responder,
+}
+
+impl Fetcher {
+    /// Whether it has something to send later that nothing will wake it for.
+    pub fn is_busy(&self) -> bool {
+        !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
+    }
+
+    pub fn tick(&mut self) {
+        self.answered.clear();
+    }
+
+    /// Returns whether the key is asked for now, or was already.
+    pub fn ask(&mut self, key: &Blob, need: &Vector, claim: Claim) -> bool {
+        let is_background = matches!(claim, Claim::Background(_));
+        let is_full = self.asked.len() >= FETCHES_MAX || (is_background && self.background_count >= BACKGROUND_MAX);
+        match self.asked.get(key) {
+            Some(asked) if !claim.outranks(asked.claim) => return true,
+            None if self.answered.get(key).is_some_and(|asked| asked.covers(need)) => return true,
+            None if is_full => return false,
+            _ => (),
+        }
+        let need = self.end(key).map_or(need.clone(), |earlier| earlier.need.join(need));
+        self.background_count += usize::from(is_background);
+        self.asked.insert(key.clone(), Asked { need, claim });
+        self.queue_ask(key, claim);
+        true
+    }
+
+    fn queue_ask(&mut self, key: &Blob, claim: Claim) {
+        match claim {
+            Claim::Background(_) => self.background_asks.push(key.clone()),
+            Claim::Pipelined(connection) | Claim::Alone(connection) => {
+                self.waited_for.push(connection, Item::Ask(key.clone()))
+            }
+        }
+    }
+
+    fn end(&mut self, key: &Blob) -> Option<Asked> {
+        let asked = self.asked.remove(key)?;
+        self.background_count -= usize::from(matches!(asked.claim, Claim::Background(_)));
+        Some(asked)
+    }
+
+    /// Queues the answer to a fetch for which this cell now shows enough.
+    pub fn answer(&mut self, request: Request) {
+        match request.claim {
+            Claim::Background(_) => self.queue_background(request, None),
+            Claim::Pipelined(connection) | Claim::Alone(connection) => {
+                self.waited_for.push(connection, Item::Answer(request))
+            }
+        }
+    }
+
+    fn queue_background(&mut self, request: Request, bytes: Option<usize>) {
+        let reads = if let Claim::Background(reads) = request.claim { usize::from(reads.max(1)) } else { 1 };
+        let bytes_per_read = 256 * bytes.unwrap_or(KEY_WIRE_BYTES) / reads;
+        self.background_answers.insert((bytes_per_read, request.key.clone()), (request, bytes));
+    }
+
+    pub fn receive(
+        &mut self,
+        note: Note,
+        carried: Carried,
+        from: &Neighbor,
+        ahead: &ReadAhead,
+        now: Now,
+    ) -> Result<(), Error> {
+        let Carried { key, base, upto, units, closings } = carried;
+        let (name, replica) = (name_of(&key), &ahead.overlay.replica);
+        let (span, news): (_, Vector) = (Border::around_key(name.0, &key), upto.beyond(&base).collect());
+        let shown = match note {
+            Note::Ask { digest, claim } => {
+                self.owed.insert(key.clone());
+                let request = Request { key, base, digest: digest.map(u64::from_le_bytes), claim };
+                ahead.wants.lock().add_peer(&name, from.id, request, news, now.uptime);
+                let is_within_limit = self.owed.len() <= 2 * FETCHES_MAX;
+                return is_within_limit
+                    .then_some(())
+                    .ok_or(Malformed::new("the peer has too many fetches under way").into());
+            }
+            // A peer speaks only for the spans that the link syncs.
+            _ if !from.link.syncs(&span) => Vector::default(),
+            Note::Same => news,
+            Note::State(_, receipts) if receipts.iter().any(|receipt| receipt.position != name.0) => {
+                return Err(Malformed::new("a receipt lies outside its key").into());
+            }
+            Note::State(more, receipts) => {
+                (!receipts.is_empty()).then(|| probe!("ahead: a fetch brought receipts"));
+                if replica.add_closings(&closings).is_err() || !fetch::save_receipts(receipts, from.link, replica) {
+                    Vector::default()
+                } else if ahead.overlay.absorb(&Fetched::new(key.clone(), base, upto, units), now) {
+                    news.join(&more)
+                } else {
+                    self.too_large.insert(key.clone());
+                    self.asked
+                        .get(&key)
+                        .map(|asked| asked.claim)
+                        .into_iter()
+                        .for_each(|claim| self.queue_ask(&key, claim));
+                    return Ok(());
+                }
+            }
+        };
+        if let Some(asked) = self.end(&key) {
+            self.answered.insert(key, asked.need);
+        }
+        ahead.evidence.lock().add(&name, &shown, None, now.uptime);
+        ahead.wants.lock().note_answer(&name);
+        Ok(())
+    }
+
+    /// What is to be said now, within about this many bytes, and whether the link's sending half must be polled.
+    pub fn take(
+        &mut self,
+        mut room_bytes: usize,
+        to: &Neighbor,
+        ahead: &ReadAhead,
+        now: Now,
+    ) -> (Vec<(Note, Frame)>, bool) {
+        let (mut keys, mut waited_for) = (Vec::new(), std::mem::take(&mut self.waited_for));
+        while room_bytes > 0
+            && let Some(bytes) = waited_for.serve(|item| {
+                let said = match item {
+                    Item::Ask(key) => self.make_ask(key, ahead, now),
+                    Item::Answer(request) => self.make_answer(&request, to, ahead, now),
+                };
+                let bytes = said.as_ref().map_or(KEY_WIRE_BYTES, Said::wire_bytes);
+                keys.extend(said);
+                bytes
+            })
+        {
+            room_bytes = room_bytes.saturating_sub(bytes);
+        }
+        self.waited_for = waited_for;
+        for key in std::mem::take(&mut self.background_asks) {
+            keys.extend(self.make_ask(key, ahead, now));
+        }
+        while room_bytes > 0
+            && self.background_share.has_room(now.uptime)
+            && let Some((_, (request, known_bytes))) = self.background_answers.pop_first()
+        {
+            let Some(answer) = self.make_answer(&request, to, ahead, now) else { continue };
+            let bytes = answer.wire_bytes();
+            if known_bytes.is_none() && bytes > 8 * KEY_WIRE_BYTES && !self.background_answers.is_empty() {
+                self.queue_background(request, Some(bytes));
+                continue;
+            }
+            self.background_share.pay(bytes, to.path, now.uptime);
+            room_bytes = room_bytes.saturating_sub(bytes);
+            keys.push(answer);
+        }
+        let (delivered, is_hurried) = self.responder.follow_deliveries(to);
+        keys.extend(delivered);
+        for Said { frame, .. } in keys.iter().filter(|said| !matches!(said.note, Note::Ask { .. })) {
+            self.owed.remove(&frame.keys[0].key);
+        }
+        (keys.into_iter().map(|Said { note, frame }| (note, frame)).collect(), is_hurried)
+    }
+
+    /// None if the fetch has ended while it was queued.
+    fn make_ask(&mut self, key: Blob, ahead: &ReadAhead, now: Now) -> Option<Said> {
+        let is_too_large = self.too_large.remove(&key);
+        let Asked { need, claim } = self.asked.get(&key)?;
+        let (digest, base) = match (!is_too_large).then(|| ahead.overlay.look(&key, now)).flatten() {
+            Some(mine) => (Some(mine.digest().to_le_bytes()), mine.frame.upto),
+            None => {
+                let span = Border::around_key(Position::of(&key), &key);
+                (None, ahead.overlay.replica.latest(&span).0.least(&span))
+            }
+        };
+        Some(Said {
+            note: Note::Ask { digest, claim: *claim },
+            frame: Frame { upto: base.join(need), ..bare(key, base) },
+        })
+    }
+
+    /// None if the key goes as frames, or was answered while it was queued.
+    fn make_answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
+        self.owed.contains(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
+    }
+}

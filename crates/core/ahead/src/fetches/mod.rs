@@ -1,0 +1,46 @@
+//! Fetching single keys: what each is known to show, who waits for which, and the asking and answering on a link.
+
+mod channel;
+mod evidence;
+mod fair;
+mod responder;
+mod wants;
+mod wishes;
+
+use cellmesh_crdt::Vector;
+use cellmesh_replica::Receipt;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::channel::Fetcher;
+pub(crate) use self::evidence::{Checked, Evidence};
+pub(crate) use self::wants::{Need, Progress, Wants};
+pub(crate) use self::wishes::Wishes;
+
+/// Who waits for a fetch. A later one is more pressing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    /// Nobody, but the key was read this often.
+    Background(u16),
+    /// A connection, by a short name, that waits for other keys too.
+    Pipelined(u16),
+    /// One that waits for nothing else.
+    Alone(u16),
+}
+
+impl Claim {
+    fn outranks(self, other: Self) -> bool {
+        self > other && std::mem::discriminant(&self) != std::mem::discriminant(&other)
+    }
+}
+
+/// What is said about one key, which comes as a frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Note {
+    /// I know the frame's `base`, and need its `upto`. Send the key unless you have this digest for it. With no digest, I
+    /// can take it only as frames.
+    Ask { digest: Option<[u8; 8]>, claim: Claim },
+    /// You lack none of the frame's `upto` in this key.
+    Same,
+    /// The frame is the key, and it lacks none of these writes either. The receipts are those of its writes beyond the `base`.
+    State(Vector, Vec<Receipt>),
+}

@@ -1,0 +1,176 @@
+//! The keys that reads and peers wait for. Nothing here reads the disk.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Vector};
+
+use super::Claim;
+use super::responder::Request;
+use crate::goals::Reach;
+use crate::{Config, Mode, Name};
+
+/// The most keys that one connection has fetched at once.
+const KEYS_PER_READER_MAX: usize = 4096;
+
+/// The keys that are looked at again in one go, in case frames or a list have brought what they lack.
+const KEYS_PER_STEP: usize = 256;
+
+/// What a key must come to show.
+#[derive(Clone, Debug)]
+pub(crate) enum Need {
+    /// Nothing yet, but a peer has still to say what a read of this mode must.
+    Word(Mode),
+    /// As much of this as is in reach.
+    Goal(Mode, Vector),
+    /// All of this, since a session has seen it.
+    Seen(Vector),
+}
+
+enum Waiter {
+    Reader { id: u64, waker: Waker, polled_at: Duration },
+    Peer(u64, Request),
+}
+
+struct Want {
+    waiter: Waiter,
+    need: Need,
+    claim: Claim,
+    since: Duration,
+}
+
+/// What follows from a look at one key.
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// The links to ask, and for what.
+    pub asks: Vec<(u64, Vector, Claim)>,
+    /// The peers' fetches that can be answered.
+    pub ready: Vec<(u64, Request)>,
+    /// The reads to wake, and when the last `STRICT` one among them came.
+    pub wakers: Vec<Waker>,
+    pub strict_until: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Wants {
+    keys: BTreeMap<Name, Vec<Want>>,
+    /// Those with news.
+    changed: BTreeSet<Name>,
+    cursor: Name,
+    /// How many keys each connection waits for.
+    readers: BTreeMap<u64, usize>,
+}
+
+impl Wants {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    /// Returns whether that is news. A read keeps the need that it came with, or on a slow link it could wait for ever.
+    pub fn add_reader(&mut self, name: &Name, id: u64, need: Need, waker: &Waker, now: Duration) -> bool {
+        let waiter = Waiter::Reader { id, waker: waker.clone(), polled_at: now };
+        let is_same = |want: &&mut Want| {
+            let is_alike = match (&want.need, &need) {
+                (Need::Word(old), Need::Word(new)) | (Need::Goal(old, _), Need::Goal(new, _)) => old == new,
+                (Need::Seen(old), Need::Seen(new)) => old == new,
+                _ => false,
+            };
+            is_alike && matches!(want.waiter, Waiter::Reader { id: other, .. } if other == id)
+        };
+        if let Some(want) = self.keys.get_mut(name).into_iter().flatten().find(is_same) {
+            want.waiter = waiter;
+            return false;
+        }
+        // One that is turned away is woken for its other keys.
+        let (count, short_name) = (self.readers.entry(id).or_default(), (id % 65_521) as u16);
+        if *count >= KEYS_PER_READER_MAX {
+            return false;
+        }
+        *count += 1;
+        let claim = if *count == 1 { Claim::Alone(short_name) } else { Claim::Pipelined(short_name) };
+        self.add(name, Want { waiter, need, claim, since: now });
+        true
+    }
+
+    /// A peer's fetch replaces its last for the key.
+    pub(super) fn add_peer(&mut self, name: &Name, link: u64, request: Request, need: Vector, now: Duration) {
+        let is_other = |want: &Want| !matches!(want.waiter, Waiter::Peer(other, _) if other == link);
+        self.keys.get_mut(name).into_iter().for_each(|wants| wants.retain(is_other));
+        let (claim, need) = (request.claim, Need::Goal(Mode::Merged, need));
+        self.add(name, Want { waiter: Waiter::Peer(link, request), need, claim, since: now });
+    }
+
+    fn add(&mut self, name: &Name, want: Want) {
+        self.keys.entry(name.clone()).or_default().push(want);
+        self.changed.insert(name.clone());
+    }
+
+    pub(super) fn note_answer(&mut self, name: &Name) {
+        self.changed.extend(self.keys.contains_key(name).then(|| name.clone()));
+    }
+
+    /// The keys with news, and the next few others if `with_others`.
+    pub fn next_keys(&mut self, with_others: bool) -> BTreeSet<Name> {
+        let mut names = std::mem::take(&mut self.changed);
+        if with_others {
+            let mut others = self.keys.range(std::mem::take(&mut self.cursor)..).map(|(name, _)| name.clone());
+            names.extend(others.by_ref().take(KEYS_PER_STEP));
+            self.cursor = others.next().unwrap_or_default();
+        }
+        names
+    }
+
+    /// Looks at all who wait for a key. `lacks` gives the part of some writes that it does not show.
+    pub fn review(
+        &mut self,
+        name: &Name,
+        reach: &Reach,
+        lacks: impl Fn(&Vector) -> Vector,
+        config: &Config,
+        now: Duration,
+    ) -> Progress {
+        let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
+        for want in self.keys.remove(name).into_iter().flatten() {
+            let (from, is_gone) = match &want.waiter {
+                Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
+                Waiter::Reader { polled_at, .. } => (None, now >= *polled_at + config.gap()),
+            };
+            let lacking = match &want.need {
+                Need::Word(_) => Vector::default(),
+                Need::Goal(_, writes) => lacks(&lacks(writes).meet(&reach.within(&span, from))),
+                Need::Seen(writes) => lacks(writes),
+            };
+            let is_unheard = matches!(want.need, Need::Word(mode) if reach.is_unheard(mode, &span));
+            if is_gone || (lacking.is_empty() && !is_unheard) {
+                self.end(want, is_gone, &mut progress);
+                continue;
+            }
+            // What a session has seen mostly arrives in a moment. If not, it may be a key that another home has fetched.
+            let is_astray = matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick();
+            for (link, source) in reach.behind(from).filter(|(_, source)| source.can_be_asked(&span.start)) {
+                if (is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offers(&span))).is_empty() {
+                    progress.asks.push((link, lacking.clone(), want.claim));
+                }
+            }
+            self.keys.entry(name.clone()).or_default().push(want);
+        }
+        progress
+    }
+
+    fn end(&mut self, want: Want, is_gone: bool, progress: &mut Progress) {
+        match want.waiter {
+            Waiter::Peer(link, request) => progress.ready.push((link, request)),
+            Waiter::Reader { id, waker, .. } => {
+                let is_met = !is_gone && matches!(want.need, Need::Goal(Mode::Strict, _));
+                progress.strict_until = progress.strict_until.max(is_met.then_some(want.since));
+                progress.wakers.push(waker);
+                if let Entry::Occupied(mut count) = self.readers.entry(id) {
+                    *count.get_mut() -= 1;
+                    (*count.get() == 0).then(|| count.remove());
+                }
+            }
+        }
+    }
+}

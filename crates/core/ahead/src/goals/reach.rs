@@ -1,0 +1,157 @@
+//! All that a cell has heard: the writes in reach, those that are due, and where it has still to hear.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
+
+use super::source::Source;
+use super::timeline::Timeline;
+use super::{Announcement, Greeting, Tenure};
+use crate::knowledge::{is_empty, joined, lacked, meet, most, spans, without};
+use crate::{Config, Mode, Neighbor};
+
+#[derive(Default)]
+pub(crate) struct Reach {
+    /// By link. One outlasts its link, since its list stays true.
+    pub sources: BTreeMap<u64, Source>,
+    pub(super) timeline: Timeline,
+    /// What the replica lacked of the writes in reach, and of those that are due.
+    in_reach: Knowledge,
+    due: Knowledge,
+    /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
+    unheard_merged: Spans,
+    unheard_strict: Spans,
+    /// The spans of the replica for which some peer has spoken, or none needs to.
+    heard: Spans,
+}
+
+/// Where a read must look further. Elsewhere the replica has all that is in reach.
+#[derive(Default)]
+pub(crate) struct Watch {
+    pub behind: Spans,
+    pub as_of: Duration,
+}
+
+impl Reach {
+    pub fn add_link(&mut self, neighbor: &Neighbor, tenure: Tenure, config: &Config, now: Duration) {
+        self.sources.insert(neighbor.id, Source::new(neighbor, tenure, config, now));
+    }
+
+    pub fn handle_greeting(&mut self, link: u64, greeting: Greeting, config: &Config) {
+        if let Some(source) = self.sources.get_mut(&link) {
+            source.handle_greeting(greeting, config);
+        }
+    }
+
+    /// Returns whether other peers should hear of it at once.
+    pub fn handle_announcement(
+        &mut self,
+        from: &Neighbor,
+        announcement: Announcement,
+        config: &Config,
+        now: Duration,
+    ) -> bool {
+        let source = self.sources.get_mut(&from.id);
+        source.is_some_and(|source| source.handle_announcement(announcement, from, &mut self.timeline, config, now))
+    }
+
+    /// Works out what follows from all that was heard. `accepted` are the spans of the replica.
+    pub fn update(
+        &mut self,
+        neighbors: &[Neighbor],
+        known: &Knowledge,
+        accepted: &Spans,
+        config: &Config,
+        now: Duration,
+    ) -> Watch {
+        self.sources.values_mut().for_each(|source| source.has_ended = true);
+        for neighbor in neighbors {
+            let Some(source) = self.sources.get_mut(&neighbor.id) else { continue };
+            (source.has_ended, source.synced) = (false, neighbor.link.spans());
+            source.heard_at = now.saturating_sub(neighbor.silence);
+        }
+        self.sources.values_mut().for_each(|source| source.expire(config, now));
+        self.sources.retain(|_, source| !source.is_spent(config, now));
+
+        let in_reach = lacked(&joined(self.sources.values().flat_map(Source::writes)), known);
+        self.timeline.advance(&self.in_reach, &in_reach, known, config, now);
+        (self.due, self.in_reach) = (lacked(&meet(&in_reach, &self.timeline.due), known), in_reach);
+        self.find_unheard(accepted, config, now);
+        Watch { behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged, as_of: now }
+    }
+
+    fn find_unheard(&mut self, accepted: &Spans, config: &Config, now: Duration) {
+        let (mut merged, mut strict, mut by_homes) = (Spans::new(), Spans::new(), Spans::new());
+        let working = || self.sources.values().filter(|source| !source.is_down && !source.has_ended);
+        for source in working().filter(|source| !source.is_holder) {
+            self.heard.extend(source.spans.iter().cloned());
+            by_homes.extend(source.spans.iter().cloned());
+        }
+        self.heard = &self.heard & accepted;
+        for source in working() {
+            let unspoken = without(&source.synced, &source.spans);
+            // A span that is new to this cell may have a backlog that is due elsewhere.
+            if !source.is_holder && now >= source.grace_until {
+                merged.extend(without(&unspoken, &self.heard));
+            }
+            strict.extend(unspoken);
+            strict.extend(if source.is_holder {
+                source.expected.clone()
+            } else {
+                without(&source.expected, &by_homes)
+            });
+            // Congestion is not darkness, so an announcement that is late may name any write.
+            for (unheard, bound) in [(&mut merged, config.due()), (&mut strict, config.strict)] {
+                if !is_empty(&source.offer) && now + config.lag() >= source.announced_at + bound {
+                    unheard.extend(source.spans.iter().cloned());
+                }
+            }
+        }
+        (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
+    }
+
+    /// When a link that offers something will have been silent for too long.
+    pub fn next_silence(&self, config: &Config) -> Option<Duration> {
+        let offering = self.sources.values().filter(|source| !source.is_down && !is_empty(&source.offer));
+        offering.map(|source| source.heard_at + config.deadline).min()
+    }
+
+    /// The writes that a read of this mode must show.
+    pub fn goal(&self, mode: Mode) -> &Knowledge {
+        if mode == Mode::Strict { &self.in_reach } else { &self.due }
+    }
+
+    pub fn is_unheard(&self, mode: Mode, span: &Span) -> bool {
+        if mode == Mode::Strict { &self.unheard_strict } else { &self.unheard_merged }.overlaps(span)
+    }
+
+    /// The sources that a link's peer hears of through this cell. Homes hear of each other without a field cell between them.
+    pub fn behind(&self, link: Option<u64>) -> impl Iterator<Item = (u64, &Source)> {
+        let is_uplink = link.and_then(|link| self.sources.get(&link)).is_some_and(|source| source.is_uplink);
+        let sources = self.sources.iter().map(|(id, source)| (*id, source));
+        sources.filter(move |(id, source)| Some(*id) != link && !(is_uplink && source.is_uplink))
+    }
+
+    /// What is in reach in the span, for this cell or through it for a link's peer.
+    pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
+        let writes = self.behind(link).flat_map(|(_, source)| source.writes());
+        writes.fold(Vector::default(), |all, writes| all.join(&most(writes, span)))
+    }
+
+    /// Whether the link's peer has spoken for all that the link syncs.
+    pub fn has_heard(&self, link: u64) -> bool {
+        self.sources.get(&link).is_some_and(|source| !source.is_down && source.spans == source.synced)
+    }
+
+    /// Whether the replica has all that is in reach over the link.
+    pub fn has_brought_all(&self, link: u64, known: &Knowledge) -> bool {
+        self.sources.get(&link).is_none_or(|source| known.covers_all(&source.offer))
+    }
+
+    /// Whether time alone changes nothing.
+    pub fn is_idle(&self) -> bool {
+        let has_heard_all = self.unheard_strict.is_empty();
+        has_heard_all && !self.timeline.has_lost_writes() && self.sources.values().all(Source::is_idle)
+    }
+}

@@ -1,0 +1,225 @@
+//! Reading ahead of a backlog, so that answers are right long before a slow link has carried everything.
+//!
+//! Cells tell each other which writes are in reach and when they are due (`goals`). A read is current when its key lacks
+//! none of those. There are three kinds of evidence for that, and none of them expires:
+//!
+//! | evidence | module |
+//! | --- | --- |
+//! | the replica's knowledge covers them | |
+//! | a peer's list of changed keys covers them, and does not name the key | `lists` |
+//! | the key was fetched from a peer that showed them | `fetches`, `overlay` |
+//!
+//! Nothing here does IO or reads a clock. Locks are taken in this order: worker, reach, then any one of the others.
+
+mod config;
+mod fetches;
+mod goals;
+mod knowledge;
+mod lists;
+mod overlay;
+mod reads;
+mod share;
+mod worker;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span};
+use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
+use cellmesh_sync::{Error, Link, Path};
+use parking_lot::{Mutex, RwLock};
+
+pub use self::config::Config;
+use self::fetches::{Evidence, Wants, Wishes};
+use self::goals::{Reach, Watch};
+use self::overlay::Overlay;
+pub use self::reads::{Freshness, Mode, Read};
+use self::worker::Worker;
+
+/// A key, in the order of the ring.
+type Name = (Position, Blob);
+
+fn name_of(key: &[u8]) -> Name {
+    (Position::of(key), key.into())
+}
+
+/// A link that is up, as [`ReadAhead::poll`] sees it.
+pub struct Neighbor<'a> {
+    /// A number that no other link of this cell ever has.
+    pub id: u64,
+    /// Its data protocol.
+    pub link: &'a Link,
+    /// Its state, with the queue of the fetch lane.
+    pub path: Path,
+    /// The time since it last brought any bytes.
+    pub silence: Duration,
+}
+
+/// What [`ReadAhead::poll`] did.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// Messages for the fetch lanes of these links, in order.
+    pub messages: Vec<(u64, Bytes)>,
+    /// Links whose sending half must be polled.
+    pub hurried: Vec<u64>,
+    /// Links that must end.
+    pub failures: Vec<(u64, Error)>,
+    /// Poll again at this uptime.
+    pub again: Option<Duration>,
+    /// Poll again when the replica next publishes.
+    pub on_history: bool,
+    /// Poll again when the log is synced to here.
+    pub on_synced: Option<Lsn>,
+}
+
+/// What reading ahead has cost since the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    /// The keys that this cell's own reads have waited for.
+    pub waits: u64,
+    /// The keys that `MERGED` reads did not wait for, though a write in reach may have been missing.
+    pub stale_reads: u64,
+    /// The bytes sent on fetch lanes, goals and lists included.
+    pub bytes_sent: u64,
+    /// The bytes received on them.
+    pub bytes_received: u64,
+}
+
+/// One cell's reading ahead. All methods may be called from any thread.
+pub struct ReadAhead {
+    config: Config,
+    overlay: Overlay,
+    /// Whether `watch` has any span.
+    is_behind: AtomicBool,
+    watch: RwLock<Watch>,
+    reach: RwLock<Reach>,
+    evidence: Mutex<Evidence>,
+    wants: Mutex<Wants>,
+    wishes: Wishes,
+    /// The links that only trail writes which never pause, as of when.
+    trailing: Mutex<(Vec<u64>, Duration)>,
+    totals: Mutex<Totals>,
+    worker: Mutex<Worker>,
+    worker_waker: Mutex<Option<Waker>>,
+}
+
+impl ReadAhead {
+    /// Reading ahead for this replica. It does nothing until it is polled with links.
+    pub fn new(config: Config, replica: Arc<Replica>) -> Arc<Self> {
+        let overlay = Overlay::new(replica.clone(), config.memory_bytes);
+        let (is_behind, watch, reach, evidence, wants, wishes, trailing, totals, worker, worker_waker) =
+            Default::default();
+        let ahead = Arc::new(Self {
+            config,
+            overlay,
+            is_behind,
+            watch,
+            reach,
+            evidence,
+            wants,
+            wishes,
+            trailing,
+            totals,
+            worker,
+            worker_waker,
+        });
+        let weak = Arc::downgrade(&ahead);
+        replica.observe_frames(move |frame| {
+            weak.upgrade().inspect(|ahead| ahead.evidence.lock().before_merge(frame, &ahead.overlay));
+        });
+        ahead
+    }
+
+    /// The longest that a read waits.
+    pub fn wait_max(&self) -> Duration {
+        self.config.deadline
+    }
+
+    /// Whether any read may have to wait, or may show a fetched key.
+    #[inline]
+    pub fn is_active(&self) -> bool {
+        self.is_behind.load(Ordering::Acquire) || self.overlay.has_keys()
+    }
+
+    /// [`Replica::execute`], on keys with what was fetched of them.
+    #[inline]
+    pub fn execute<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        self.overlay.execute(keys, access, now, command)
+    }
+
+    /// The same for a command that changes nothing but its keys. It may be tried several times, to spare a merge.
+    #[inline]
+    pub fn execute_plain<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl Fn(&mut [&mut dyn Key]) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        self.overlay.execute_plain(keys, access, now, command)
+    }
+
+    /// The first fetched keys in a range, in order. Keys at one position come together.
+    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
+        self.overlay.keys(positions, count)
+    }
+
+    /// What reads in the span may have shown beyond the replica's own knowledge.
+    pub fn knowledge(&self, span: &Span) -> Knowledge {
+        self.overlay.knowledge(span)
+    }
+
+    /// The same for one key.
+    pub fn knowledge_of(&self, key: &[u8]) -> Knowledge {
+        let upto = self.overlay.upto(key);
+        Vec::from_iter((!upto.is_empty()).then(|| (Border::around_key(Position::of(key), key), upto))).into()
+    }
+
+    /// Handles the fetch lanes' messages, and sends what is due. It may read the disk.
+    ///
+    /// `neighbors` must be listed after `messages` were taken. Poll again when a message arrives, a link begins or ends, a
+    /// link's [`Step::pending_changed`](cellmesh_sync::Step::pending_changed) is set, or the waker is woken.
+    pub fn poll(&self, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> Step {
+        *self.worker_waker.lock() = Some(waker.clone());
+        let bytes = |messages: &[(u64, Bytes)]| messages.iter().map(|(_, message)| message.len() as u64).sum::<u64>();
+        let received = bytes(&messages);
+        let step = self.worker.lock().poll(self, messages, neighbors, now);
+        let mut totals = self.totals.lock();
+        totals.bytes_received += received;
+        totals.bytes_sent += bytes(&step.messages);
+        step
+    }
+
+    /// What it has cost so far.
+    pub fn totals(&self) -> Totals {
+        *self.totals.lock()
+    }
+
+    /// Returns whether a backlog has come into reach or left it.
+    fn update_reach(&self, neighbors: &[Neighbor], now: Duration) -> bool {
+        let (replica, mut reach) = (&self.overlay.replica, self.reach.write());
+        let before = knowledge::outline(reach.goal(Mode::Strict));
+        let watch = reach.update(neighbors, &replica.published().knowledge, &replica.accepted(), &self.config, now);
+        self.is_behind.store(!watch.behind.is_empty(), Ordering::Release);
+        *self.watch.write() = watch;
+        before != knowledge::outline(reach.goal(Mode::Strict))
+    }
+
+    /// Returns whether there is more to tidy.
+    fn tidy_overlay(&self, now: Now) -> bool {
+        let behind = self.watch.read().behind.clone();
+        let (given_up, has_more) = self.overlay.tidy(&behind, &self.config, now);
+        given_up.iter().for_each(|name| _ = self.evidence.lock().forget(name));
+        has_more
+    }
+}

@@ -1,0 +1,116 @@
+//! One peer's list, as far as it has come.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cellmesh_crdt::{Border, Dot, Knowledge, Position, Span, Spans, Vector};
+
+use super::Page;
+use super::mark::Mark;
+use crate::knowledge::{is_empty, lacked, most, without};
+
+/// The memory of a mark in a list.
+pub(crate) const MARK_BYTES: usize = 48;
+
+/// The marks that are looked at in one go, since reads wait for the list meanwhile.
+pub(super) const MARKS_PER_STEP: usize = 1 << 14;
+
+/// One page's part in the list.
+struct Step {
+    round: u64,
+    before: Knowledge,
+    after: Knowledge,
+}
+
+/// The first page that marked a key, and the last.
+struct Marked(Arc<Step>, Arc<Step>);
+
+#[derive(Default)]
+pub(crate) struct List {
+    marks: BTreeMap<Mark, Marked>,
+    listed: Knowledge,
+    /// What was listed when the last round began, and the one before.
+    by_round: [Knowledge; 2],
+    /// Where marks were dropped for want of memory, so that the list says nothing.
+    void: Spans,
+    /// The next mark to be checked against the replica.
+    cursor: Option<Mark>,
+}
+
+impl List {
+    pub fn is_empty(&self) -> bool {
+        is_empty(&self.listed) && self.marks.is_empty()
+    }
+
+    pub fn mark_count(&self) -> usize {
+        self.marks.len()
+    }
+
+    /// `synced` are the spans that the peer may speak for.
+    pub fn add(&mut self, Page { span, marks, listed }: Page, synced: &Spans, round: u64, has_room: bool) {
+        if span.is_empty() {
+            return;
+        }
+        // The mark of a key with no hash tag stands for a range, which a page may cut.
+        let last = span.end.position().unwrap_or(Position(u64::MAX));
+        let around =
+            Border::around(*span.start.position().unwrap_or(last).tag_range().start()..=*last.tag_range().end());
+        let before = self.listed.within(&around);
+        self.listed.join(&listed.0.within(&span).over(synced.iter()));
+        if !has_room {
+            return self.void.insert(span);
+        }
+        let step = Arc::new(Step { round, before, after: self.listed.within(&around) });
+        for mark in marks.unpack() {
+            let first = || Marked(step.clone(), step.clone());
+            self.marks.entry(mark).or_insert_with(first).1 = step.clone();
+        }
+    }
+
+    /// The writes of which a key lacks none, given that it `shows` some.
+    pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(Dot) -> bool) -> Vector {
+        let border = Border::before(position);
+        let listed = self.listed.at(&border);
+        if listed.is_empty() || self.void.contains(&border) {
+            return Vector::default();
+        }
+        match self.marks.get(&Mark::of(position, key)) {
+            Some(Marked(first, last)) if !last.after.at(&border).dots().all(shows) => first.before.at(&border),
+            _ => listed,
+        }
+    }
+
+    pub(super) fn begin_round(&mut self) {
+        self.by_round = [self.listed.clone(), std::mem::take(&mut self.by_round[0])];
+    }
+
+    /// What was listed in the span, this many rounds before the last began.
+    pub(super) fn listed_before(&self, rounds: usize, span: &Span) -> Knowledge {
+        self.by_round[rounds].over(without(&Spans::from_iter([span.clone()]), &self.void).iter())
+    }
+
+    /// The marks in the span in order, each with whether it came in one of these rounds.
+    pub(super) fn marks(&self, span: &Span, rounds: std::ops::Range<u64>) -> impl Iterator<Item = (Mark, bool)> {
+        let (start, end) = (span.start.position().unwrap_or(Position(u64::MAX)), span.end.clone());
+        let across_start = self.marks.get_key_value(&Mark::any_at(*start.tag_range().start()));
+        let marks = across_start.into_iter().chain(self.marks.range(Mark::any_at(start)..));
+        let marks = marks.take_while(move |(mark, _)| Border::before(mark.position()) < end);
+        marks.map(move |(mark, Marked(first, last))| (*mark, first.round < rounds.end && last.round >= rounds.start))
+    }
+
+    /// Drops some of the marks whose writes have arrived.
+    pub fn tidy(&mut self, known: &Knowledge) {
+        if is_empty(&lacked(&self.listed, known)) {
+            *self = Self::default();
+        }
+        let mut marks = self.marks.range(self.cursor.unwrap_or(Mark::any_at(Position(0)))..);
+        let has_arrived = |(mark, Marked(_, last)): &(&Mark, &Marked)| {
+            let span = mark.span();
+            known.covers(&span, &most(&last.after, &span))
+        };
+        let arrived =
+            Vec::from_iter(marks.by_ref().take(MARKS_PER_STEP / 8).filter(has_arrived).map(|(mark, _)| *mark));
+        self.cursor = marks.next().map(|(mark, _)| *mark);
+        arrived.iter().for_each(|mark| _ = self.marks.remove(mark));
+    }
+}

@@ -1,0 +1,190 @@
+//! Makes the list for one peer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap};
+use cellmesh_replica::{Replica, Snapshot};
+use parking_lot::RwLock;
+use rangemap::RangeMap;
+
+use super::Page;
+use super::heard::MARKS_PER_STEP;
+use super::mark::{Mark, PackedMarks};
+use crate::goals::Reach;
+use crate::knowledge::{Packed, joined, lacked, meet, spans, without};
+use crate::share::Share;
+use crate::{Config, Neighbor};
+
+/// Fetches wait behind a page, so it has about this many marks, at 3 bytes each.
+const PAGE_MARKS: usize = 1024;
+
+/// The states of this cell that lists are made from. One serves all links, since it costs a write to the store.
+#[derive(Default)]
+pub(crate) struct Rounds {
+    /// The last that has begun, and when.
+    pub number: u64,
+    began_at: Duration,
+    next: Option<Snapshot>,
+    /// A round is used only after a pause, in which peers that keep up confirm this cell's own writes.
+    ready: Option<(u64, Snapshot)>,
+}
+
+impl Rounds {
+    /// Returns whether one has begun.
+    pub fn advance(
+        &mut self,
+        is_needed: bool,
+        replica: &Replica,
+        reach: &RwLock<Reach>,
+        config: &Config,
+        now: Duration,
+    ) -> bool {
+        if now >= self.began_at + config.lag() {
+            self.ready = self.next.take().map(|snapshot| (self.number, snapshot)).or(self.ready.take());
+        }
+        if !is_needed {
+            (self.next, self.ready) = (None, None);
+        }
+        if now < self.began_at + config.round() {
+            return false;
+        }
+        // A peer's list leaves out what this cell had confirmed, so the snapshot must be the later of the two.
+        reach.write().sources.values_mut().for_each(|source| source.list.begin_round());
+        (self.number, self.began_at) = (self.number + 1, now);
+        self.next = is_needed.then(|| replica.snapshot(&RING).ok()).flatten();
+        self.ready.take_if(|(number, _)| *number + 1 < self.number);
+        true
+    }
+
+    /// What the oldest round in use has. A mark that it covers need not be passed on.
+    pub fn known(&self) -> Option<&Knowledge> {
+        self.ready.as_ref().map(|(_, snapshot)| snapshot).or(self.next.as_ref()).map(|snapshot| &**snapshot.knowledge())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Lister {
+    /// The goal of the last round, and where the peer still lacks that of the round before, since when.
+    told: Knowledge,
+    behind: Spans,
+    behind_since: Duration,
+    is_listing: bool,
+    /// Where this cell no longer knows all that it has removed.
+    forgotten: Spans,
+    /// The writes of this cell's own that are listed, and the round in which each span last was.
+    listed: Knowledge,
+    rounds: RangeMap<Border, u64>,
+    share: Share<4>,
+}
+
+impl Lister {
+    pub fn needs_rounds(&self) -> bool {
+        self.is_listing || self.told.stretch_count() > 0
+    }
+
+    pub fn begin_round(
+        &mut self,
+        to: &Neighbor,
+        told: &Knowledge,
+        reach: &RwLock<Reach>,
+        config: &Config,
+        now: Duration,
+    ) {
+        if self.behind.is_empty() {
+            (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
+        }
+        let earlier = std::mem::replace(&mut self.told, told.clone());
+        let behind = spans(&lacked(&meet(told, &earlier), &to.link.confirmed()));
+        self.behind = behind.iter().map(whole_positions).collect();
+        self.forgotten = &self.forgotten & &self.behind;
+        // A backlog that ends before it is due needs no list.
+        let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
+        let passes_on = || reach.read().behind(Some(to.id)).any(|(_, source)| !source.list.is_empty());
+        self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
+    }
+
+    /// The next span to list, and the round in which it last was. Those that have never been come first.
+    fn next_span(&self, to: &Neighbor, round: u64) -> Option<(Span, u64)> {
+        let open = &without(&self.behind, &self.forgotten) & &to.link.shared();
+        let unlisted = open.iter().find_map(|span| self.rounds.gaps(span).next().map(|gap| (gap, 0)));
+        unlisted.or_else(|| {
+            let listed = open.iter().flat_map(|span| {
+                self.rounds.overlapping(span).filter_map(|(piece, last)| Some((overlap(piece, span)?, *last)))
+            });
+            listed.filter(|(_, last)| *last < round).min_by_key(|(_, last)| *last)
+        })
+    }
+
+    pub fn has_work(&self, to: &Neighbor, rounds: &Rounds) -> bool {
+        self.is_listing && rounds.ready.as_ref().is_some_and(|(round, _)| self.next_span(to, *round).is_some())
+    }
+
+    pub fn next_page(&mut self, to: &Neighbor, rounds: &Rounds, reach: &RwLock<Reach>, now: Duration) -> Option<Page> {
+        let (round, snapshot) = rounds.ready.as_ref().filter(|_| self.is_listing && self.share.has_room(now))?;
+        let (mut span, last_round) = self.next_span(to, *round)?;
+        let confirmed = to.link.confirmed().within(&span);
+        // A cell that is being filled serves no reads yet.
+        if to.link.is_in_core()
+            && confirmed.stretch_count() == 0
+            && snapshot.knowledge().within(&span).stretch_count() > 0
+        {
+            self.behind.remove(span);
+            return None;
+        }
+        let mut marks = BTreeSet::new();
+        for (_, source) in reach.read().behind(Some(to.id)) {
+            let mut count = 0;
+            for (index, (mark, is_new)) in source.list.marks(&span.clone(), last_round..*round).enumerate() {
+                if (count >= PAGE_MARKS || index >= MARKS_PER_STEP) && span.start < mark.span().start {
+                    span.end = mark.span().start;
+                    break;
+                }
+                count += usize::from(is_new && marks.insert(mark));
+            }
+        }
+        let theirs = joined([&confirmed, &self.listed.within(&span)]);
+        let Ok(ChangedKeys { keys, end, forgotten }) = changed_keys(snapshot, &span, &theirs, PAGE_MARKS) else {
+            self.behind.clear();
+            return None;
+        };
+        marks.extend(keys.iter().map(|(position, key)| Mark::of(*position, key)));
+        self.forgotten.extend(forgotten.iter().map(whole_positions));
+        span.end = end.position().map_or(Border::End, Border::before).max(span.start.clone());
+        if span.is_empty() {
+            // More keys share one position than a page holds.
+            self.forgotten.insert(whole_positions(&(span.start..end)));
+            return None;
+        }
+        let complete = Vec::from_iter(self.forgotten.gaps(&span));
+        marks.retain(|mark| complete.iter().any(|span| overlap(span, &mark.span()).is_some()));
+        let mut listed = snapshot.knowledge().over(&complete);
+        self.listed.join(&listed);
+        for (_, source) in reach.read().behind(Some(to.id)) {
+            listed.join(&source.list.listed_before((rounds.number - round) as usize, &span).over(&complete));
+        }
+        self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
+        Some(Page { span, marks: PackedMarks::of(&marks), listed: Packed(lacked(&listed, &confirmed)) })
+    }
+
+    pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {
+        self.share.pay(bytes, to.path, now);
+    }
+}
+
+fn whole_positions(Span { start, end }: &Span) -> Span {
+    let after =
+        |position: Position| if Border::before(position) == *end { end.clone() } else { Border::after(position) };
+    start.position().map_or(Border::End, Border::before)..end.position().map_or(Border::End, after)
+}
+
+/// The store keeps no journal of removals yet, so it can list nothing.
+struct ChangedKeys {
+    keys: Vec<(Position, cellmesh_crdt::Blob)>,
+    end: Border,
+    forgotten: Spans,
+}
+
+fn changed_keys(_: &Snapshot, span: &Span, _: &Knowledge, _: usize) -> Result<ChangedKeys, ()> {
+    Ok(ChangedKeys { keys: Vec::new(), end: span.end.clone(), forgotten: Spans::from_iter([span.clone()]) })
+}

@@ -1,0 +1,126 @@
+//! The overlay's keys, and their upkeep: they leave when the backlog brings them, or when it no longer can.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Border, Now, Position, Spans};
+use cellmesh_replica::Refusal;
+
+use super::Overlay;
+use super::kept::{self, Kept};
+use crate::{Config, Name};
+
+/// The keys that are tidied in one go, since reads wait for the index meanwhile.
+const KEYS_PER_STEP: usize = 256;
+
+/// The cell and each of its links have the knowledge of a key that was merged by itself, and of the stretch after it.
+/// Together they may take twice the overlay's memory.
+const STRETCH_BYTES: usize = 256;
+
+struct Entry {
+    kept: Option<Kept>,
+    /// Whether the disk has a note for it, which may be an older one.
+    has_note: bool,
+    /// Since when no backlog in reach has lain over it.
+    stranded_at: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    entries: BTreeMap<Name, Entry>,
+    /// The memory of the entries, and of the states that are not on disk.
+    entry_bytes: usize,
+    state_bytes: usize,
+    cursor: Name,
+    has_no_old_notes: bool,
+}
+
+impl Index {
+    pub fn get(&self, name: &Name) -> Option<&Kept> {
+        self.entries.get(name)?.kept.as_ref()
+    }
+
+    pub fn within(&self, positions: RangeInclusive<Position>) -> impl Iterator<Item = (&Name, &Kept)> {
+        let entries = self.entries.range((*positions.start(), Blob::default())..);
+        let entries = entries.take_while(move |((position, _), _)| position <= positions.end());
+        entries.filter_map(|(name, entry)| Some((name, entry.kept.as_ref()?)))
+    }
+
+    pub fn set(&mut self, name: &Name, kept: Option<Kept>) {
+        let entry =
+            self.entries.entry(name.clone()).or_insert(Entry { kept: None, has_note: false, stranded_at: None });
+        let [old, new] = [&entry.kept, &kept].map(|kept| kept.as_ref().map_or((0, 0), Kept::memory_bytes));
+        (self.entry_bytes, self.state_bytes) = (self.entry_bytes - old.0 + new.0, self.state_bytes - old.1 + new.1);
+        entry.has_note |= matches!(kept, Some(Kept::OnDisk(_)));
+        entry.kept = kept;
+    }
+
+    /// Replaces the state of a key, unless a fetch has changed it since it was `old`.
+    pub fn swap(&mut self, name: &Name, old: &Kept, new: Option<Kept>) {
+        if self.get(name).is_some_and(|kept| kept.is(old)) {
+            self.set(name, new);
+        }
+    }
+}
+
+impl Overlay {
+    /// Whether a key that is not here yet may be fetched. The last quarter is for reads that wait alone, so that a bulk
+    /// reader cannot take it all.
+    pub fn has_room(&self, is_alone: bool) -> bool {
+        let (index, bytes_max) = (self.index.read(), if is_alone { self.bytes_max } else { self.bytes_max / 4 * 3 });
+        let stretches = self.replica.published().knowledge.stretch_count();
+        index.entry_bytes + index.state_bytes <= bytes_max && stretches <= 256 + 2 * bytes_max / STRETCH_BYTES
+    }
+
+    /// Whether states should go to the disk without waiting for the next tick.
+    pub fn is_crowded(&self) -> bool {
+        self.index.read().state_bytes > self.bytes_max / 4
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_keys() && self.index.read().has_no_old_notes
+    }
+
+    /// Tidies the next few keys, given the spans that have a backlog in reach. Returns those that it gave up, and whether
+    /// there are more before it starts again. What the disk refuses is found again later.
+    pub fn tidy(&self, behind: &Spans, config: &Config, now: Now) -> (Vec<Name>, bool) {
+        let may_spill = self.index.read().has_no_old_notes || kept::delete_old_notes(&self.replica) == Ok(true);
+        let (known, must_spill) = (self.replica.published().knowledge, may_spill && self.is_crowded());
+        let (mut spills, mut orphans, mut notes, mut index) = (Vec::new(), Vec::new(), Vec::new(), self.index.write());
+        let cursor = std::mem::take(&mut index.cursor);
+        let mut names =
+            Vec::from_iter(index.entries.range(cursor..).take(KEYS_PER_STEP + 1).map(|(name, _)| name.clone()));
+        let next = (names.len() > KEYS_PER_STEP).then(|| names.pop()).flatten();
+        for name in names {
+            let (span, entry) =
+                (Border::around_key(name.0, &name.1), index.entries.get_mut(&name).expect("it is listed"));
+            entry.stranded_at = (!behind.overlaps(&span)).then(|| entry.stranded_at.unwrap_or(now.uptime));
+            match entry.kept.as_ref().filter(|kept| !known.covers(&span, kept.upto())) {
+                // This cell may have its only copy, so it must be merged if all replicas are to agree.
+                Some(_) if entry.stranded_at.is_some_and(|at| now.uptime >= at + config.gap()) => orphans.push(name),
+                Some(kept @ Kept::InMemory(_)) if must_spill => spills.push((name, kept.clone())),
+                Some(_) => (),
+                None => {
+                    notes.extend(entry.has_note.then(|| name.1.clone()));
+                    index.set(&name, None);
+                    index.entries.remove(&name);
+                }
+            }
+        }
+        (index.cursor, index.has_no_old_notes) = (next.clone().unwrap_or_default(), may_spill);
+        self.has_keys.store(!index.entries.is_empty(), Ordering::Release);
+        drop(index);
+        let _ = kept::delete_notes(&notes, &self.replica);
+        for (name, kept) in spills {
+            let _ =
+                kept.spill(&known, &self.replica).map(|spilled| self.index.write().swap(&name, &kept, Some(spilled)));
+        }
+        let has_more = next.is_some() && orphans.is_empty();
+        // One in a span that the cell has let go is of no more use.
+        orphans.retain(|name| self.merge(&name.1, now) == Err(Refusal::NotAccepted));
+        orphans.iter().for_each(|name| self.index.write().set(name, None));
+        (orphans, has_more)
+    }
+}

@@ -1,0 +1,178 @@
+//! Fetched keys, which reads see on top of the replica.
+//!
+//! They are not merged, because a key that is merged by itself gets knowledge of its own, which every later window of its
+//! range must carry. They wait here until the backlog brings them. Only a write that replaces something fetched merges its key.
+
+mod draft;
+mod fetched;
+mod index;
+mod kept;
+mod merged;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span, Vector, probe};
+use cellmesh_replica::{Access, Executed, Notes, Refusal, Replica, Source};
+use itertools::{Either, Itertools};
+use parking_lot::RwLock;
+
+pub(crate) use self::fetched::{Fetched, bare, versions};
+use self::index::Index;
+use self::kept::Kept;
+use self::merged::MergedKey;
+use crate::name_of;
+
+/// No link's source, so that what a write merges is passed on to every peer.
+const SOURCE: Source = Source(0);
+
+/// A replica with its fetched keys.
+pub(crate) struct Overlay {
+    pub replica: Arc<Replica>,
+    bytes_max: usize,
+    /// Whether the index has any key. It is all that a command looks at in calm times.
+    has_keys: AtomicBool,
+    index: RwLock<Index>,
+}
+
+impl Overlay {
+    pub fn new(replica: Arc<Replica>, bytes_max: usize) -> Self {
+        Self { replica, bytes_max, has_keys: AtomicBool::new(false), index: RwLock::default() }
+    }
+
+    #[inline]
+    pub fn has_keys(&self) -> bool {
+        self.has_keys.load(Ordering::Acquire)
+    }
+
+    fn kept(&self, key: &[u8]) -> Option<Kept> {
+        self.has_keys().then(|| self.index.read().get(&name_of(key)).cloned()).flatten()
+    }
+
+    fn fetched(&self, key: &[u8]) -> Result<Option<(Kept, Arc<Fetched>)>, Refusal> {
+        let Some(kept) = self.kept(key) else { return Ok(None) };
+        Ok(kept.load(key, &self.replica)?.map(|fetched| (kept, fetched)))
+    }
+
+    /// What the fetched state of a key amounts to.
+    pub fn upto(&self, key: &[u8]) -> Vector {
+        self.kept(key).map(|kept| kept.upto().clone()).unwrap_or_default()
+    }
+
+    pub fn knowledge(&self, span: &Span) -> Knowledge {
+        let (Some(first), true) = (span.start.position(), self.has_keys()) else { return Knowledge::default() };
+        let (last, index) = (span.end.position().unwrap_or(Position(u64::MAX)), self.index.read());
+        let piece = |((position, key), kept): (&(Position, Blob), &Kept)| {
+            (Border::around_key(*position, key), kept.upto().clone())
+        };
+        Knowledge::from(index.within(first..=last).map(piece).collect_vec()).within(span)
+    }
+
+    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
+        let mut keys = Vec::<(Position, Blob)>::new();
+        for (name, _) in self.index.read().within(positions) {
+            if keys.len() >= count && keys.last().is_none_or(|(last, _)| *last != name.0) {
+                break;
+            }
+            keys.push(name.clone());
+        }
+        keys
+    }
+
+    #[inline]
+    pub fn execute<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl FnOnce(&mut [&mut dyn Key], &mut Notes) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        if access == Access::Write && self.has_keys() {
+            keys.iter().try_for_each(|key| self.merge(key, now))?;
+        }
+        if access == Access::Write || !self.has_keys() {
+            return self.replica.execute(keys, access, now, command);
+        }
+        let fetched: Vec<_> = keys.iter().map(|key| self.fetched(key)).try_collect()?;
+        self.replica.execute(keys, access, now, |locked, notes| {
+            let pairs = locked.iter_mut().zip(&fetched);
+            let views = pairs.map(|(local, fetched)| match fetched {
+                Some((_, fetched)) => Either::Left(MergedKey::new(*local, &self.replica, fetched)),
+                None => Either::Right(local),
+            });
+            let mut views = views.collect_vec();
+            let keys = views.iter_mut().map(|view| match view {
+                Either::Left(merged) => merged as &mut dyn Key,
+                Either::Right(local) => &mut ***local,
+            });
+            command(&mut keys.collect_vec(), notes)
+        })
+    }
+
+    #[inline]
+    pub fn execute_plain<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl Fn(&mut [&mut dyn Key]) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        if let ([key], Access::Write) = (keys, access)
+            && let Some((_, fetched)) = self.fetched(key)?
+        {
+            let beside =
+                |local: &mut dyn Key| draft::write_beside(local, &self.replica, &fetched, |key| command(&mut [key]));
+            let tried = self.replica.execute(keys, access, now, |locked, _| beside(locked[0]))?;
+            if let Executed { value: Some(value), lsn, dot } = tried {
+                probe!("ahead: a fetched key was written without a merge");
+                return Ok(Executed { value, lsn, dot });
+            }
+        }
+        self.execute(keys, access, now, |locked, _| command(locked))
+    }
+
+    /// Moves a key into the replica, if it is here.
+    pub fn merge(&self, key: &[u8], now: Now) -> Result<(), Refusal> {
+        let Some((kept, fetched)) = self.fetched(key)? else { return Ok(()) };
+        probe!("ahead: a fetched key was merged");
+        // A cell that has stopped serving the key still takes frames for it, and hands them on when it leaves.
+        let frame = self.replica.execute(&[key], Access::Relay, now, |locked, _| fetched.changes_to(locked[0]))?.value;
+        // The replica covers the base, so the frame is not rejected.
+        self.replica.accept(&frame, SOURCE, now)?;
+        self.index.write().swap(&name_of(key), &kept, None);
+        Ok(())
+    }
+
+    /// All of a key as reads see it, unless the overlay could not take it.
+    pub fn look(&self, name: &Blob, now: Now) -> Option<Fetched> {
+        let look =
+            |keys: &mut [&mut dyn Key], _: &mut Notes| Fetched::of(name, keys[0], &self.replica, self.key_bytes_max());
+        self.execute(&[name], Access::Relay, now, look).ok()?.value
+    }
+
+    /// Joins in a peer's state of a key. Returns whether reads now show it.
+    pub fn absorb(&self, theirs: &Fetched, now: Now) -> bool {
+        let (name, bytes_max) = (&theirs.delta().key, self.key_bytes_max());
+        let was_kept = self.kept(name).is_some();
+        let join = |keys: &mut [&mut dyn Key], _: &mut Notes| {
+            let mine = Fetched::of(name, keys[0], &self.replica, bytes_max)?;
+            let known = Knowledge::from(vec![mine.knowledge()]);
+            let joined = Fetched::of(name, &mut MergedKey::over(keys[0], known, theirs), &self.replica, bytes_max)?;
+            let is_news = was_kept || joined.digest() != mine.digest();
+            mine.frame.upto.covers(&theirs.frame.base).then_some(is_news.then_some(joined))
+        };
+        let Ok(Executed { value: Some(news), .. }) = self.execute(&[name], Access::Relay, now, join) else {
+            return false;
+        };
+        if let Some(joined) = news {
+            self.index.write().set(&name_of(name), Some(Kept::InMemory(Arc::new(joined))));
+            self.has_keys.store(true, Ordering::Release);
+        }
+        true
+    }
+
+    fn key_bytes_max(&self) -> usize {
+        self.bytes_max / 16
+    }
+}

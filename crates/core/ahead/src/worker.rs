@@ -1,0 +1,295 @@
+//! One turn of reading ahead over all links. This is the part that reads the disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cellmesh_crdt::{Blob, Border, Frame, Now, RING, Vector};
+use cellmesh_replica::Lsn;
+use cellmesh_sync::fetch::Stream;
+use cellmesh_sync::{Error, Malformed};
+use serde::{Deserialize, Serialize};
+
+use crate::fetches::{Claim, Fetcher, Note, Progress};
+use crate::goals::{Announcement, Announcer, Greeting, Own, Tenures};
+use crate::knowledge::{is_empty, most};
+use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
+use crate::share::bytes_per_second;
+use crate::{Mode, Neighbor, ReadAhead, Step, name_of};
+
+/// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
+const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
+
+/// The steps in which one tick tidies the overlay.
+const TIDY_STEPS: usize = 16;
+
+/// A message on a fetch lane.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Greeting(Greeting),
+    Announcement(Announcement),
+    Page(Page),
+    /// One for each of the message's frames.
+    Keys(Vec<Note>),
+}
+
+/// This end of one link's fetch lane.
+#[derive(Default)]
+struct Channel {
+    stream: Stream,
+    announcer: Announcer,
+    lister: Lister,
+    fetcher: Fetcher,
+    /// Messages in order, each with the place in the log that must be synced before it leaves.
+    unsent: VecDeque<(Lsn, Bytes)>,
+}
+
+impl Channel {
+    /// Returns its bytes.
+    fn send(&mut self, message: &Message, frames: Vec<Frame>, ahead: &ReadAhead) -> usize {
+        let replica = &ahead.overlay.replica;
+        // The knowledge that came with a key may be ahead of the key's own last change.
+        let lsn = if frames.is_empty() { Lsn::default() } else { replica.appended() };
+        let bytes = self.stream.pack(message, frames, replica);
+        self.unsent.push_back((lsn, bytes.clone()));
+        bytes.len()
+    }
+
+    fn room_bytes(&self, to: &Neighbor) -> usize {
+        let queued = to.path.queued_bytes + self.unsent.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        (bytes_per_second(to.path) / 10).clamp(*QUEUED_BYTES.start(), *QUEUED_BYTES.end()).saturating_sub(queued)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Worker {
+    channels: BTreeMap<u64, Channel>,
+    tenures: Tenures,
+    own: Own,
+    rounds: Rounds,
+    tick_at: Duration,
+    /// Whether peers should hear of something before the next tick, and when they last could.
+    has_news: bool,
+    announced_at: Duration,
+    looked_at: Duration,
+}
+
+impl Worker {
+    pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], now: Now) -> Step {
+        let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
+        let mut has_heard = self.follow_links(ahead, neighbors, uptime);
+        for (id, bytes) in messages {
+            let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == id) else { continue };
+            match self.receive(ahead, &bytes, from, now) {
+                Ok(is_goal) => has_heard |= is_goal,
+                Err(error) => step.failures.push((id, error)),
+            }
+        }
+        let has_fallen_silent = ahead.reach.read().next_silence(config).is_some_and(|at| uptime >= at);
+        let has_new_spans = neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
+        let ticks = uptime >= self.tick_at;
+        if has_heard || has_fallen_silent || has_new_spans || ticks {
+            self.has_news |= ahead.update_reach(neighbors, uptime) || has_new_spans;
+        }
+        if ticks || (self.has_news && uptime >= self.announced_at + config.look()) {
+            self.announce(ahead, neighbors, uptime);
+        }
+        if ticks {
+            self.tick(ahead, neighbors, now);
+        } else if ahead.overlay.is_crowded() {
+            ahead.tidy_overlay(now);
+        }
+        self.review_wants(ahead, now);
+        for to in neighbors {
+            self.send(ahead, to, &mut step, now);
+        }
+        self.plan_next(ahead, neighbors, &mut step, uptime);
+        step
+    }
+
+    /// Greets new links, and forgets those that have ended. Returns whether there were any.
+    fn follow_links(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) -> bool {
+        let count = self.channels.len();
+        self.channels.retain(|id, _| neighbors.iter().any(|neighbor| neighbor.id == *id));
+        let (old, new): (Vec<_>, Vec<_>) =
+            neighbors.iter().partition(|neighbor| self.channels.contains_key(&neighbor.id));
+        old.iter().for_each(|neighbor| _ = self.tenures.note(neighbor, false, &ahead.config, now));
+        for to in &new {
+            let tenure = self.tenures.note(to, true, &ahead.config, now);
+            ahead.reach.write().add_link(to, tenure, &ahead.config, now);
+            let holds = ahead.overlay.replica.accepted().into_iter().filter(|_| to.link.is_uplink()).collect();
+            self.channels.entry(to.id).or_default().send(
+                &Message::Greeting(Greeting { tenure, holds }),
+                Vec::new(),
+                ahead,
+            );
+        }
+        !new.is_empty() || old.len() < count
+    }
+
+    /// Returns whether the message bears on what is in reach.
+    fn receive(&mut self, ahead: &ReadAhead, bytes: &[u8], from: &Neighbor, now: Now) -> Result<bool, Error> {
+        let (config, channel) = (&ahead.config, self.channels.get_mut(&from.id).expect("every link has a channel"));
+        let (message, keys) = channel.stream.unpack(bytes)?;
+        match message {
+            Message::Greeting(greeting) => ahead.reach.write().handle_greeting(from.id, greeting, config),
+            Message::Announcement(announcement) => {
+                self.has_news |= ahead.reach.write().handle_announcement(from, announcement, config, now.uptime);
+            }
+            Message::Page(page) => {
+                let sources = &mut ahead.reach.write().sources;
+                let marks: usize = sources.values().map(|source| source.list.mark_count()).sum();
+                let list = &mut sources.get_mut(&from.id).expect("every link is a source").list;
+                list.add(page, &from.link.spans(), self.rounds.number, marks * MARK_BYTES <= config.memory_bytes / 2);
+                return Ok(false);
+            }
+            Message::Keys(notes) if notes.len() == keys.len() => {
+                notes
+                    .into_iter()
+                    .zip(keys)
+                    .try_for_each(|(note, key)| channel.fetcher.receive(note, key, from, ahead, now))?;
+                return Ok(false);
+            }
+            Message::Keys(_) => return Err(Malformed::new("a fetch has no key").into()),
+        }
+        Ok(true)
+    }
+
+    fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
+        let (config, replica) = (&ahead.config, &ahead.overlay.replica);
+        (self.has_news, self.announced_at) = (false, now);
+        let known = replica.published().knowledge;
+        self.own.sample(&known, config, now);
+        // What is written in the dark is in reach of nobody.
+        if !neighbors.is_empty() {
+            self.own.date(&known, &mut ahead.reach.write(), config, now);
+        }
+        let latest = replica.latest(&RING).0;
+        let mut quiet = Vec::new();
+        for to in neighbors {
+            let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
+            if let Some(announcement) = channel.announcer.update(to, (&self.own, &latest), &ahead.reach, config, now) {
+                let bytes = channel.send(&Message::Announcement(announcement), Vec::new(), ahead);
+                channel.announcer.note_sent(bytes, to, now);
+            }
+            let is_quiet = is_empty(&channel.announcer.told) && !channel.announcer.is_outdated(to);
+            quiet.extend(
+                (is_quiet && to.link.shared() == to.link.spans() && to.silence < config.deadline).then_some(to.id),
+            );
+            if is_quiet && !ahead.is_active() {
+                channel.stream.rest();
+            }
+        }
+        *ahead.trailing.lock() = (if self.own.is_steady(config, now) { quiet } else { Vec::new() }, now);
+    }
+
+    fn tick(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Now) {
+        let (config, replica, uptime) = (&ahead.config, &ahead.overlay.replica, now.uptime);
+        self.tick_at = uptime + config.tick();
+        let needs_rounds = self.channels.values().any(|channel| channel.lister.needs_rounds());
+        let is_new_round = self.rounds.advance(needs_rounds, replica, &ahead.reach, config, uptime);
+        for to in neighbors {
+            let Channel { lister, announcer, fetcher, .. } =
+                self.channels.get_mut(&to.id).expect("every link has a channel");
+            is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach, config, uptime));
+            fetcher.tick();
+        }
+        let published = replica.published().knowledge;
+        let links = Vec::from_iter(ahead.reach.read().sources.keys().copied());
+        for link in links {
+            let known = self.rounds.known().unwrap_or(&published);
+            ahead.reach.write().sources.get_mut(&link).into_iter().for_each(|source| source.list.tidy(known));
+        }
+        let is_behind = !ahead.watch.read().behind.is_empty();
+        ahead.evidence.lock().tidy(is_behind, config, uptime);
+        (0..TIDY_STEPS).take_while(|_| ahead.tidy_overlay(now)).for_each(drop);
+        ahead.wishes.pursue(|key, reads| self.fetch_in_background(ahead, key, reads, uptime));
+    }
+
+    /// Returns false if the links or the overlay have no room for it now.
+    fn fetch_in_background(&mut self, ahead: &ReadAhead, key: &Blob, reads: u16, now: Duration) -> bool {
+        let (name, reach) = (name_of(key), ahead.reach.read());
+        let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name, &reach));
+        let lacking = shown.lacks(&most(reach.goal(Mode::Strict), &span));
+        // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
+        let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
+        if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {
+            return true;
+        }
+        let offers = reach.behind(None).filter(|(_, source)| source.can_be_asked(&span.start));
+        let offers = offers.filter(|(_, source)| !shown.lacks(&lacking.meet(&source.offers(&span))).is_empty());
+        let refused = offers.filter(|(link, _)| !self.ask(ahead, *link, key, &lacking, Claim::Background(reads)));
+        refused.count() == 0
+    }
+
+    fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, need: &Vector, claim: Claim) -> bool {
+        let has_room =
+            || ahead.overlay.has_room(matches!(claim, Claim::Alone(_))) || !ahead.overlay.upto(key).is_empty();
+        self.channels.get_mut(&link).is_some_and(|channel| has_room() && channel.fetcher.ask(key, need, claim))
+    }
+
+    fn review_wants(&mut self, ahead: &ReadAhead, now: Now) {
+        let with_others = now.uptime >= self.looked_at + ahead.config.look();
+        self.looked_at = if with_others { now.uptime } else { self.looked_at };
+        let names = ahead.wants.lock().next_keys(with_others);
+        for name in names {
+            let Progress { asks, ready, wakers, strict_until } = {
+                let reach = ahead.reach.read();
+                let shown = ahead.shown(&name, &reach);
+                ahead.wants.lock().review(&name, &reach, |writes| shown.lacks(writes), &ahead.config, now.uptime)
+            };
+            if strict_until.is_some() {
+                ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
+            }
+            wakers.into_iter().for_each(std::task::Waker::wake);
+            asks.into_iter().for_each(|(link, need, claim)| _ = self.ask(ahead, link, &name.1, &need, claim));
+            for (link, request) in ready {
+                self.channels.get_mut(&link).into_iter().for_each(|channel| channel.fetcher.answer(request.clone()));
+            }
+        }
+    }
+
+    fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, step: &mut Step, now: Now) {
+        let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
+        let (keys, is_hurried) = channel.fetcher.take(channel.room_bytes(to), to, ahead, now);
+        step.hurried.extend(is_hurried.then_some(to.id));
+        if !keys.is_empty() {
+            let (notes, frames) = keys.into_iter().unzip();
+            channel.send(&Message::Keys(notes), frames, ahead);
+        }
+        if channel.room_bytes(to) > 0
+            && let Some(page) = channel.lister.next_page(to, &self.rounds, &ahead.reach, now.uptime)
+        {
+            let bytes = channel.send(&Message::Page(page), Vec::new(), ahead);
+            channel.lister.note_sent(bytes, to, now.uptime);
+        }
+        let synced = ahead.overlay.replica.synced();
+        while let Some((_, message)) = channel.unsent.pop_front_if(|(lsn, _)| *lsn <= synced) {
+            step.messages.push((to.id, message));
+        }
+        step.on_synced = step.on_synced.into_iter().chain(channel.unsent.front().map(|(lsn, _)| *lsn)).min();
+    }
+
+    fn plan_next(&self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {
+        let (config, reach, known) = (&ahead.config, ahead.reach.read(), ahead.overlay.replica.published().knowledge);
+        let is_busy = |to: &Neighbor| {
+            let Channel { fetcher, lister, .. } = &self.channels[&to.id];
+            fetcher.is_busy() || lister.has_work(to, &self.rounds)
+        };
+        let is_quiet = |to: &Neighbor| {
+            let Channel { announcer, lister, .. } = &self.channels[&to.id];
+            is_empty(&announcer.told) && !announcer.is_outdated(to) && !lister.needs_rounds()
+        };
+        let is_idle = || {
+            let has_said_all = neighbors.is_empty() || (self.own.is_settled(&known) && neighbors.iter().all(is_quiet));
+            has_said_all && reach.is_idle() && ahead.overlay.is_idle() && ahead.evidence.lock().is_empty()
+        };
+        if self.has_news || !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
+            step.again = Some(self.tick_at.min(now + config.look()));
+        } else if is_idle() {
+            step.on_history = !neighbors.is_empty();
+        } else {
+            step.again = Some(reach.next_silence(config).map_or(self.tick_at, |at| at.min(self.tick_at)));
+        }
+    }
+}

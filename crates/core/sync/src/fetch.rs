@@ -1,0 +1,101 @@
+//! What reading ahead shares with a link: single keys in the same wire format, their fingerprints and their receipts.
+
+use bytes::Bytes;
+use cellmesh_crdt::{Blob, Border, Closing, Frame, RING, Span, Unit, Vector, overlap};
+use cellmesh_replica::{Receipt, Replica};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::fingerprint::Fingerprinter;
+use crate::wire::{self, Compressor, Decompressor, Effort, FrameCodec, Parcel};
+use crate::{Error, Link, Malformed};
+
+/// One key of a message.
+pub struct Carried {
+    /// The key.
+    pub key: Blob,
+    /// What the receiver must know of it.
+    pub base: Vector,
+    /// What the sender knew of it.
+    pub upto: Vector,
+    /// Its units.
+    pub units: Vec<Unit>,
+    /// The closings of collection rounds that it adds.
+    pub closings: Vec<(Span, Closing)>,
+}
+
+/// Both directions of an ordered lane. A message is a head, and frames of one key each.
+#[derive(Default)]
+pub struct Stream {
+    encoder: FrameCodec,
+    compressor: Compressor,
+    decoder: FrameCodec,
+    decompressor: Decompressor,
+}
+
+impl Stream {
+    /// The next message.
+    pub fn pack(&mut self, head: &impl Serialize, frames: Vec<Frame>, replica: &Replica) -> Bytes {
+        // The key says where a frame lies. One span for all keeps the codec's memory of spans small.
+        let widen = |frame: Frame| {
+            let closings = replica.closings_between(&frame.span, &frame.base, &frame.upto);
+            Parcel { closings, ..Frame { span: RING.clone(), ..frame }.into() }
+        };
+        let parcels = Vec::from_iter(frames.into_iter().map(widen));
+        let mut columns = if parcels.is_empty() { Vec::new() } else { self.encoder.encode(&parcels) };
+        columns.insert(0, Default::default());
+        columns[0].put(head);
+        let (packing, bytes) = self.compressor.pack(&columns, Effort::Light);
+        wire::encode(&(packing, Bytes::from(bytes)))
+    }
+
+    /// Reads the next message from the other end.
+    pub fn unpack<T: DeserializeOwned>(&mut self, bytes: &[u8]) -> Result<(T, Vec<Carried>), Error> {
+        let (packing, bytes): (_, Bytes) = wire::decode(bytes)?;
+        let unpacked = self.decompressor.unpack(packing, &bytes)?;
+        let (head, rest) = postcard::take_from_bytes(&unpacked).map_err(|_| Malformed("a fetch is cut short"))?;
+        let parcels = if rest.is_empty() { Vec::new() } else { self.decoder.decode(rest)? };
+        let one_key = |Parcel { frame: Frame { base, upto, keys, .. }, closings, .. }| {
+            let [delta] = <[_; 1]>::try_from(keys).map_err(|_| Malformed("a fetch has not just one key"))?;
+            let around = Border::around_key(delta.position, &delta.key);
+            let is_inside = closings.iter().all(|(span, _)| overlap(span, &around).as_ref() == Some(span));
+            let carried = Carried { key: delta.key, base, upto, units: delta.units.into_vec(), closings };
+            is_inside.then_some(carried).ok_or(Malformed("a closing lies outside its key"))
+        };
+        Ok((head, parcels.into_iter().map(one_key).collect::<Result<_, _>>()?))
+    }
+
+    /// Frees the compressor. The next small message has the other end do the same.
+    pub fn rest(&mut self) {
+        self.compressor.close();
+    }
+}
+
+impl Malformed {
+    /// For a fetch that breaks the protocol.
+    pub fn new(reason: &'static str) -> Self {
+        Self(reason)
+    }
+}
+
+/// About how much memory a unit takes.
+pub fn weight(unit: &Unit) -> usize {
+    crate::weight::of_unit(unit)
+}
+
+/// Equal for two states of a unit with the same live versions.
+pub fn digest(unit: &Unit) -> u64 {
+    let fingerprinter = Fingerprinter::new(&[], &unit.name);
+    let versions = unit.parts.iter().flat_map(|part| part.versions.iter().map(|version| (&part.name, version.dot)));
+    versions.fold(0, |digest, (part, dot)| digest ^ fingerprinter.of(part, dot))
+}
+
+/// The receipts that must go with a key, since the peer may merge it. None if they cannot be read or do not fit.
+pub fn receipts(frame: &Frame, link: &Link, room_bytes: usize, replica: &Replica) -> Option<Vec<Receipt>> {
+    crate::receipts::of_fetch(frame, link.is_to_holder(), room_bytes, replica)
+}
+
+/// Logs the receipts that came with a key. Returns whether that worked.
+pub fn save_receipts(mut receipts: Vec<Receipt>, link: &Link, replica: &Replica) -> bool {
+    receipts.is_empty() || matches!(crate::receipts::save(&mut receipts, &link.spans(), replica), Ok(true))
+}
