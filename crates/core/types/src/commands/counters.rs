@@ -1,6 +1,6 @@
 //! Increments of strings and hash fields.
 
-use cellmesh_crdt::Key;
+use cellmesh_crdt::{Blob, Key};
 use cellmesh_resp::{Reply, parse_integer};
 use itertools::Itertools;
 
@@ -71,15 +71,20 @@ fn has_several_writers(entry: &mut Entry, unit_name: &[u8]) -> bool {
 
 fn add_float(entry: &mut Entry, unit_name: &[u8], step: LongDouble, not_float: Failure) -> Outcome {
     let old_text = read(entry, unit_name).map_or_else(|| "0".into(), Text::into_bytes);
-    let new = LongDouble::parse(&old_text).ok_or(not_float)?.printed_sum(step);
+    let new = (LongDouble::parse(&old_text).ok_or(not_float)? + step).printed();
     let new = new.ok_or(Failure::new("ERR increment would produce NaN or Infinity"))?;
+    Ok(Reply::Bulk(bring_to(entry, unit_name, &old_text, new)))
+}
+
+/// Adds the exact step from a float's text to a new value, and returns that value's text.
+pub(super) fn bring_to(entry: &mut Entry, unit_name: &[u8], old_text: &[u8], new: Amount) -> Blob {
     let new_text = Text::Counter(new.clone()).into_bytes();
-    match Amount::parse(&old_text) {
+    match Amount::parse(old_text) {
         Some(old) => add(entry, unit_name, &(&new - &old), new),
         // Hexadecimal text takes no increments on top.
         None => value::assign(entry, unit_name, new_text.clone()),
     }
-    Ok(Reply::Bulk(new_text))
+    new_text
 }
 
 /// A string or a field. A counter with many writers is not added up again until it changes.

@@ -22,7 +22,7 @@ pub(super) const COMMANDS: &[Command] = &[
 
 const SECOND_MS: i64 = 1000;
 
-/// What `SET` or `GETEX` does to a key's life.
+/// What `SET`, `GETEX` or `INCREX` does to a key's life.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Life {
     Kept,
@@ -31,6 +31,14 @@ pub(super) enum Life {
 }
 
 impl Life {
+    pub(super) fn give_to(self, entry: &mut Entry) {
+        match self {
+            Self::Kept => {}
+            Self::Endless => entry.set_deadline(None),
+            Self::Until(deadline_ms) => entry.set_deadline(Some(deadline_ms)),
+        }
+    }
+
     /// Reads an option that [`read_option`] has found.
     pub(super) fn parse(entry: &Entry, option: &[u8], time: &[u8], command: &str) -> Outcome<Self> {
         match option {

@@ -1,5 +1,6 @@
 //! The commands, by family. Each checks its arguments in the order that Redis does, and writes only afterwards.
 
+mod bounded;
 mod counters;
 mod graphs;
 mod hashes;

@@ -3,8 +3,8 @@
 use cellmesh_crdt::Blob;
 use cellmesh_resp::Reply;
 
-use super::counters;
 use super::lifetimes::{self, Life};
+use super::{bounded, counters};
 use crate::arguments::{self, Args, integer, keyword, value_of};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
@@ -34,6 +34,7 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write("decr", 2, |entry, _| counters::add_to_string(entry, -1)),
     Command::write("incrby", 3, |entry, args| counters::add_to_string(entry, integer(args[0])?)),
     Command::write("decrby", 3, counters::subtract_from_string),
+    Command::write("increx", -2, bounded::increment),
     Command::write("incrbyfloat", 3, counters::add_float_to_string),
 ];
 
@@ -123,11 +124,7 @@ fn get_and_expire(entry: &mut Entry, args: Args) -> Outcome {
     }
     let life = life.map_or(Ok(Life::Kept), |(option, time)| Life::parse(entry, &option, time, "getex"))?;
     let Some(text) = get(entry)? else { return Ok(Reply::Null) };
-    match life {
-        Life::Kept => {}
-        Life::Endless => entry.set_deadline(None),
-        Life::Until(deadline_ms) => entry.set_deadline(Some(deadline_ms)),
-    }
+    life.give_to(entry);
     Ok(text.into())
 }
 

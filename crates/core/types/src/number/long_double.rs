@@ -2,6 +2,8 @@
 //!
 //! It is done in software here, so that every cell gives the same digits on any processor.
 
+use std::ops::{Add, Sub};
+
 use bigdecimal::BigDecimal;
 use bigdecimal::num_bigint::BigInt;
 use rustc_apfloat::ieee::X87DoubleExtended;
@@ -12,8 +14,8 @@ use super::Amount;
 const TEXT_BYTES_MAX: usize = 5 * 1024 - 1;
 const PLACES_PRINTED: u32 = 17;
 
-/// A number that is not NaN.
-#[derive(Clone, Copy)]
+/// Only a sum of infinities is NaN.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) struct LongDouble(X87DoubleExtended);
 
 impl LongDouble {
@@ -56,15 +58,18 @@ impl LongDouble {
         self.0.is_finite()
     }
 
-    /// The sum as Redis prints it, or `None` if it is not finite.
-    pub(crate) fn printed_sum(self, other: Self) -> Option<Amount> {
-        let sum = (self.0 + other.0).value;
-        if !sum.is_finite() {
+    pub(crate) fn finite_range() -> [Self; 2] {
+        [-X87DoubleExtended::largest(), X87DoubleExtended::largest()].map(Self)
+    }
+
+    /// The number as Redis prints it, or `None` if it is not finite.
+    pub(crate) fn printed(self) -> Option<Amount> {
+        if !self.is_finite() {
             return None;
         }
         let mut exponent = 0;
         let precision = X87DoubleExtended::PRECISION as i32;
-        let significand = sum.frexp(&mut exponent).scalbn(precision).to_i128(128).value;
+        let significand = self.0.frexp(&mut exponent).scalbn(precision).to_i128(128).value;
         Some(match u32::try_from(precision - exponent) {
             Ok(halvings) => {
                 // 64 bits times 10^17 fit in 121, and with more halvings than that the result is zero anyway.
@@ -78,6 +83,22 @@ impl LongDouble {
     }
 }
 
+impl Add for LongDouble {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self((self.0 + other.0).value)
+    }
+}
+
+impl Sub for LongDouble {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self((self.0 - other.0).value)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -86,7 +107,7 @@ mod tests {
 
     fn sum(left: &str, right: &str) -> Option<String> {
         let [left, right] = [left, right].map(|text| LongDouble::parse(text.as_bytes()).unwrap());
-        left.printed_sum(right).map(|sum| sum.to_string())
+        (left + right).printed().map(|sum| sum.to_string())
     }
 
     #[test]

@@ -148,3 +148,19 @@ fn a_remembered_sum_follows_merges_and_assignments() {
     cells[0].run("SET k 5");
     assert_eq!(cells[0].run("INCR k"), "6");
 }
+
+/// The replies on one cell are those of Redis 8.8.
+#[test]
+fn a_bounded_increment_is_judged_on_what_its_cell_has_seen_and_merges_as_an_increment() {
+    play("a: INCREX k = [1, 1]; a: INCREX k BYINT 9 UBOUND 5 = [1, 0]; a: INCREX k BYINT 9 UBOUND 5 SATURATE = [5, 4]");
+    play("a: INCREX k BYINT -1 LBOUND 0 EX 9 = [0, 0]; a: EXISTS k = 0; a: INCREX k BYFLOAT 0.25 = [0.25, 0.25]");
+    play("a: INCREX k EX 10 ENX; a: INCREX k EX 99 ENX; a: TTL k = 10; a: INCREX k PERSIST = [3, 1]; a: TTL k = -1");
+    play("a: INCREX k EX 10 ENX; wait 11; a: INCREX k EX 10 ENX = [1, 1]; a: TTL k = 10; wait 11; a: GET k = nil");
+    play(
+        "a: INCREX k BYFLOAT 7 UBOUND 1.5 SATURATE = [1.5, 1.5]; a: INCREX k = ERR value is not an integer or out of range",
+    );
+    play(
+        "a: INCREX k LBOUND 2 UBOUND 1 = ERR LBOUND can't be greater than UBOUND; a: INCREX k ENX PERSIST = ERR syntax error",
+    );
+    play("a: SET k 5; merge; a: INCREX k BYINT -4 LBOUND 0; b: INCREX k BYINT -4 LBOUND 0 = [1, -4]; all: GET k = -3");
+}
