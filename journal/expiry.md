@@ -47,6 +47,8 @@ The rule now applies only once the cell's knowledge of the whole key has the dea
 
 ## Deleting only when something is written
 
+This was 0.2.0. [longer-lives.md](longer-lives.md) has what replaced it.
+
 The first write to an expired key deletes what is covered, and that deletion beats a longer life at a dark cell. So it
 is put off until a command really changes something. `SREM` of a missing member or a refused `SET XX` leaves the key
 alone. For the same reason `EXPIRE k 0` sets a deadline and does not delete.

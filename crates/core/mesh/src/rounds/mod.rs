@@ -2,7 +2,23 @@
 //!
 //! Each map range has one home as its *keeper*. The keeper learns what all replicas have seen by a *roll call*: it
 //! makes a write, puts that write's dot in the map, and each replica reports once it has the dot. So the replicas
-//! need not be online together. `docs/collection.md` gives the steps, and why each is needed.
+//! need not be online together.
+//!
+//! | step of a round | what happens | without it |
+//! | --- | --- | --- |
+//! | survey | The keeper walks the range slowly, and opens a round only if one would shrink something. | Idle ranges would gather closings. |
+//! | open | The map numbers the round. A cell that has heard of it starts new runs. | A run could grow after it was folded. |
+//! | first roll call | The keeper then has every older run in full. It adds an empty *anchor* to each number that a fold would shrink. What it knows then is *stable*. | |
+//! | second roll call | Every replica has the anchors. | A delete that missed the anchor would leave the fold standing. |
+//! | wait | The horizon passes. Progress up to here survives a restart. | A backup could bring work that the fold missed. |
+//! | review | The keeper takes back each anchor that would not expire together with its number. | A deadline could take a fold but not its runs, or the reverse. |
+//! | third roll call | The map closes the round, if the replica list is still the same. | A restored or newly listed cell could go unheard. |
+//! | closing | The keeper writes down what it knows. Frames carry such *closings*. | Work from an old disk could count twice. |
+//! | fold | Stable runs give way to a fold, which counts only while its anchor is live. Garbage goes. | |
+//! | summary | If the next survey finds no number that rests on an earlier closing, every replica deletes those. | Closings would pile up. |
+//!
+//! A keeper that restarts, stops serving the range or hears of a later round after the close gives up folding, and the
+//! next round does the work.
 
 mod exposure;
 mod keeper;
