@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Frame, Position, probe};
+use cellmesh_crdt::{Position, probe};
 use cellmesh_map::{Map, Status};
 use cellmesh_replica::memory::Fault;
 use cellmesh_replica::{Origin, Source, Verdict};
@@ -68,11 +68,9 @@ impl World {
         let kept = sender.replica.published().history;
         let position = kept.end.saturating_sub(1 + which as u64 % 12).max(kept.start);
         let Some(record) = sender.replica.history(position, 1).and_then(|mut records| records.pop()) else { return };
-        let swept = match record.origin {
-            Origin::Drop => return,
-            Origin::Local => false,
-            Origin::Frame { swept, .. } => swept,
-        };
+        if record.origin == Origin::Drop {
+            return;
+        }
         let (base, upto) = (record.before.clone(), record.after.clone());
         let closings = sender.replica.closings_between(&record.span, &base, &upto);
         let known = vec![(record.span.clone(), upto.clone())].into();
@@ -80,7 +78,7 @@ impl World {
         if receipts.is_err() || receiver.replica.add_closings(&closings).is_err() {
             return;
         }
-        let frame = Frame { span: record.span.clone(), base, upto, swept, keys: record.keys.clone() };
+        let frame = record.frame(record.span.clone());
         if let Ok(Verdict::Accepted(_)) = receiver.replica.accept(&frame, Source(0), self.cells[to].now(self.now)) {
             probe!("sim: a stray frame was accepted");
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cellmesh_mesh::RoundsConfig;
-use cellmesh_replica::LargeKeys;
+use cellmesh_replica::{JournalLimits, LargeKeys};
 use rand::RngExt;
 
 use crate::generate::Random;
@@ -40,6 +40,9 @@ impl Limits {
         // Drawing more numbers would change what every seed does.
         let units_min = replica.units_per_row_max as u64 + 1;
         replica.large_keys = LargeKeys { units_min, page_bytes_max: 32, derive: Some(cellmesh_types::derive) };
+        let bytes_min = [0, 40, 400, 1 << 20][script.seed as usize % 4];
+        let (leaf_bytes_max, pages_max) = (16 * replica.piece_units_max, replica.raised_stretches_max + 1);
+        replica.journal = JournalLimits { bytes_min, leaf_bytes_max, pages_max };
         let mut sync = cellmesh_sync::Config::default();
         shrink(&mut sync.batch_bytes_max, 200..=4000);
         shrink(&mut sync.compared_items_max, 2..=40);

@@ -3,7 +3,7 @@
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::item::seek;
-use crate::{KeyDelta, Part, Span, Unit, Vector, Version, Versions, overlap};
+use crate::{KeyDelta, Part, Removals, Span, Unit, Vector, Version, Versions, overlap};
 
 /// All that changed in a span between two states of knowledge.
 ///
@@ -16,10 +16,12 @@ pub struct Frame {
     pub base: Vector,
     /// What the sender knew there.
     pub upto: Vector,
-    /// Whether it may leave out items that were added and removed between `base` and `upto`.
+    /// Whether it was made from a snapshot. It then lists a removed item only if `removals` names it.
     pub swept: bool,
     /// The touched items with the sender's live versions as of `upto`, sorted by [`KeyDelta::order`].
     pub keys: Vec<KeyDelta>,
+    /// Which of the writes between `base` and `upto` removed from which items.
+    pub removals: Removals,
 }
 
 /// What a frame says of the items of a unit that it does not list.
@@ -34,16 +36,22 @@ pub enum Reach {
 }
 
 impl Frame {
+    /// A frame from history that touches nothing.
+    pub fn rise(span: Span, base: Vector, upto: Vector) -> Self {
+        Self { span, base, upto, swept: false, keys: Vec::new(), removals: Removals::default() }
+    }
+
     /// Whether a receiver with this knowledge may hold a removed version that the frame cannot name.
     pub fn must_scan(&self, known: &Vector) -> bool {
-        self.swept && !self.base.covers(&known.meet(&self.upto))
+        self.swept && !self.removals.forgotten.is_empty() && !self.base.covers(&known.meet(&self.upto))
     }
 
     /// The part of this frame that lies in the span, unless that is nothing.
     pub fn within(&self, span: &Span) -> Option<Self> {
         let span = overlap(&self.span, span)?;
         let keys = KeyDelta::all_within(&self.keys, &span).collect();
-        Some(Self { span, base: self.base.clone(), upto: self.upto.clone(), swept: self.swept, keys })
+        let removals = self.removals.between(&span, &self.base, &self.upto);
+        Some(Self { span, base: self.base.clone(), upto: self.upto.clone(), swept: self.swept, keys, removals })
     }
 
     /// Merges the frame's listing of a unit, which may have no parts, into the receiver's state of it.

@@ -44,6 +44,16 @@ impl Knowledge {
         known.merge_by(unknown, |left, right| left.0.start < right.0.start).collect()
     }
 
+    /// The first of the span's [pieces](Self::pieces).
+    pub fn first_piece(&self, span: &Span) -> (Span, Vector) {
+        let (end, vector) = match self.0.overlapping(span).next() {
+            Some((piece, vector)) if piece.start <= span.start => (&piece.end, vector.clone()),
+            Some((piece, _)) => (&piece.start, Vector::default()),
+            None => (&span.end, Vector::default()),
+        };
+        (span.start.clone()..end.min(&span.end).clone(), vector)
+    }
+
     /// What is known everywhere in the span.
     pub fn least(&self, span: &Span) -> Vector {
         let vectors = self.pieces(span).into_iter().map(|(_, vector)| vector);

@@ -21,17 +21,23 @@ pub enum Bug {
     StaleSessionRead,
     /// A leaving replica drops a range that the homes do not have.
     DropBeforeHandover,
+    /// The journal misses one of the writes to a row.
+    UnjournaledWrite,
+    /// The journal drops old marks, and still claims to be complete.
+    UnraisedFloor,
 }
 
 impl Bug {
     /// Every bug, with the name that `CELLMESH_PLANT` gives it.
-    pub const ALL: [(Self, &'static str); 6] = [
+    pub const ALL: [(Self, &'static str); 8] = [
         (Self::ReplyBeforeSync, "reply-before-sync"),
         (Self::LostDelta, "lost-delta"),
         (Self::DoubledIncrement, "doubled-increment"),
         (Self::RevivedRemoval, "revived-removal"),
         (Self::StaleSessionRead, "stale-session-read"),
         (Self::DropBeforeHandover, "drop-before-handover"),
+        (Self::UnjournaledWrite, "unjournaled-write"),
+        (Self::UnraisedFloor, "unraised-floor"),
     ];
 }
 

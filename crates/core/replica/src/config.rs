@@ -32,6 +32,8 @@ pub struct Config {
     pub units_cached_by_scan_max: u64,
     /// How keys with very many units are kept.
     pub large_keys: LargeKeys,
+    /// The size of the journals of changes.
+    pub journal: JournalLimits,
     /// A payload of this size or more is stored apart from its dot.
     pub payload_apart_bytes_min: usize,
     /// In a map range with more stretches of knowledge than this, a write is published over its own stretch at once,
@@ -54,6 +56,17 @@ pub struct LargeKeys {
     pub derive: Option<Derive>,
 }
 
+/// The journals of written and of removed items take a share of the data's size, within these limits.
+#[derive(Clone, Copy, Debug)]
+pub struct JournalLimits {
+    /// What each may keep however little data there is.
+    pub bytes_min: usize,
+    /// The size at which a leaf is split.
+    pub leaf_bytes_max: usize,
+    /// The most pages of a leaf.
+    pub pages_max: usize,
+}
+
 impl Config {
     /// Limits that keep the replica's own memory within this budget.
     pub fn for_memory(bytes: usize) -> Self {
@@ -72,6 +85,7 @@ impl Config {
             shared_row_bytes_max: 6 * KIB,
             units_cached_by_scan_max: 4096,
             large_keys: LargeKeys { units_min: 32_768, page_bytes_max: 2 * KIB, derive: None },
+            journal: JournalLimits { bytes_min: 512 * KIB, leaf_bytes_max: 256 * KIB, pages_max: 16 },
             payload_apart_bytes_min: KIB,
             raised_stretches_max: 64,
             piece_units_max: 256,

@@ -33,7 +33,8 @@ fn head_row() -> Vec<u8> {
 fn log_block() -> Block {
     let delta = KeyDelta { position: Position(9), key: "key".into(), whole: false, units: [unit()].into() };
     let (mut block, mut body) = (Block::new(Lsn(0), Vec::new()), Vec::new());
-    Head::Merge { span: RING.clone(), gain: Vector::from_iter([DOT]) }.encode([&delta], &mut body);
+    Head::Merge { span: RING.clone(), gain: Vector::from_iter([DOT]), removals: Default::default() }
+        .encode([&delta], &mut body);
     block.push(0, &body);
     block
 }

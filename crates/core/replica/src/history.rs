@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use cellmesh_crdt::{KeyDelta, Knowledge, Span, Unit, Vector};
+use cellmesh_crdt::{Frame, KeyDelta, Knowledge, Removals, Span, Unit, Vector};
 
 use crate::cache::entry::weight;
 use crate::{Lsn, Replica};
@@ -48,15 +48,26 @@ pub struct Record {
     pub keys: Vec<KeyDelta>,
     /// Whether one of its writes, made at this cell, changed several keys. Such a record is kept short.
     pub has_transaction: bool,
+    /// Which of the change's writes removed from which items.
+    pub removals: Removals,
 }
 
 impl Record {
+    /// The part of it that lies in the span, as a frame.
+    pub fn frame(&self, span: Span) -> Frame {
+        let (base, upto) = (self.before.clone(), self.after.clone());
+        let (keys, removals) =
+            (KeyDelta::all_within(&self.keys, &span).collect(), self.removals.between(&span, &base, &upto));
+        Frame { span, base, upto, swept: matches!(self.origin, Origin::Frame { swept: true, .. }), keys, removals }
+    }
+
     fn memory_bytes(&self) -> usize {
         let key_bytes = |delta: &KeyDelta| {
             size_of::<KeyDelta>() - size_of::<Unit>() + delta.key.len() + delta.units.iter().map(weight).sum::<usize>()
         };
         size_of::<Self>()
             + self.after.memory_bytes_beside(&self.before) * 2
+            + self.removals.memory_bytes()
             + self.keys.iter().map(key_bytes).sum::<usize>()
     }
 }

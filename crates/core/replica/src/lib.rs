@@ -10,7 +10,7 @@
 //! | [`Replica::write_back`] | writes the changed keys to the store, as of one place in the log |
 //! | [`Replica::trim_log`] | flushes the store, and frees the log below that place |
 //!
-//! Locks are taken in this order: span, closings, key shards, knowledge, notes, log tail, lanes, receipts.
+//! Locks are taken in this order: span, closings, key shards, knowledge, notes, removals, log tail, lanes, receipts.
 
 mod accept;
 mod browse;
@@ -24,6 +24,7 @@ mod execute;
 mod fuzz;
 mod health;
 mod history;
+mod journal;
 mod loading;
 mod log;
 pub mod memory;
@@ -45,12 +46,13 @@ use cellmesh_crdt::Position;
 
 pub use accept::Verdict;
 pub use browse::KeyPage;
-pub use config::{Config, LargeKeys};
+pub use config::{Config, JournalLimits, LargeKeys};
 pub use damage::{mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
+pub use journal::{ChangedKeys, Difference, Sample};
 pub use loading::{Loading, Readers, Wanted};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};

@@ -4,7 +4,8 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{
-    Actor, Blob, Border, Closings, Dot, Gathered, Index, Key, Memo, NAME_BYTES, Now, Part, Unit, Vector, Version,
+    Actor, Blob, Border, Closings, Dot, Gathered, Index, Key, Memo, NAME_BYTES, Now, Part, Removal, Unit, Vector,
+    Version,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -118,19 +119,31 @@ impl<'a> OpenKey<'a> {
         }
     }
 
-    /// Numbers the pending dots.
+    /// Numbers the pending dots, and gives the journal the write's removals.
     pub fn stamp(&mut self, dot: Dot, lsn: Lsn) {
         self.entry.lsn = lsn;
         let mut has_added = false;
-        for (unit, part) in &self.touched {
+        let mut removed_from = SmallVec::<[_; 1]>::from_iter(self.cleared.then_some(None));
+        for item @ (unit, part) in &self.touched {
+            let mut is_put = false;
             if let Some(unit) = self.entry.changed_unit(unit)
                 && let Ok(index) = unit.find(part)
             {
                 let versions = unit.parts[index].versions.iter_mut();
                 for version in versions.filter(|version| version.dot.is_pending()) {
                     version.dot = dot;
-                    has_added = true;
+                    is_put = true;
                 }
+            }
+            has_added |= is_put;
+            removed_from.extend((!is_put).then(|| Some(item.clone())));
+        }
+        if !removed_from.is_empty() {
+            let mut removals = self.replica.removals.lock();
+            for item in removed_from {
+                let removal = Removal { position: self.entry.position, key: self.entry.key.clone(), item, dot };
+                self.entry.dirtied_bytes += removal.memory_bytes();
+                removals.add(removal);
             }
         }
         if has_added {

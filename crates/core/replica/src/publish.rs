@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Span, Unit, Vector, probe};
+use cellmesh_crdt::{
+    Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Removal, Removals, Span, Unit, Vector, probe,
+};
 use itertools::Itertools;
 
 use crate::history::History;
@@ -22,6 +24,7 @@ struct Writes {
     keys: Vec<KeyDelta>,
     bytes: usize,
     has_transaction: bool,
+    removals: Vec<Removal>,
 }
 
 #[derive(Default)]
@@ -65,17 +68,22 @@ impl Publisher {
                     for range in ranges {
                         let delta =
                             if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
-                        let writes = self.writes_to(range, Dot { actor, sequence: entry.sequence });
+                        let dot = Dot { actor, sequence: entry.sequence };
+                        let writes = self.writes_to(range, dot);
+                        writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
                         writes.has_transaction |= is_transaction;
                         writes.bytes += delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
                         writes.keys.extend(delta);
                     }
                 }
-                Head::Merge { span, .. } => {
+                Head::MergeWithoutRemovals { .. } => unreachable!("only earlier releases log it"),
+                Head::Merge { span, removals, .. } => {
                     let merged = merged.next().expect("each merge entry has its keys beside the block");
                     self.end_writes(&span);
                     let Origin::Frame { upto, .. } = &merged.origin else { unreachable!("a merge comes from a frame") };
-                    self.record(self.knowledge.pieces(&span), &merged.origin, merged.keys, |before| before.join(upto));
+                    self.record(self.knowledge.pieces(&span), &merged.origin, (merged.keys, removals), |before| {
+                        before.join(upto)
+                    });
                 }
                 Head::Raise { span, dot } => {
                     self.end_writes(&span);
@@ -85,7 +93,7 @@ impl Publisher {
                     let span = Border::around(positions);
                     self.end_writes(&span);
                     self.end_deferred();
-                    self.record(self.knowledge.pieces(&span), &Origin::Drop, Vec::new(), |_| Vector::default());
+                    self.record(self.knowledge.pieces(&span), &Origin::Drop, Default::default(), |_| Vector::default());
                 }
                 Head::Cut => {
                     self.end_writes(&RING);
@@ -113,7 +121,7 @@ impl Publisher {
         if self.writes.get(&first).is_none_or(|writes| writes.last != last || writes.dot.actor != dot.actor) {
             self.end_writes(&range.span());
         }
-        let empty = || Writes { last, dot, keys: Vec::new(), bytes: 0, has_transaction: false };
+        let empty = || Writes { last, dot, keys: Vec::new(), removals: Vec::new(), bytes: 0, has_transaction: false };
         let writes = self.writes.entry(first).or_insert_with(empty);
         writes.dot = dot;
         writes
@@ -126,7 +134,7 @@ impl Publisher {
         let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start.0);
         let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(Position(*first)) < span.end);
         for first in overlapping.collect_vec() {
-            let Writes { last, dot, keys, has_transaction, .. } =
+            let Writes { last, dot, keys, removals, has_transaction, .. } =
                 self.writes.remove(&first).expect("it was just found");
             let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
             let mut pieces = self.knowledge.pieces(&range.span());
@@ -138,7 +146,9 @@ impl Publisher {
                 self.deferred.insert((range, dot.actor), dot.sequence);
             }
             let first_new = self.records.len();
-            self.record(pieces, &Origin::Local, keys, |before| before.with(dot));
+            self.record(pieces, &Origin::Local, (keys, Removals::new(removals, Vector::default())), |before| {
+                before.with(dot)
+            });
             self.records[first_new..].iter_mut().for_each(|record| record.has_transaction = has_transaction);
         }
     }
@@ -151,7 +161,7 @@ impl Publisher {
     }
 
     fn raise(&mut self, span: &Span, dot: Dot) {
-        self.record(self.knowledge.pieces(span), &Origin::Local, Vec::new(), |before| before.with(dot));
+        self.record(self.knowledge.pieces(span), &Origin::Local, Default::default(), |before| before.with(dot));
     }
 
     /// Adds a record for each of these stretches of uniform knowledge, which hold all the keys.
@@ -159,22 +169,24 @@ impl Publisher {
         &mut self,
         pieces: Vec<(Span, Vector)>,
         origin: &Origin,
-        mut keys: Vec<KeyDelta>,
+        (mut keys, mut removals): (Vec<KeyDelta>, Removals),
         step: impl Fn(&Vector) -> Vector,
     ) {
         let is_uniform = pieces.len() == 1;
         for (span, before) in pieces {
             let after = step(&before);
             let keys = if is_uniform { take(&mut keys) } else { KeyDelta::all_within(&keys, &span).collect() };
+            let removals = if is_uniform { take(&mut removals) } else { removals.between(&span, &before, &after) };
             if after == before && keys.is_empty() {
                 continue;
             }
             self.knowledge.set(span.clone(), after.clone());
-            let record = Record { span, before, after, origin: origin.clone(), keys, has_transaction: false };
+            let record = Record { span, before, after, origin: origin.clone(), keys, removals, has_transaction: false };
             match self.records[self.sealed..].last_mut() {
                 Some(last) if continues(last, &record) => {
                     last.span.end = record.span.end;
                     last.keys.extend(record.keys);
+                    last.removals.named.extend(record.removals.named);
                 }
                 _ => self.records.push(record),
             }
@@ -186,6 +198,7 @@ impl Publisher {
 fn continues(earlier: &Record, later: &Record) -> bool {
     matches!(&later.span.start, Border::At { unit, .. } if unit.is_empty())
         && matches!(later.origin, Origin::Frame { .. })
+        && earlier.removals.forgotten == later.removals.forgotten
         && earlier.span.end == later.span.start
         && (&earlier.origin, &earlier.before, &earlier.after) == (&later.origin, &later.before, &later.after)
 }

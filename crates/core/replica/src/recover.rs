@@ -5,8 +5,9 @@ use std::mem::take;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Span, Vector, probe};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Removal, Removals, Span, Vector, probe};
 
+use crate::journal::Journals;
 use crate::log::block;
 use crate::log::entry::{Entry, Head, WrittenRange};
 use crate::log::segments::{Segment, Segments};
@@ -29,11 +30,15 @@ impl Replica {
         actor: Actor,
     ) -> Result<Self, StorageError> {
         let meta = Meta::read(&*store)?;
+        if log.has_room() {
+            meta.claim(&*store)?;
+        }
+        let journals = Journals::read(&*store)?;
         let mut listed = log.list()?;
         listed.sort_unstable();
         let segments = Segments::new(&config, log, listed.last().map_or(0, |(number, _)| *number));
         let lsn = meta.lsn;
-        let mut replica = Self::assemble(config, store, readers, segments, meta, actor);
+        let mut replica = Self::assemble(config, store, readers, segments, (meta, journals), actor);
 
         let (rises, unneeded, unapplied) = Default::default();
         let mut replay = Replay { replica: &replica, lsn, rises, unneeded, unapplied };
@@ -142,21 +147,23 @@ impl Replay<'_> {
 
     fn entry(&mut self, entry: Entry) -> Result<(), StorageError> {
         let replica = self.replica;
-        let mut keys = entry.keys();
+        let keys = entry.keys();
         match entry.head {
             Head::Write { actor, ranges, mut notes } => {
-                keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((None, delta))))?;
+                let dot = Dot { actor, sequence: entry.sequence };
+                for delta in keys {
+                    let delta = delta?;
+                    Removal::of_write(&delta, dot).for_each(|removal| replica.removals.lock().add(removal));
+                    self.unapplied.push((None, delta));
+                }
                 self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
-                    replica.file_receipts(&mut notes, Dot { actor, sequence: entry.sequence });
+                    replica.file_receipts(&mut notes, dot);
                     replica.notes.lock().record(notes, self.lsn);
                 }
             }
-            Head::Merge { span, gain } => {
-                replica.knowledge.lock().raise(&span, &gain);
-                let span = Some(Arc::new(span));
-                keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((span.clone(), delta))))?;
-            }
+            Head::Merge { span, gain, removals } => self.merge(span, (&gain, &removals), keys)?,
+            Head::MergeWithoutRemovals { span, gain } => self.merge(span, (&gain, &Removals::unknown(&gain)), keys)?,
             Head::Raise { span, dot } => replica.knowledge.lock().raise(&span, &Vector::from_iter([dot])),
             Head::Drop { positions, notes } => {
                 probe!("a drop is replayed");
@@ -169,6 +176,18 @@ impl Replay<'_> {
             Head::Cut => {}
         }
         Ok(())
+    }
+
+    fn merge(
+        &mut self,
+        span: Span,
+        (gain, removals): (&Vector, &Removals),
+        mut keys: impl Iterator<Item = Result<KeyDelta, StorageError>>,
+    ) -> Result<(), StorageError> {
+        self.replica.knowledge.lock().raise(&span, gain);
+        self.replica.removals.lock().add_merged(&span, removals);
+        let span = Some(Arc::new(span));
+        keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((span.clone(), delta))))
     }
 
     /// Most changes first read their key from the disk, so they go in lanes that run at once. A key keeps to one lane.

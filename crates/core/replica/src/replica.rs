@@ -11,6 +11,7 @@ use crate::cache::{Backing, Cache};
 use crate::closings::ClosingLedger;
 use crate::health::Health;
 use crate::history::History;
+use crate::journal::{EpochRemovals, Journals};
 use crate::log::commit::LogWriter;
 use crate::log::lanes::Lanes;
 use crate::log::segments::Segments;
@@ -36,6 +37,8 @@ pub struct Replica {
     pub(crate) knowledge: Mutex<Knowledge>,
     pub(crate) closings: RwLock<ClosingLedger>,
     pub(crate) notes: Mutex<UnstoredNotes>,
+    /// Those of this epoch. Whoever adds one holds its key or the knowledge, so that it is cut with its change.
+    pub(crate) removals: Mutex<EpochRemovals>,
     pub(crate) receipts: RwLock<ReceiptIndex>,
     pub(crate) lanes: Lanes,
     /// It lacks what is still in the lanes: use [`Replica::lock_tail`] for anything but its counts of bytes.
@@ -51,6 +54,8 @@ pub struct Replica {
     pub(crate) stored: Mutex<Arc<Stored>>,
     /// Held while the log is trimmed.
     pub(crate) trimming: Mutex<()>,
+    /// Whether the store was flushed since its last batch.
+    pub(crate) was_flushed: AtomicBool,
     /// The latest time of another cell's write that was near enough to this cell's clock.
     pub(crate) adopted_time_ms: AtomicU64,
     pub(crate) fresh_names: AtomicU64,
@@ -66,12 +71,17 @@ impl Replica {
         store: Arc<dyn Store>,
         readers: Arc<dyn Readers>,
         segments: Segments,
-        meta: Meta,
+        (meta, journals): (Meta, Journals),
         actor: Actor,
     ) -> Self {
         let Meta { lsn, knowledge, actors } = meta;
-        let stored =
-            Stored { rows: store.snapshot(), knowledge: Arc::new(knowledge.clone()), lsn, history_position: 0 };
+        let stored = Stored {
+            rows: store.snapshot(),
+            knowledge: Arc::new(knowledge.clone()),
+            lsn,
+            history_position: 0,
+            journals,
+        };
         let backing = Backing {
             store,
             readers,
@@ -91,6 +101,7 @@ impl Replica {
             knowledge: Mutex::new(knowledge),
             closings: RwLock::default(),
             notes: Mutex::default(),
+            removals: Mutex::default(),
             receipts: RwLock::default(),
             lanes: Lanes::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
@@ -103,6 +114,7 @@ impl Replica {
             unstored_cut: Mutex::default(),
             stored: Mutex::new(Arc::new(stored)),
             trimming: Mutex::default(),
+            was_flushed: AtomicBool::new(false),
             adopted_time_ms: AtomicU64::new(0),
             fresh_names: AtomicU64::new(0),
             busy: AtomicBool::new(false),
@@ -139,6 +151,11 @@ impl Replica {
     /// About how much memory the cached keys take.
     pub fn cache_bytes(&self) -> usize {
         self.cache.bytes()
+    }
+
+    /// What the journals of changes take in the store, before compression.
+    pub fn journal_bytes(&self) -> u64 {
+        self.stored.lock().journals.bytes()
     }
 
     /// Lets the cached keys take this share of [`Config::cache_bytes`] from now on.

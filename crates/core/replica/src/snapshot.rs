@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit};
+use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, Vector};
 
 use crate::health::Health;
+use crate::journal::Journals;
 use crate::store::row::{Apart, Decoded, RowCodec};
 use crate::store::{Rows, Table, row_key};
 use crate::{Lsn, Refusal, Replica, StorageError};
@@ -16,6 +17,7 @@ pub(crate) struct Stored {
     pub knowledge: Arc<Knowledge>,
     pub lsn: Lsn,
     pub history_position: u64,
+    pub journals: Journals,
 }
 
 /// A unit with all its dots. Its large payloads are empty until [`Snapshot::load`] reads them.
@@ -32,19 +34,42 @@ pub struct StoredUnit {
 }
 
 impl StoredUnit {
+    /// The border just before it.
+    pub fn border(&self) -> Border {
+        Border::At { position: self.position, key: self.key.clone(), unit: self.unit.name.clone() }
+    }
+
+    /// Whether it has a version that the vector lacks.
+    pub fn is_beyond(&self, known: &Vector) -> bool {
+        self.unit.parts.iter().flat_map(|part| &part.versions).any(|version| !known.has(version.dot))
+    }
+
+    /// The bytes of the unit's name, and of the names and payloads of some of its parts.
+    pub fn bytes_of(&self, wanted: impl Fn(&Part) -> bool) -> usize {
+        let of_part = |part: &Part| part.name.len() + part.versions.iter().map(|it| it.payload.len()).sum::<usize>();
+        let apart = self.apart.iter().filter(|apart| wanted(&self.unit.parts[apart.part])).map(|apart| apart.bytes);
+        self.unit.name.len()
+            + self.unit.parts.iter().filter(|part| wanted(part)).map(of_part).chain(apart).sum::<usize>()
+    }
+
+    /// Whether its key is large, and so is stored as one row for each unit.
+    pub fn has_own_row(&self) -> bool {
+        self.has_own_row
+    }
+
     /// The bytes of the unit's names and payloads, the large ones included.
     pub fn content_bytes(&self) -> usize {
-        self.unit.content_bytes() + self.apart.iter().map(|apart| apart.bytes).sum::<usize>()
+        self.bytes_of(|_| true)
     }
 }
 
 /// One span's synced state at one moment. It keeps the store from freeing space, so hold it no longer than needed.
 #[derive(Clone)]
 pub struct Snapshot {
-    stored: Arc<Stored>,
-    codec: Arc<RowCodec>,
+    pub(crate) stored: Arc<Stored>,
+    pub(crate) codec: Arc<RowCodec>,
     history_position: u64,
-    health: Arc<Health>,
+    pub(crate) health: Arc<Health>,
 }
 
 impl Snapshot {
@@ -90,16 +115,7 @@ pub(crate) fn scan_rows(
     span: &Span,
     visit: &mut dyn FnMut(StoredUnit) -> ControlFlow<()>,
 ) -> Result<(), StorageError> {
-    let mut visit_row = |row: &[u8], value: &[u8]| {
-        let row_key::Parsed { position, key, unit: name } = row_key::parse(row)?;
-        let Decoded { units, apart } = codec.decode(name, value)?;
-        let is_within =
-            |name: &[u8]| span.start.precedes(position, &key, name) && !span.end.precedes(position, &key, name);
-        Ok(units.into_iter().enumerate().filter(|(_, unit)| is_within(&unit.name)).try_for_each(|(index, unit)| {
-            let apart = apart.iter().filter(|apart| apart.unit == index).copied().collect();
-            visit(StoredUnit { position, key: key.clone(), unit, apart, has_own_row: name.is_some() })
-        }))
-    };
+    let mut visit_row = |row: &[u8], value: &[u8]| visit_units(codec, (row, value), span, visit);
     if let Border::At { position, key, unit } = &span.start
         && !unit.is_empty()
     {
@@ -114,6 +130,22 @@ pub(crate) fn scan_rows(
         return Ok(());
     }
     rows.scan(Table::Items, row_key::borrow(&row_key::span(span)), &mut visit_row)
+}
+
+/// Visits those of a row's units that lie in the span.
+pub(crate) fn visit_units(
+    codec: &RowCodec,
+    (row, value): (&[u8], &[u8]),
+    span: &Span,
+    visit: &mut dyn FnMut(StoredUnit) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, StorageError> {
+    let row_key::Parsed { position, key, unit: name } = row_key::parse(row)?;
+    let Decoded { units, apart } = codec.decode(name, value)?;
+    let is_within = |name: &[u8]| span.start.precedes(position, &key, name) && !span.end.precedes(position, &key, name);
+    Ok(units.into_iter().enumerate().filter(|(_, unit)| is_within(&unit.name)).try_for_each(|(index, unit)| {
+        let apart = apart.iter().filter(|apart| apart.unit == index).copied().collect();
+        visit(StoredUnit { position, key: key.clone(), unit, apart, has_own_row: name.is_some() })
+    }))
 }
 
 impl Replica {

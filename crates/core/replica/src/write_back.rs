@@ -2,9 +2,11 @@
 
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Border, Knowledge};
 
+use crate::journal::{Before, Journals};
 use crate::log::entry::Head;
 use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
@@ -16,6 +18,8 @@ use crate::{Lsn, Refusal, Replica, StorageError};
 pub(crate) struct Cut {
     batch: Batch,
     lsn: Lsn,
+    /// The journals as the batch leaves them.
+    journals: Journals,
     has_meta: bool,
 }
 
@@ -53,6 +57,7 @@ impl Replica {
         // With these two held as well, nothing else can be logged.
         let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());
         notes.cut();
+        let removals = take(&mut *self.removals.lock());
         let lsn = place(self.lock_tail());
         let mut tail = self.lock_tail();
         (tail.cut, tail.cut_bytes) = (lsn, take(&mut tail.dirty_bytes));
@@ -60,10 +65,21 @@ impl Replica {
 
         let mut batch = self.cache.write_cut();
         self.notes.lock().write_cut(&mut batch);
-        for (positions, _) in layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch) {
-            batch.clear_items(row_key::span(&Border::around(positions.clone())));
-        }
-        Ok(Some(Cut { batch, lsn, has_meta: false }))
+        let dropped = layout.dropped.iter().filter(|(_, deleted_in)| *deleted_in == epoch);
+        let dropped = Vec::from_iter(dropped.map(|(positions, _)| Border::around(positions.clone())));
+        dropped.iter().for_each(|span| batch.clear_items(row_key::span(span)));
+        let (stored, backing) = (self.stored.lock().clone(), &self.cache.backing);
+        let before = Before {
+            store: &*backing.store,
+            codec: &backing.codec,
+            knowledge: &stored.knowledge,
+            was_flushed: self.was_flushed.swap(false, Ordering::Relaxed),
+            dropped: &dropped,
+            limits: self.config.journal,
+        };
+        let journals =
+            stored.journals.after(&mut batch, removals, &before).map_err(|error| self.health.read_failed(error))?;
+        Ok(Some(Cut { batch, lsn, journals, has_meta: false }))
     }
 
     /// Writes an epoch's batch, with the knowledge at its end.
@@ -80,7 +96,8 @@ impl Replica {
             cut.batch.set(Table::Meta, meta::ROW_KEY, Some(&meta));
         }
         backing.store.write(&cut.batch)?;
-        let stored = Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position };
+        let journals = take(&mut cut.journals);
+        let stored = Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position, journals };
         *self.stored.lock() = Arc::new(stored);
         self.notes.lock().cut_is_stored();
         self.cache.cut_is_stored();
@@ -126,6 +143,7 @@ impl Replica {
         self.sync_progress();
         let trimmed = self.cache.backing.store.flush().and_then(|()| self.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
+        self.was_flushed.store(true, Ordering::Relaxed);
         self.relieve(self.tail.lock());
         Ok(())
     }

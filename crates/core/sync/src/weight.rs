@@ -24,5 +24,5 @@ pub(crate) fn known(delta: &KeyDelta, theirs: &Vector) -> usize {
 }
 
 pub(crate) fn of_frame(frame: &Frame) -> usize {
-    4 * OVERHEAD_BYTES + frame.keys.iter().map(of_key).sum::<usize>()
+    4 * OVERHEAD_BYTES + frame.keys.iter().map(of_key).sum::<usize>() + frame.removals.memory_bytes()
 }

@@ -92,7 +92,7 @@ impl Cell {
     }
 
     fn merge_units(&mut self, other: &Self, known: &Vector, upto: Vector, is_sent: impl Fn(&[u8]) -> bool) {
-        let frame = Frame { span: RING.clone(), base: Vector::default(), upto, swept: false, keys: Vec::new() };
+        let frame = Frame::rise(RING.clone(), Vector::default(), upto);
         for (name, theirs) in &other.keys {
             let mut key = self.take_key(name);
             let listed: BTreeMap<&Blob, &Unit> = theirs.units().map(|unit| (&unit.name, unit)).collect();

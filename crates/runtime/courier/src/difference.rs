@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, Part, Span, Unit, Vector};
+use cellmesh_crdt::{Border, Frame, KeyDelta, Part, Removals, Span, Unit, Vector};
 use cellmesh_replica::{Refusal, Snapshot};
 use itertools::Itertools;
 
@@ -57,7 +57,14 @@ fn next_frame(
             None => keys.push(delta),
         }
     }
-    Ok(Frame { span, base: known.clone(), upto: chunk.known.clone(), swept: true, keys })
+    Ok(Frame {
+        span,
+        base: known.clone(),
+        upto: chunk.known.clone(),
+        swept: true,
+        keys,
+        removals: Removals::unknown(&chunk.known),
+    })
 }
 
 /// The chunk's state of each of my parts from which its writer removed a version.

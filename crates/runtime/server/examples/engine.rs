@@ -115,7 +115,7 @@ fn merge(storage: &Storage, count: u64, bytes: usize) -> Result<(u64, Duration)>
         let end = cellmesh_crdt::Border::after(chunk[chunk.len() - 1].0);
         let span = std::mem::replace(&mut start, end.clone())..end;
         let keys = chunk.iter().map(delta).collect();
-        let frame = Frame { span, base: Vector::default(), upto: upto.clone(), swept: true, keys };
+        let frame = Frame { swept: true, keys, ..Frame::rise(span, Vector::default(), upto.clone()) };
         let Verdict::Accepted(accepted) = until_taken(|| storage.replica().accept(&frame, Source(1), NOW))? else {
             bail!("a frame was rejected")
         };

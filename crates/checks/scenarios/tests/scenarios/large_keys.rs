@@ -1,8 +1,8 @@
 //! A large key has a stored index and packed rows. It must answer as it would with neither.
 
-use cellmesh_crdt::{Actor, Closing, Dot, Frame, Key, Now, Position, RING, Spans, Vector};
+use cellmesh_crdt::{Actor, Closing, Dot, Key, Now, Position, RING, Spans, Vector};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, LargeKeys, Record, Replica, Source, Verdict};
+use cellmesh_replica::{Access, Config, LargeKeys, Replica, Source, Verdict};
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, collect};
 use itertools::Itertools;
@@ -93,8 +93,7 @@ impl Cell {
 
     fn tell(&mut self, other: &Self) {
         for record in self.replica.history(self.sent, usize::MAX).expect("history reaches back") {
-            let Record { span, before, after, keys, .. } = (*record).clone();
-            let frame = Frame { span, base: before, upto: after, swept: false, keys };
+            let frame = record.frame(record.span.clone());
             assert!(matches!(other.replica.accept(&frame, Source(1), Now::default()), Ok(Verdict::Accepted(_))));
         }
         other.replica.settle().expect("the disk works");

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Frame, Key, KeyDelta, Part, Position, Span, Unit, Vector, Version, Versions};
+use cellmesh_crdt::{
+    Blob, Border, Frame, Key, KeyDelta, Part, Position, Removals, Span, Unit, Vector, Version, Versions,
+};
 use cellmesh_replica::Replica;
 use cellmesh_sync::fetch;
 
@@ -25,7 +27,7 @@ impl Fetched {
         let span = Border::around_key(position, &key);
         let latest_ms = versions(&units).map(|version| version.time_ms).max().unwrap_or(0);
         let keys = vec![KeyDelta { position, key, whole: true, units: units.into() }];
-        Self { frame: Frame { span, base, upto, swept: false, keys }, latest_ms }
+        Self { frame: Frame { keys, ..Frame::rise(span, base, upto) }, latest_ms }
     }
 
     /// All of a key, unless it is large, weighs more than this, or the knowledge changes inside it.
@@ -95,7 +97,7 @@ impl Fetched {
         let units = units.filter(|unit| !unit.parts.is_empty()).collect();
         let delta = KeyDelta { position: *position, key: key.clone(), whole: false, units };
         let keys = Vec::from_iter((!delta.units.is_empty()).then_some(delta));
-        Frame { span: span.clone(), base, upto: upto.clone(), swept: true, keys }
+        Frame { span: span.clone(), base, upto: upto.clone(), swept: true, keys, removals: Removals::unknown(upto) }
     }
 }
 

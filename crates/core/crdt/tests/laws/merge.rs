@@ -29,7 +29,11 @@ impl State {
 
     fn merged(&self, other: &Self, reach: Reach) -> Self {
         let (base, upto) = (Vector::default(), other.known.clone());
-        let frame = Frame { span: RING.clone(), base, upto, swept: true, keys: Vec::new() };
+        let frame = Frame {
+            swept: true,
+            removals: cellmesh_crdt::Removals::unknown(&upto),
+            ..Frame::rise(RING.clone(), base, upto)
+        };
         let mut unit = self.unit.clone();
         frame.merge_unit(&self.known, &mut unit, &other.unit, reach);
         let (added, tombstones) = (&self.added | &other.added, &self.tombstones | &other.tombstones);

@@ -337,7 +337,7 @@ impl World {
             let ranges = cell.mesh.map().into_iter().flat_map(|map| map.ranges_over(&lacking));
             let spans = ranges.flat_map(|range| &Spans::from_iter([range.span()]) & &lacking);
             for (span, upto) in spans.flat_map(|span| theirs.pieces(&span)) {
-                let frame = Frame { span, base: Vector::default(), upto, swept: false, keys: Vec::new() };
+                let frame = Frame::rise(span, Vector::default(), upto);
                 cell.replica.accept(&frame, Source(0), Now::default()).ok();
             }
         }

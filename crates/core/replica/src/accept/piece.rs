@@ -42,11 +42,14 @@ impl Merge<'_> {
 
         let gain = upto.beyond(&self.known).collect();
         let mut body = Vec::with_capacity(keys.iter().map(|delta| delta.content_bytes() + 64).sum());
-        Head::Merge { span: span.clone(), gain }.encode(&keys, &mut body);
+        let removals = self.frame.removals.between(&span, &self.known, upto);
+        dirtied_bytes += removals.memory_bytes();
+        Head::Merge { span: span.clone(), gain, removals: removals.clone() }.encode(&keys, &mut body);
         let origin = Origin::Frame { source: self.source, upto: upto.clone(), swept: *swept };
 
         let mut knowledge = replica.knowledge.lock();
         knowledge.raise(&span, upto);
+        replica.removals.lock().add_merged(&span, &removals);
         let mut tail = replica.lock_tail();
         tail.keep_merged(Merged { origin, keys });
         let appended = replica.append(tail, &body, dirtied_bytes);

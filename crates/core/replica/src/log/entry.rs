@@ -1,6 +1,6 @@
 //! What the log says. Each entry is a head, followed by the state after the change of every touched item.
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Position, Span, Vector};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Position, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -26,14 +26,16 @@ impl WrittenRange {
 pub(crate) enum Head {
     /// A local write. It has one range for each of its keys, over which it raises its actor's entry.
     Write { actor: Actor, ranges: SmallVec<[WrittenRange; 1]>, notes: Vec<Note> },
-    /// A piece of an accepted frame, with the entries by which it raises the knowledge.
-    Merge { span: Span, gain: Vector },
+    /// What 0.2.0 and earlier logged in place of `Merge`.
+    MergeWithoutRemovals { span: Span, gain: Vector },
     /// A rise in knowledge that touches no item.
     Raise { span: Span, dot: Dot },
     /// The end of all data and knowledge in a range.
     Drop { positions: Positions, notes: Vec<Note> },
     /// The end of an epoch: the store's next batch shows the state at this place.
     Cut,
+    /// A piece of an accepted frame, with the entries by which it raises the knowledge.
+    Merge { span: Span, gain: Vector, removals: Removals },
 }
 
 impl Head {

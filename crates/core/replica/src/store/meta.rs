@@ -4,12 +4,12 @@ use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Span, Vector};
 use itertools::Itertools;
 
 use super::actors::ActorTable;
-use super::{Rows, Table, damaged, put, take};
+use super::{Batch, Rows, Store, Table, damaged, put, take};
 use crate::{Lsn, StorageError};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
-/// indexes, so the rows of version 1 are read as they are.
-const FORMAT_VERSION: u8 = 2;
+/// indexes, and version 3 the journals, so the rows of earlier versions are read as they are.
+const FORMAT_VERSION: u8 = 3;
 
 pub(crate) const ROW_KEY: &[u8] = b"m";
 
@@ -27,6 +27,16 @@ impl Meta {
     /// Reads the row. A new store has none.
     pub fn read(rows: &dyn Rows) -> Result<Self, StorageError> {
         rows.get(Table::Meta, ROW_KEY)?.map_or_else(|| Ok(Self::default()), |value| Self::decode(&value))
+    }
+
+    /// Gives the store this release's version, so that an older one refuses the folder before it misreads the log.
+    pub fn claim(&self, store: &dyn Store) -> Result<(), StorageError> {
+        if store.get(Table::Meta, ROW_KEY)?.is_some_and(|row| row.first() == Some(&FORMAT_VERSION)) {
+            return Ok(());
+        }
+        let mut batch = Batch::default();
+        batch.set(Table::Meta, ROW_KEY, Some(&Self::encode(self.lsn, &self.knowledge, &self.actors)));
+        store.write(&batch).and_then(|()| store.flush())
     }
 
     /// Call this after the batch's other rows are encoded, since they may add to the table of actors.

@@ -183,6 +183,39 @@ impl RowCodec {
         Ok(decoded)
     }
 
+    /// Visits the dots in a row without decoding the rest. Returns its size, with the payloads that are stored apart.
+    pub fn skim(
+        is_head: bool,
+        mut value: &[u8],
+        actors: &[Actor],
+        mut visit: impl FnMut(Dot),
+    ) -> Result<usize, StorageError> {
+        let (mut bytes, value) = (value.len(), &mut value);
+        if is_head && take::<u8>(value)? == SPLIT {
+            return Ok(bytes);
+        }
+        while !value.is_empty() {
+            is_head.then(|| take::<&[u8]>(value)).transpose()?;
+            for _ in 0..take::<usize>(value)? {
+                let (_, versions): (&[u8], usize) = take(value)?;
+                for _ in 0..versions.max(1) {
+                    // The place of the actor in the name comes first, or else the time comes after the dot.
+                    let (actor, sequence, size) = match take::<(u64, u64, u64, usize)>(value)? {
+                        (_, actor, sequence, size) if versions == NAMED_BY_ACTOR => (actor, sequence, size),
+                        (actor, sequence, _, size) => (actor, sequence, size),
+                    };
+                    let actor = *actors.get(actor as usize).ok_or_else(|| damaged("a dot names an unknown actor"))?;
+                    visit(Dot { actor, sequence });
+                    match size & 1 {
+                        1 => bytes += size >> 1,
+                        _ => _ = value.split_off(..size >> 1).ok_or_else(|| damaged("a row is cut short"))?,
+                    }
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
     fn decode_parts(&self, name: Blob, value: &mut &[u8], decoded: &mut Decoded) -> Result<(), StorageError> {
         let mut unit = Unit::named(name);
         for part_index in 0..take(value)? {

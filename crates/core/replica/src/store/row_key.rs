@@ -2,7 +2,7 @@
 //!
 //! A key's head row is `1, position, escaped key, 0, 1`. The rows of a split key's units follow it, as
 //! `1, position, escaped key, 0, 2, unit`. A zero in the key is escaped as `0, 255`. The rows of a large key's index
-//! are named as units are, but start with 3, so they lie beyond every span.
+//! are named as units are, but start with 3, so they lie beyond every span. The journals' rows start with 5.
 
 use std::ops::Range;
 
@@ -14,6 +14,7 @@ use crate::StorageError;
 /// Starts every row key, so that the next byte value can stand for the end of the ring.
 const START: u8 = 1;
 const INDEX_START: u8 = START + 2;
+const JOURNAL_START: u8 = INDEX_START + 2;
 const HEAD: u8 = 1;
 const UNIT: u8 = 2;
 const AFTER_UNITS: u8 = 3;
@@ -53,6 +54,11 @@ pub(crate) fn of_index(mut row: Vec<u8>) -> Vec<u8> {
     row
 }
 
+/// The key of one of the journals' rows.
+pub(crate) fn of_journal(name: &[u8]) -> Vec<u8> {
+    [&[JOURNAL_START], name].concat()
+}
+
 /// The key, in the table of payloads, of a row's payload with this ordinal.
 pub(crate) fn payload(row: &[u8], ordinal: usize) -> Vec<u8> {
     [row, &(ordinal as u32).to_be_bytes()].concat()
@@ -71,6 +77,13 @@ pub(crate) fn span(span: &Span) -> Range<Vec<u8>> {
 /// A range of row keys as the store takes it.
 pub(crate) fn borrow(rows: &Range<Vec<u8>>) -> Range<&[u8]> {
     &rows.start[..]..&rows.end[..]
+}
+
+/// The position of an item row, and whether it is a head. It is quicker than [`parse`].
+pub(crate) fn glance(row: &[u8]) -> Option<(Position, bool)> {
+    let (position, rest) = row.strip_prefix(&[START])?.split_first_chunk()?;
+    let is_head = rest.ends_with(&[0, HEAD]) && !rest.windows(2).any(|pair| pair == [0, UNIT]);
+    Some((Position(u64::from_be_bytes(*position)), is_head))
 }
 
 /// A row key, taken apart.

@@ -3,6 +3,7 @@
 mod commands;
 mod faults;
 mod frames;
+mod journal;
 mod loading;
 mod model;
 mod packed;

@@ -149,7 +149,14 @@ impl Checked {
         for (span, upto) in self.knowledge().iter() {
             for (span, base) in base.pieces(span) {
                 let keys = KeyDelta::all_within(&keys, &span).collect();
-                frames.push(Frame { span, base, upto: upto.clone(), swept: true, keys });
+                frames.push(Frame {
+                    span,
+                    base,
+                    upto: upto.clone(),
+                    swept: true,
+                    keys,
+                    removals: cellmesh_crdt::Removals::unknown(upto),
+                });
             }
         }
         frames

@@ -28,7 +28,13 @@ fn a_swept_frame_removes_a_unit_that_only_a_page_has() {
     cell.put("k", "new", "v");
     let frame = cell.frames().pop().unwrap();
     let upto = frame.upto.with(Dot { actor: Actor(9), sequence: 1 });
-    cell.merge(&Frame { upto, swept: true, keys: Vec::new(), ..frame });
+    cell.merge(&Frame {
+        removals: cellmesh_crdt::Removals::unknown(&upto),
+        upto,
+        swept: true,
+        keys: Vec::new(),
+        ..frame
+    });
     assert_eq!((has_new_unit(&cell), cell.units("k").len()), (false, 40));
 }
 

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Deref};
 
 use cellmesh_crdt::{Actor, Frame, Key, Now, Position, RING, Spans, Unit};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, Executed, Origin, Record, Refusal, Replica, Source, Verdict};
+use cellmesh_replica::{Access, Config, Executed, Record, Refusal, Replica, Source, Verdict};
 
 pub const NOW: Now = Now { uptime: std::time::Duration::ZERO, unix_ms: 1_000_000 };
 
@@ -108,6 +108,5 @@ impl Cell {
 }
 
 pub fn frame_of(record: &Record) -> Frame {
-    let Record { span, before, after, origin, keys, .. } = record.clone();
-    Frame { span, base: before, upto: after, swept: matches!(origin, Origin::Frame { swept: true, .. }), keys }
+    record.frame(record.span.clone())
 }

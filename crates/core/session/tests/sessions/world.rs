@@ -247,7 +247,7 @@ impl World {
         let history = self.cells[from].replica.published().history;
         for record in self.cells[from].replica.history(history.start, usize::MAX).unwrap() {
             let (span, base, upto) = (record.span.clone(), record.before.clone(), record.after.clone());
-            let frame = Frame { span, base, upto, swept: false, keys: record.keys.clone() };
+            let frame = Frame { keys: record.keys.clone(), ..Frame::rise(span, base, upto) };
             self.cells[to].replica.accept(&frame, Source(1), self.now).unwrap();
         }
         self.cells[to].replica.settle().unwrap();

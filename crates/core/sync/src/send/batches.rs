@@ -133,20 +133,19 @@ impl Sender {
         {
             let expected = self.expected(&span);
             let snapshot = chunk::snapshot(replica, &span, &expected)?;
-            for (mut piece, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
-                if !base.covers(&upto) {
-                    let threads = self.share.threads_for(self.sweep.is_dense);
-                    let scan = || Chunk::scan(&snapshot, piece, base, upto, &mut room);
-                    let chunk = threads.minding(self, scan, |_| (), |sender| sender.read_history(replica)).0?;
-                    self.sweep.is_dense = room.is_used_up();
-                    piece = chunk.frame.span.clone();
-                    room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
-                    self.load_chunk(chunk, &mut load);
-                }
-                self.sweep.remove(piece.clone());
-                self.tail.follow(piece, snapshot.history_position());
-                if room.is_used_up() {
-                    break;
+            for (mut rest, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
+                while !rest.is_empty() && !room.is_used_up() {
+                    let mut piece = rest.clone();
+                    if !base.covers(&upto) {
+                        let threads = self.share.threads_for(self.sweep.is_dense);
+                        let read = || Chunk::read(&snapshot, &rest, &base, &mut room);
+                        let chunk = threads.minding(self, read, |_| (), |sender| sender.read_history(replica)).0?;
+                        piece = chunk.frame.span.clone();
+                        self.load_chunk(chunk, &mut room, &mut load);
+                    }
+                    rest.start = piece.end.clone();
+                    self.sweep.remove(piece.clone());
+                    self.tail.follow(piece, snapshot.history_position());
                 }
             }
         }
@@ -154,20 +153,22 @@ impl Sender {
         Ok(load)
     }
 
-    fn load_chunk(&mut self, mut chunk: Chunk, load: &mut Load) {
+    fn load_chunk(&mut self, mut chunk: Chunk, room: &mut Room, load: &mut Load) {
         self.peer.lock().counters.chunks_sent += 1;
-        self.sweep.note_chunk(&chunk);
+        self.sweep.ration_removals(&mut chunk.frame);
+        chunk.list_removals(room);
+        self.sweep.is_dense = room.is_used_up();
+        room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
         let oversize = chunk.split_oversize();
-        std::iter::once(chunk).chain(oversize).for_each(|chunk| self.add_chunk(chunk, load));
-    }
-
-    fn add_chunk(&mut self, chunk: Chunk, load: &mut Load) {
-        let weight = weight::of_frame(&chunk.frame);
-        if chunk.frame.base.meet(&chunk.frame.upto).is_empty() || planted::on(Bug::RevivedRemoval) {
-            load.add(chunk.frame, weight);
-        } else {
-            let symbols = self.sweep.symbols_for(&chunk);
-            load.add_compared(chunk.frame, weight, chunk.fingerprints, symbols);
+        for Chunk { frame, fingerprints, .. } in std::iter::once(chunk).chain(oversize) {
+            let weight = weight::of_frame(&frame);
+            match fingerprints.filter(|_| !planted::on(Bug::RevivedRemoval)) {
+                None => load.add(frame, weight),
+                Some(fingerprints) => {
+                    let symbols = self.sweep.symbols_for(&frame, fingerprints.len());
+                    load.add_compared(frame, weight, fingerprints, symbols);
+                }
+            }
         }
     }
 

@@ -1,12 +1,15 @@
-//! One chunk of a sweep: the items that the peer lacks, and the fingerprints of all the others.
+//! One chunk of a sweep: the items that the peer lacks, and those that were removed from.
+//!
+//! The journals say which they are. Only if the removals are forgotten does a chunk fingerprint all the other items.
 
 use std::ops::ControlFlow;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Part, Position, Span, Vector, probe};
-use cellmesh_replica::{Refusal, Replica, Snapshot};
+use cellmesh_replica::{Difference, Refusal, Replica, Snapshot};
 
 use crate::fingerprint::Fingerprinter;
-use crate::spans::{border_between, name_between, push_unit};
+use crate::spans::{border_between, merge_keys, name_between, push_unit};
 use crate::weight;
 
 /// What is left of a batch.
@@ -39,29 +42,15 @@ pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge) -> Re
 }
 
 pub(super) struct Chunk {
-    /// Every item with a version that `base` lacks.
+    /// Every item with a version that `base` lacks, or with a removal that is named.
     pub frame: Frame,
     /// The versions of all other items. Whatever else the peer has, of what both have seen, was removed here.
-    pub fingerprints: Vec<u64>,
-    /// The bytes of all that was passed, sent or not.
-    pub scanned_bytes: usize,
-    /// The first and last position that held anything.
-    pub scanned: Option<(Position, Position)>,
+    pub fingerprints: Option<Vec<u64>>,
     /// The last position if it has an oversize unit, and the number of fingerprints before it.
     oversize: Option<(Position, usize)>,
 }
 
 impl Chunk {
-    /// About the bytes between this chunk and a later position, if they lie as thickly as here.
-    ///
-    /// Keys are spread evenly over their hash tag's range, and keys with no tag over the ring.
-    pub fn bytes_ahead(&self, end: Position) -> Option<f64> {
-        let (first, last) = self.scanned.filter(|(first, last)| first < last)?;
-        let tag = last.tag_range();
-        let end = if tag.contains(&first) { end.min(*tag.end()) } else { end };
-        Some(self.scanned_bytes as f64 * end.0.saturating_sub(last.0) as f64 / (last.0 - first.0) as f64)
-    }
-
     /// Takes an oversize key off the end, so that the rest need not wait for it.
     pub fn split_oversize(&mut self) -> Option<Self> {
         let (position, fingerprints) = self.oversize.take()?;
@@ -69,22 +58,26 @@ impl Chunk {
         let [rest, last] = [span.start.clone()..border.clone(), border..span.end.clone()];
         let (rest, frame) = self.frame.within(&rest).zip(self.frame.within(&last))?;
         self.frame = rest;
-        let fingerprints = self.fingerprints.split_off(fingerprints);
-        Some(Self { frame, fingerprints, scanned_bytes: 0, scanned: None, oversize: None })
+        let fingerprints = self.fingerprints.as_mut().map(|all| all.split_off(fingerprints));
+        Some(Self { frame, fingerprints, oversize: None })
     }
 
-    /// Scans from the start of the span until the room is used up. The snapshot must know `upto` all over it.
-    pub fn scan(snapshot: &Snapshot, span: Span, base: Vector, upto: Vector, room: &mut Room) -> Result<Self, Refusal> {
-        let frame = Frame { span: span.clone(), base, upto, swept: true, keys: Vec::new() };
-        let mut chunk = Self { frame, fingerprints: Vec::new(), scanned_bytes: 0, scanned: None, oversize: None };
-        let Self { frame: Frame { span: reached, base, keys, .. }, fingerprints, scanned_bytes, scanned, oversize } =
-            &mut chunk;
-        let is_new = |part: &Part| part.versions.iter().any(|version| !base.has(version.dot));
+    /// Reads from the start of the span, for a peer that knows `base` there, at most until the room is used up.
+    pub fn read(snapshot: &Snapshot, span: &Span, base: &Vector, room: &mut Room) -> Result<Self, Refusal> {
+        // A removed item takes about as much in the frame as its removal.
+        let mut difference = snapshot.difference(span, base, room.weight / 3)?;
+        let is_compared = difference.hides_removals();
+        if is_compared {
+            probe!("sync: a chunk is compared");
+            difference.widen();
+        }
+        let (span, mut reached) = (&difference.span, difference.span.clone());
+        let (mut keys, mut fingerprints, mut oversize) = (Vec::new(), Vec::new(), None::<(Position, usize)>);
         // A key may take as much room again before it is cut, so that only large collections are.
         let (spare, mut spare_left) = (*room, *room);
         let (mut last, mut failure): (Option<(Position, Blob)>, _) = (None, Ok(()));
         let (mut last_unit, mut compared_before_position) = (Blob::default(), 0);
-        snapshot.scan(&span, |stored| {
+        snapshot.scan_difference(&difference, |stored| {
             if oversize.is_some_and(|(position, _)| position != stored.position) {
                 return ControlFlow::Break(());
             }
@@ -107,19 +100,17 @@ impl Chunk {
             }
             if !same_key {
                 (last, spare_left) = (Some((stored.position, stored.key.clone())), spare);
-                *scanned_bytes += stored.key.len();
-                scanned.get_or_insert((stored.position, stored.position)).1 = stored.position;
             }
-            *scanned_bytes += stored.content_bytes();
-            for part in stored.unit.parts.iter().filter(|part| !is_new(part)) {
+            let is_listed = |part: &Part| difference.lists(&stored, part);
+            for part in stored.unit.parts.iter().filter(|part| is_compared && !is_listed(part)) {
                 let fingerprinter = Fingerprinter::new(&stored.key, &stored.unit.name);
                 fingerprints.extend(part.versions.iter().map(|version| fingerprinter.of(&part.name, version.dot)));
             }
-            if stored.unit.parts.iter().any(is_new) {
-                match snapshot.load(&stored, is_new) {
+            if stored.unit.parts.iter().any(is_listed) {
+                match snapshot.load(&stored, is_listed) {
                     Ok(unit) => {
                         weight = weight::OVERHEAD_BYTES + stored.key.len() + weight::of_unit(&unit);
-                        push_unit(keys, stored.position, &stored.key, unit);
+                        push_unit(&mut keys, stored.position, &stored.key, unit);
                     }
                     Err(refusal) => {
                         failure = Err(refusal);
@@ -128,17 +119,31 @@ impl Chunk {
                 }
             }
             if weight > room.unit_weight && oversize.is_none() {
-                *oversize = Some((stored.position, compared_before_position));
+                oversize = Some((stored.position, compared_before_position));
                 reached.end = Border::after(stored.position).min(span.end.clone());
                 // The key's small units, such as its deadline, still fit.
                 spare_left.weight += weight;
             }
+            let compared = (fingerprints.len() - compared_before).max(usize::from(weight == 0));
             for room in [&mut *room, &mut spare_left] {
                 room.weight = room.weight.saturating_sub(weight);
-                room.compared_items = room.compared_items.saturating_sub(fingerprints.len() - compared_before);
+                room.compared_items = room.compared_items.saturating_sub(compared);
             }
             ControlFlow::Continue(())
         })?;
-        failure.map(|()| chunk)
+        failure?;
+        let Difference { base, upto, removals, .. } = difference;
+        let removals = removals.between(&reached, &base, &upto);
+        let frame = Frame { swept: true, keys, removals, ..Frame::rise(reached, base, upto) };
+        Ok(Self { frame, fingerprints: is_compared.then_some(fingerprints), oversize })
+    }
+
+    /// Lists the items that were removed from, and takes the room for them.
+    pub fn list_removals(&mut self, room: &mut Room) {
+        let Frame { keys, removals, .. } = &mut self.frame;
+        let removed = if planted::on(Bug::RevivedRemoval) { Vec::new() } else { removals.deltas() };
+        let weight = removals.memory_bytes() + removed.iter().map(weight::of_key).sum::<usize>();
+        room.weight = room.weight.saturating_sub(weight);
+        *keys = merge_keys(removed, std::mem::take(keys));
     }
 }

@@ -61,9 +61,11 @@ impl Load {
             (self.parcels.last_mut(), self.sent.last_mut())
             && (&last.span.end, last.swept, &last.base, &last.upto)
                 == (&frame.span.start, frame.swept, &frame.base, &frame.upto)
+            && last.removals.forgotten == frame.removals.forgotten
             && !crate::spans::is_inside_key(&frame.span.start)
         {
             last.keys.append(&mut frame.keys);
+            last.removals.named.append(&mut frame.removals.named);
             (last.span.end, sent.span.end) = (frame.span.end.clone(), frame.span.end);
         } else {
             self.push(frame.into(), None);

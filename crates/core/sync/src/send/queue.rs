@@ -106,14 +106,9 @@ impl Queue {
 
 /// Cuts a frame into pieces of about this weight. Only a key that outweighs a piece is cut inside.
 fn cut(frame: Frame, weight_max: usize) -> Vec<Frame> {
-    let Frame { span, base, upto, swept, keys } = frame;
-    let piece_from = |start: Border| Frame {
-        span: start..span.end.clone(),
-        base: base.clone(),
-        upto: upto.clone(),
-        swept,
-        keys: Vec::new(),
-    };
+    let Frame { span, base, upto, swept, keys, removals } = frame;
+    let piece_from =
+        |start: Border| Frame { swept, ..Frame::rise(start..span.end.clone(), base.clone(), upto.clone()) };
     let (mut pieces, mut piece, mut filled) = (Vec::new(), piece_from(span.start.clone()), 0);
     // Counts `weight` more, after starting a new piece at this unit if the open one is full.
     let mut make_room = |piece: &mut Frame, delta: &KeyDelta, unit: &[u8], weight: usize| {
@@ -139,5 +134,6 @@ fn cut(frame: Frame, weight_max: usize) -> Vec<Frame> {
         }
     }
     pieces.push(piece);
+    pieces.iter_mut().for_each(|piece| piece.removals = removals.between(&piece.span, &base, &upto));
     pieces
 }

@@ -2,15 +2,22 @@
 
 use std::time::Duration;
 
+use cellmesh_crdt::Span;
 use cellmesh_replica::Replica;
 
-use super::Sender;
+use super::{Sender, expected};
 use crate::wire::{Message, ToReceiver};
 use crate::{Backlog, Lane, Path, Step};
+
+/// About how often a backlog is sampled.
+const SAMPLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Reports {
     last_at: Duration,
+    began_at: Duration,
+    /// When the sweep was last sampled as a whole.
+    sampled_at: Duration,
     /// When reading ahead was last told that the peer is behind.
     noticed_at: Option<Duration>,
 }
@@ -23,6 +30,14 @@ impl Sender {
         if has_backlog == (reported.bytes > 0) && (!has_backlog || now < due) {
             has_backlog.then(|| step.again_at(due));
             return;
+        }
+        // Sampling costs some reading, so it is repeated only when a fair part of the backlog's time has passed.
+        let Reports { began_at, sampled_at, .. } = &mut self.reports;
+        if reported.bytes == 0 {
+            (*began_at, *sampled_at) = (now, now);
+        } else if now - *sampled_at > (now - *began_at + Duration::from_millis(reported.milliseconds)) / SAMPLINGS {
+            *sampled_at = now;
+            self.sweep.forget_sizes();
         }
         let backlog = if has_backlog { self.estimate(replica, path) } else { Backlog::default() };
         (self.reports.last_at, self.peer.lock().outgoing) = (now, backlog);
@@ -47,10 +62,11 @@ impl Sender {
     }
 
     fn estimate(&mut self, replica: &Replica, path: Path) -> Backlog {
-        self.plan_sweep(replica);
-        let weight =
-            self.tail.queue.weight() as f64 + self.sweep.weight_left(replica) + self.oversize.left_bytes() as f64;
-        let bytes = (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
+        let theirs = |span: &Span| expected(&self.peer, &self.told, span);
+        // A replica that cannot be read has stopped, and the sweep says so.
+        let unswept_bytes = self.sweep.size_left(replica, theirs).unwrap_or(0);
+        let weight = (self.tail.queue.weight() + self.oversize.left_bytes()) as f64;
+        let bytes = unswept_bytes + (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
         Backlog { bytes, milliseconds: bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path) }
     }
 }

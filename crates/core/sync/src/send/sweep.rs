@@ -3,22 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use cellmesh_crdt::{Knowledge, Position, Span, Spans, Vector};
-use cellmesh_replica::Replica;
-use itertools::Itertools;
+use cellmesh_crdt::{Border, Frame, Knowledge, Removals, Span, Spans, Vector};
+use cellmesh_replica::{Refusal, Replica};
 
-use super::chunk::Chunk;
-use crate::spans::{Priorities, overlay, within};
-use crate::{Config, weight};
+use super::chunk;
+use crate::spans::{Priorities, overlay, within, without};
+use crate::{Config, estimate};
 
-/// A guess at a stretch that has not been scanned counts as this many scanned bytes.
-const GUESS_BYTES: f64 = 4096.0;
+/// A peer that has nothing is told of this many removals, and of one more for each so many units that it is sent.
+const FILLING_REMOVALS_FREE: usize = 16;
+const FILLING_UNITS_PER_REMOVAL: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Sweep {
     unswept: Spans,
     /// What is unswept, in the order to walk it. Empty when it must be made again.
     plan: VecDeque<Leg>,
+    /// The spans that `sizes` speaks for.
+    sampled: Spans,
+    /// About the bytes on the wire that belong to places here and there.
+    sizes: Vec<(Border, u64)>,
+    /// The units and the removals that were sent where the peer had nothing.
+    filled: (usize, usize),
     batches_this_turn: u32,
     /// The symbols that the peer lately needed for each fingerprint.
     symbols_per_fingerprint: f64,
@@ -30,12 +36,6 @@ pub(super) struct Sweep {
 struct Leg {
     span: Span,
     priority: i64,
-    /// The share of all the writes here that the peer lacks, as a guess at the share of the data.
-    lacked_share: f64,
-    scanned_bytes: usize,
-    sent_weight: usize,
-    /// What the last chunks suggest is left to scan. The store's own estimate misses what it has not flushed.
-    bytes_ahead: f64,
 }
 
 impl Sweep {
@@ -44,6 +44,7 @@ impl Sweep {
     }
 
     pub fn add(&mut self, span: Span) {
+        self.sampled.remove(span.clone());
         self.unswept.insert(span);
         self.replan();
     }
@@ -65,12 +66,7 @@ impl Sweep {
         let mut legs = Vec::new();
         for (span, priority) in self.unswept.iter().flat_map(|span| priorities.pieces(span)) {
             for (span, mine, theirs) in overlay(mine, &theirs(&span), &span) {
-                let lacked = writes_beyond(&mine, &theirs);
-                let lacked_share = lacked as f64 / writes_beyond(&mine, &Vector::default()).max(1) as f64;
-                legs.push((
-                    lacked,
-                    Leg { span, priority, lacked_share, scanned_bytes: 0, sent_weight: 0, bytes_ahead: 0.0 },
-                ));
+                legs.push((writes_beyond(&mine, &theirs), Leg { span, priority }));
             }
         }
         legs.sort_by_key(|(lacked, leg)| Reverse((leg.priority, *lacked)));
@@ -88,14 +84,17 @@ impl Sweep {
         }
     }
 
-    /// Notes a chunk from the span that [`Self::next`] gave.
-    pub fn note_chunk(&mut self, chunk: &Chunk) {
-        if let Some(leg) = self.plan.front_mut() {
-            leg.scanned_bytes += chunk.scanned_bytes;
-            let ahead = chunk.bytes_ahead(leg.span.end.position().unwrap_or(Position(u64::MAX)));
-            let earlier = if leg.sent_weight == 0 { ahead } else { Some(leg.bytes_ahead - chunk.scanned_bytes as f64) };
-            leg.bytes_ahead = ahead.zip(earlier).map_or(0.0, |(ahead, earlier)| (ahead + 3.0 * earlier.max(0.0)) / 4.0);
-            leg.sent_weight += weight::of_frame(&chunk.frame);
+    /// A new replica needs past removals only to serve others. So it gets them while they are a small part of the data,
+    /// which is also while a comparison would cost those others much more.
+    pub fn ration_removals(&mut self, frame: &mut Frame) {
+        if frame.base.is_empty() {
+            let (units, removals) = &mut self.filled;
+            *units += frame.keys.iter().map(|delta| delta.units.len()).sum::<usize>();
+            if *removals + frame.removals.named.len() <= FILLING_REMOVALS_FREE + *units / FILLING_UNITS_PER_REMOVAL {
+                *removals += frame.removals.named.len();
+            } else {
+                frame.removals = Removals::unknown(&frame.upto);
+            }
         }
     }
 
@@ -111,12 +110,12 @@ impl Sweep {
     }
 
     /// The symbols to send with a chunk. Enough of them save a round trip, but they must stay a small part of it.
-    pub fn symbols_for(&mut self, chunk: &Chunk) -> usize {
+    pub fn symbols_for(&mut self, frame: &Frame, fingerprints: usize) -> usize {
         const CONTENT_BYTES_PER_SYMBOL: usize = 256;
         const DECAY: f64 = 0.95;
         self.symbols_per_fingerprint *= DECAY;
-        let expected = (self.symbols_per_fingerprint * chunk.fingerprints.len() as f64) as usize;
-        let content_bytes: usize = chunk.frame.keys.iter().map(|delta| delta.content_bytes()).sum();
+        let expected = (self.symbols_per_fingerprint * fingerprints as f64) as usize;
+        let content_bytes: usize = frame.keys.iter().map(|delta| delta.content_bytes()).sum();
         expected.min(content_bytes / CONTENT_BYTES_PER_SYMBOL)
     }
 
@@ -124,15 +123,21 @@ impl Sweep {
         self.symbols_per_fingerprint = (symbols as f64 / fingerprints.max(1) as f64).min(1.0);
     }
 
-    /// About the weight that is still to be sent.
-    pub fn weight_left(&self, replica: &Replica) -> f64 {
-        let left_of = |leg: &Leg| {
-            let spans = within(&self.unswept, &leg.span);
-            let stored_bytes: u64 = spans.iter().map(|span| super::stored_bytes(replica, span)).sum1().unwrap_or(0);
-            let sent = leg.sent_weight as f64 + leg.lacked_share * GUESS_BYTES;
-            (stored_bytes as f64).max(leg.bytes_ahead) * sent / (leg.scanned_bytes as f64 + GUESS_BYTES)
-        };
-        self.plan.iter().map(left_of).sum()
+    /// Has what is unswept sampled again, since either end may have gained more of it.
+    pub fn forget_sizes(&mut self) {
+        self.sampled.clear();
+    }
+
+    /// About what is still to be sent. What has not been sampled since it became unswept is sampled now.
+    pub fn size_left(&mut self, replica: &Replica, theirs: impl Fn(&Span) -> Knowledge) -> Result<u64, Refusal> {
+        for span in without(&self.unswept, &self.sampled) {
+            let snapshot = chunk::snapshot(replica, &span, &theirs(&span))?;
+            self.sizes.retain(|(border, _)| !span.contains(border));
+            self.sizes.extend(estimate::sizes(replica, &snapshot, &span, &theirs(&span))?);
+            self.sampled.insert(span);
+        }
+        self.sizes.retain(|(border, _)| self.unswept.contains(border));
+        Ok(self.sizes.iter().map(|(_, bytes)| bytes).sum())
     }
 }
 

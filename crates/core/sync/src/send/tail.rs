@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, RING, Span, probe};
+use cellmesh_crdt::{Border, RING, Span, probe};
 use cellmesh_replica::{Origin, Record, Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
@@ -140,13 +140,7 @@ impl Tail {
             Origin::Frame { .. } => {
                 probe!("sync: a chunk was passed on");
                 self.close_window_over(span);
-                let keys = KeyDelta::all_within(&record.keys, span).collect();
-                let (base, upto) = (record.before.clone(), record.after.clone());
-                self.queue.push(
-                    Frame { span: span.clone(), base, upto, swept: true, keys },
-                    Cutting::Allowed,
-                    &self.priorities,
-                );
+                self.queue.push(record.frame(span.clone()), Cutting::Allowed, &self.priorities);
             }
         }
         true

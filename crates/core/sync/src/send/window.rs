@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Actor, Blob, Border, Dot, Frame, KeyDelta, Part, Position, Span, Unit, Vector, overlap, probe};
+use cellmesh_crdt::{
+    Actor, Blob, Border, Dot, Frame, KeyDelta, Part, Position, Removal, Removals, Span, Unit, Vector, overlap, probe,
+};
 use cellmesh_replica::Record;
 use itertools::Itertools;
 use rangemap::RangeMap;
@@ -25,6 +27,8 @@ pub(super) struct Window {
     units: BTreeMap<Border, Unit>,
     /// The keys that were touched whole, each over as much of it as its record covered.
     wholes: RangeMap<Border, (Position, Blob)>,
+    /// The last removal of each actor from each item, by where that starts.
+    removals: BTreeMap<Border, Vec<Removal>>,
     weight: usize,
 }
 
@@ -43,6 +47,9 @@ impl Window {
         let extended = entries_within(&self.ends, span).into_iter().map(|(piece, ends)| (piece, ends.base));
         for (piece, base) in extended.chain(opened) {
             self.ends.insert(piece, Ends { base, upto: record.after.clone() });
+        }
+        for removal in record.removals.between(span, &record.before, &record.after).named {
+            self.add_removal(removal);
         }
         for delta in KeyDelta::all_within(&record.keys, span) {
             if delta.whole && !planted::on(Bug::RevivedRemoval) {
@@ -91,6 +98,38 @@ impl Window {
         }
     }
 
+    fn add_removal(&mut self, removal: Removal) {
+        let here = self.removals.entry(removal.start()).or_default();
+        let order = |it: &Removal| (it.item.clone(), it.dot.actor);
+        match here.binary_search_by_key(&order(&removal), order) {
+            Ok(index) => here[index].dot = here[index].dot.max(removal.dot),
+            Err(index) => {
+                self.weight += removal.memory_bytes();
+                here.insert(index, removal);
+            }
+        }
+    }
+
+    /// That of a whole key stays until all of the key has been taken.
+    fn take_removals(&mut self, span: &Span, base: &Vector, upto: &Vector) -> Removals {
+        let (mut named, mut reach) = (Vec::new(), span.clone());
+        if let Border::At { unit, .. } = &mut reach.start {
+            *unit = Blob::default();
+        }
+        for (_, here) in self.removals.extract_if(reach, |_, _| true).collect_vec() {
+            for removal in here {
+                self.weight -= removal.memory_bytes();
+                named.extend(removal.meets(span).then(|| removal.clone().between(base, upto)).flatten());
+                let key = Border::around_key(removal.position, &removal.key);
+                let is_left = removal.item.is_none() && overlap(span, &key).is_none_or(|taken| taken != key);
+                if (is_left || !removal.meets(span)) && self.ends.overlaps(&key) {
+                    self.add_removal(removal);
+                }
+            }
+        }
+        Removals::new(named, Vector::default())
+    }
+
     fn list(&mut self, border: Border, unit: Unit) {
         let listed = self.units.entry(border).or_insert_with_key(|border| {
             let empty = Unit::named(unit.name.clone());
@@ -114,11 +153,13 @@ impl Window {
             let cuts = marks.filter(|border| is_inside_key(border) && piece.contains(border)).cloned().collect_vec();
             for (start, end) in [piece.start].into_iter().chain(cuts).chain([piece.end]).dedup().tuple_windows() {
                 let keys = self.take_keys(&(start.clone()..end.clone()));
-                frames.push(Frame { span: start..end, base: base.clone(), upto: upto.clone(), swept: false, keys });
+                self.ends.remove(start.clone()..end.clone());
+                let removals = self.take_removals(&(start.clone()..end.clone()), &base, &upto);
+                frames.push(Frame { keys, removals, ..Frame::rise(start..end, base.clone(), upto.clone()) });
             }
         }
-        self.ends.remove(span.clone());
         if self.is_empty() {
+            self.removals.clear();
             self.weight = 0;
         }
         join_rises(frames)
@@ -158,7 +199,9 @@ fn join_rises(frames: Vec<Frame>) -> Vec<Frame> {
         frame.base.differences(&frame.upto)
     }
     let continues = |one: &Frame, next: &Frame| {
-        one.keys.is_empty() && next.keys.is_empty() && one.span.end == next.span.start && rises(one).eq(rises(next))
+        [one, next].iter().all(|frame| frame.keys.is_empty() && frame.removals.is_empty())
+            && one.span.end == next.span.start
+            && rises(one).eq(rises(next))
     };
     let lengths = frames.chunk_by(continues).map(<[Frame]>::len).collect_vec();
     let (mut frames, mut joined) = (frames.into_iter(), Vec::new());

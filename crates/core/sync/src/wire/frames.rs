@@ -8,11 +8,15 @@ use super::Malformed;
 use super::column::{Column, Cursor};
 use super::items::{self, COLUMNS, Memory};
 use super::meter::Meter;
+use super::removals;
 use super::vectors::{Actors, get_span, get_vector, put_span, put_vector};
 use crate::sketch::Summary;
 
-/// A frame on the wire. A sweep's chunk comes with a summary of what it leaves out, from which the receiver finds
-/// the removals before it merges.
+const SWEPT: u8 = 1;
+const HAS_REMOVALS: u8 = 2;
+
+/// A frame on the wire. A chunk that cannot name its removals comes with a summary of what it leaves out, from which
+/// the receiver finds them before it merges.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Parcel {
     pub frame: Frame,
@@ -64,7 +68,7 @@ impl Default for FrameCodec {
 impl FrameCodec {
     /// The columns of a batch. The first holds the others' lengths and the frames' headers.
     pub fn encode(&mut self, parcels: &[Parcel]) -> Vec<Column> {
-        let mut headers = Column::default();
+        let (mut headers, mut of_removals): (Column, [Column; removals::COLUMNS]) = Default::default();
         headers.count(parcels.len());
         for Parcel { frame, summary, closings } in parcels {
             put_span(&frame.span, &self.span, &mut headers);
@@ -73,7 +77,11 @@ impl FrameCodec {
             let first_here = if first_here.is_empty() { &last_here } else { &first_here };
             put_vector(&frame.base, &[&last_here, &self.base, first_here], &mut self.actors, &mut headers);
             put_vector(&frame.upto, &[&frame.base, &self.upto], &mut self.actors, &mut headers);
-            headers.put(&(frame.swept, summary, closings.len()));
+            let flags = u8::from(frame.swept) * SWEPT + u8::from(!frame.removals.is_empty()) * HAS_REMOVALS;
+            headers.put(&(flags, summary, closings.len()));
+            if flags & HAS_REMOVALS != 0 {
+                removals::encode(frame, &mut of_removals);
+            }
             for (span, Closing { round, dot, known }) in closings {
                 headers.put(&(span, round, dot));
                 put_vector(known, &[&frame.upto], &mut self.actors, &mut headers);
@@ -85,6 +93,9 @@ impl FrameCodec {
         let mut head = Column::default();
         columns.iter().for_each(|column| head.count(column.0.len()));
         head.bytes(&headers.0);
+        if !of_removals[0].0.is_empty() {
+            of_removals.iter().for_each(|column| head.put(&&column.0[..]));
+        }
         std::iter::once(head).chain(columns).collect()
     }
 
@@ -97,31 +108,39 @@ impl FrameCodec {
     pub fn decode_weighing(&mut self, bytes: &[u8], weight: usize) -> Result<Vec<Parcel>, Malformed> {
         let (mut input, mut meter) = (Cursor(bytes), Meter::new(weight));
         let lengths: Vec<usize> = (0..COLUMNS).map(|_| input.count()).collect::<Result<_, _>>()?;
-        let mut parcels = Vec::new();
+        let (mut parcels, mut have_removals) = (Vec::new(), Vec::new());
         for _ in 0..input.count()? {
             meter.charge(size_of::<Parcel>())?;
             let span = get_span(&self.span, &mut input)?;
             let (last_here, first_here) = (self.uptos.at(&span.start), self.first_known.0.at(&span.start));
             let base = get_vector(&[&last_here, &self.base, &first_here], &mut self.actors, &mut input, &mut meter)?;
             let upto = get_vector(&[&base, &self.upto], &mut self.actors, &mut input, &mut meter)?;
-            let ((swept, summary), mut closings) = (input.get()?, Vec::new());
+            let ((flags, summary), mut closings): ((u8, _), _) = (input.get()?, Vec::new());
+            have_removals.push(flags & HAS_REMOVALS != 0);
             for _ in 0..input.count()? {
                 let (span, round, dot) = input.get()?;
                 let known = get_vector(&[&upto], &mut self.actors, &mut input, &mut meter)?;
                 meter.charge(size_of::<(Span, Closing)>())?;
                 closings.push((span, Closing { round, dot, known }));
             }
-            let frame = Frame { span, base, upto, swept, keys: Vec::new() };
+            let frame = Frame { swept: flags & SWEPT != 0, ..Frame::rise(span, base, upto) };
             self.remember(&frame);
             parcels.push(Parcel { frame, summary, closings });
+        }
+        let mut of_removals = [Cursor::default(); removals::COLUMNS];
+        for column in of_removals.iter_mut().filter(|_| have_removals.contains(&true)) {
+            *column = Cursor(input.get()?);
         }
         let mut columns = [Cursor::default(); COLUMNS];
         for (column, length) in columns.iter_mut().zip(lengths) {
             *column = Cursor(input.bytes(length)?);
         }
         let keys = items::decode(columns, parcels.len(), &mut self.actors, &mut self.items, &mut meter)?;
-        for (Parcel { frame, closings, .. }, keys) in parcels.iter_mut().zip(keys) {
+        for ((Parcel { frame, closings, .. }, keys), has_removals) in parcels.iter_mut().zip(keys).zip(have_removals) {
             frame.keys = keys;
+            if has_removals {
+                frame.removals = removals::decode(frame, &mut of_removals, &mut meter)?;
+            }
             check(frame, closings)?;
         }
         Ok(parcels)

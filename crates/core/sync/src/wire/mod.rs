@@ -11,6 +11,7 @@ mod items;
 mod meter;
 mod oversize;
 mod recent;
+mod removals;
 #[cfg(test)]
 mod tests;
 mod vectors;

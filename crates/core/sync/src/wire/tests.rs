@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{
-    Actor, Border, Closing, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Unit, Vector, Version,
+    Actor, Blob, Border, Closing, Dot, Frame, KeyDelta, Knowledge, Part, Position, RING, Removal, Removals, Unit,
+    Vector, Version,
 };
 use itertools::Itertools;
 use proptest::collection::{btree_map, btree_set, vec};
@@ -49,10 +50,18 @@ fn parcel() -> impl Strategy<Value = Parcel> {
         };
         let keys = keys.into_iter().map(delta).sorted_by(|left, right| left.order().cmp(&right.order())).collect_vec();
         let parts = keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
-        let upto = parts.flat_map(|part| &part.versions).map(|version| version.dot).collect();
+        let upto: Vector = parts.flat_map(|part| &part.versions).map(|version| version.dot).collect();
         let span = if keys.is_empty() { Border::before(Position(start))..Border::End } else { RING.clone() };
         let summary = summary.map(|(set, symbols)| Summary::of(&set, symbols));
-        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys }, summary, closings: Vec::new() }
+        // Some name listed items, and some name keys and items that are not listed.
+        let listed = upto.dots().flat_map(|dot| keys.iter().flat_map(move |delta| Removal::of_write(delta, dot)));
+        let unlisted = |it: Removal| {
+            let key = Blob::new(&it.key[..it.key.len().saturating_sub(start as usize % 2)]);
+            Removal { position: Position::of(&key), key, item: Some(("unit".into(), "part".into())), ..it }
+        };
+        let named = listed.flat_map(|removal| [removal.clone(), unlisted(removal)]).collect();
+        let removals = Removals::new(named, upto.dots().filter(|_| swept).collect());
+        Parcel { frame: Frame { span, base: base.into(), upto, swept, keys, removals }, summary, closings: Vec::new() }
     })
 }
 
@@ -120,8 +129,7 @@ fn a_header_does_not_grow_with_the_actors() {
         let mut codec = FrameCodec::default();
         let base: Vector = (1..=actors).map(|actor| Dot { actor: Actor(actor), sequence: 7 }).collect();
         let upto = base.with(Dot { actor: Actor(1), sequence: 8 });
-        let frame =
-            Frame { span: RING.clone(), base: Vector::default(), upto: base.clone(), swept: false, keys: vec![] };
+        let frame = Frame::rise(RING.clone(), Vector::default(), base.clone());
         codec.encode(&[frame.clone().into()]);
         flat(codec.encode(&[Frame { base, upto, ..frame }.into()])).len()
     };
@@ -133,8 +141,7 @@ fn a_closing_does_not_grow_with_the_actors() {
     let closing_bytes = |actors: u64| {
         let known: Vector = (1..=actors).map(|actor| Dot { actor: Actor(actor), sequence: 7 }).collect();
         let dot = Dot { actor: Actor(1), sequence: 8 };
-        let frame =
-            Frame { span: RING.clone(), base: known.clone(), upto: known.with(dot), swept: false, keys: vec![] };
+        let frame = Frame::rise(RING.clone(), known.clone(), known.with(dot));
         let plain = [Parcel::from(frame)];
         let closed = [Parcel { closings: vec![(RING.clone(), Closing { round: 3, dot, known })], ..plain[0].clone() }];
         let bytes = flat(FrameCodec::default().encode(&closed));
@@ -151,7 +158,7 @@ fn the_first_header_refers_to_what_the_receiver_said_first() {
     let [left, right] = [RING.start.clone()..half.clone(), half..Border::End];
     let frame = |span: &Span, base: Vector| {
         let upto = base.with(Dot { actor: Actor(1), sequence: 99 });
-        [Parcel::from(Frame { span: span.clone(), base, upto, swept: false, keys: vec![] })]
+        [Parcel::from(Frame::rise(span.clone(), base, upto))]
     };
     let mut heard = FirstKnown::default();
     heard.add(&vec![(left.clone(), vector(7))].into());
@@ -183,7 +190,7 @@ fn a_field_costs_less_than_its_dot() {
         KeyDelta { position: Position::of(key.as_bytes()), key: key.into(), whole: false, units }
     };
     let keys = (0..KEYS).map(&mut delta).collect();
-    let frame = Frame { span: RING.clone(), base: Vector::default(), upto: Vector::default(), swept: true, keys };
+    let frame = Frame { swept: true, keys, ..Frame::rise(RING.clone(), Vector::default(), Vector::default()) };
     let bytes = Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Usual).len();
     // The dots alone have 2.4 bytes of entropy each.
     assert!(bytes < KEYS * 9 / 2, "{bytes} bytes");

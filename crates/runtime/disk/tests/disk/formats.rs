@@ -34,13 +34,7 @@ fn peer_frame(sequence: u64) -> Frame {
     let unit = Unit { name: sequence.to_string().into(), parts: [part].into() };
     let delta =
         KeyDelta { position: Position::of(b"merged"), key: "merged".into(), whole: false, units: [unit].into() };
-    Frame {
-        span: RING.clone(),
-        base: Vector::default(),
-        upto: Vector::from_iter([dot]),
-        swept: false,
-        keys: vec![delta],
-    }
+    Frame { keys: vec![delta], ..Frame::rise(RING.clone(), Vector::default(), Vector::from_iter([dot])) }
 }
 
 /// Writes every kind of row and of log entry. Step 0 goes to the store, and step 1 stays in the log.

@@ -1,0 +1,194 @@
+//! Reads a snapshot's journals: where it differs from a cell that knows less.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Removal, Removals, Span, Spans, Vector, probe};
+
+use super::mark::Mark;
+use super::places::Places;
+use super::{Journal, page};
+use crate::store::Rows;
+use crate::{Refusal, Snapshot, StorageError, StoredUnit};
+
+/// How a snapshot differs from a cell that knows `base`, over a span where both know the same throughout.
+pub struct Difference {
+    /// Where it holds.
+    pub span: Span,
+    /// What the other cell knows.
+    pub base: Vector,
+    /// What the snapshot knows.
+    pub upto: Vector,
+    /// Those of the writes between the two.
+    pub removals: Removals,
+    /// The rows that may differ, or none if any may.
+    places: Option<Places>,
+}
+
+impl Difference {
+    /// Whether a frame from `base` to `upto` must list this item.
+    pub fn lists(&self, stored: &StoredUnit, part: &Part) -> bool {
+        part.versions.iter().any(|version| !self.base.has(version.dot))
+            || self.removals.name(stored.position, &stored.key, &stored.unit.name, &part.name)
+    }
+
+    /// Whether the other cell may hold a version that was removed, and that `removals` does not name.
+    pub fn hides_removals(&self) -> bool {
+        !self.removals.forgotten.is_empty() && !self.base.meet(&self.upto).is_empty()
+    }
+
+    /// Has [`Snapshot::scan_difference`] visit every unit.
+    pub fn widen(&mut self) {
+        self.places = None;
+    }
+}
+
+/// The keys that some knowledge is behind in, from the start of a span.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ChangedKeys {
+    /// Those that a write beyond that knowledge wrote or removed from, in order. A few others may be among them.
+    pub keys: Vec<(Position, Blob)>,
+    /// How far they go. It is the span's end, unless there were too many.
+    pub end: Border,
+    /// Where the journal no longer has all the removals, so that keys may be missing.
+    pub forgotten: Spans,
+}
+
+/// What one journal has from the start of a span.
+pub(super) struct Found {
+    pub end: Border,
+    /// Those that the other cell lacks, in no order. Some may lie beyond `end`.
+    pub marks: Vec<Mark>,
+    /// The part of the floor that the other cell lacks. If there is any, marks are missing.
+    pub floor: Vector,
+}
+
+impl Journal {
+    /// Goes no further than one leaf, or than `marks_max` marks of one actor in one page.
+    pub(super) fn find(
+        &self,
+        rows: &dyn Rows,
+        span: &Span,
+        (base, upto): (&Vector, &Vector),
+        marks_max: usize,
+    ) -> Result<Found, StorageError> {
+        let index = self.leaf_at(&span.start);
+        let Some(leaf) = self.leaves.get(index) else {
+            return Ok(Found { end: span.end.clone(), marks: Vec::new(), floor: upto.beyond(base).collect() });
+        };
+        let mut span = span.start.clone()..span.end.clone().min(self.span_of(index).end);
+        let (pages, mut floor) = (leaf.read(rows, 0..leaf.page_bytes.len())?, Knowledge::default());
+        let open = |page| page::open(page).inspect(|(own, _)| floor.join(own)).map(|(_, sections)| sections);
+        let sections: Vec<_> = pages.iter().map(|page| &**page).map(open).collect::<Result<_, _>>()?;
+
+        let lacked = |(piece, floor): (Span, Vector)| (piece, Vector::from_iter(floor.meet(upto).beyond(base)));
+        let mut pieces = floor.pieces(&span).into_iter().map(lacked);
+        let (first, mut floor) = pieces.next().unwrap_or((span.clone(), Vector::default()));
+        span.end = first.end;
+        let is_complete = floor.is_empty();
+        for (piece, more) in pieces.take_while(|(_, more)| more.is_empty() == is_complete) {
+            (span.end, floor) = (piece.end, floor.join(&more));
+        }
+
+        let mut marks = Vec::<Mark>::new();
+        for sections in sections {
+            let mut run = 0;
+            sections.visit(&span.clone(), base, |mark| {
+                run = if marks.last().is_some_and(|last| last.dot.actor == mark.dot.actor) { run + 1 } else { 0 };
+                if run >= marks_max
+                    && let start = mark.span().start
+                    && start > span.start
+                {
+                    span.end = start.min(span.end.clone());
+                    return ControlFlow::Break(());
+                }
+                marks.push(mark);
+                ControlFlow::Continue(())
+            })?;
+        }
+        Ok(Found { end: span.end, marks, floor })
+    }
+}
+
+impl Snapshot {
+    /// The difference from a cell that knows `base`, over some of the span from its start.
+    ///
+    /// Its removals take about `bytes_max` of memory at most. Its cost follows what differs, and not what the span holds.
+    pub fn difference(&self, span: &Span, base: &Vector, bytes_max: usize) -> Result<Difference, Refusal> {
+        self.find_difference(span, base, bytes_max).map_err(|error| self.health.read_failed(error))
+    }
+
+    fn find_difference(&self, span: &Span, base: &Vector, bytes_max: usize) -> Result<Difference, StorageError> {
+        const PLACES_MAX: usize = 4096;
+        let (rows, journals) = (&*self.stored.rows, &self.stored.journals);
+        let (mut span, upto) = self.knowledge().first_piece(span);
+        let written = match base.is_empty() {
+            true => None,
+            false => Some(journals.written.find(rows, &span, (base, &upto), PLACES_MAX)?),
+        };
+        written.iter().for_each(|written| span.end = written.end.clone());
+        let removed = journals.removed.find(rows, &span, (base, &upto), bytes_max / size_of::<Removal>())?;
+        span.end = removed.end;
+        let named = removed.marks.iter().cloned().filter_map(Mark::into_removal).collect();
+        let mut removals = Removals::new(named, removed.floor);
+        let mut bytes = 0;
+        let extra = removals.named.iter().filter(|removal| {
+            bytes += removal.memory_bytes();
+            bytes > bytes_max
+        });
+        let first_extra = extra.map(Removal::start).find(|start| *start > span.start);
+        span.end = span.end.min(first_extra.unwrap_or(Border::End));
+        removals = removals.between(&span, base, &upto);
+        let places = written.filter(|written| written.floor.is_empty()).map(|written| {
+            probe!("a journal spares a scan");
+            Places::new(written.marks.iter().chain(&removed.marks), &span)
+        });
+        Ok(Difference { span, base: base.clone(), upto, removals, places })
+    }
+
+    /// Visits, in order, every unit with an item that the difference [lists](Difference::lists), and perhaps others.
+    pub fn scan_difference(
+        &self,
+        difference: &Difference,
+        visit: impl FnMut(StoredUnit) -> ControlFlow<()>,
+    ) -> Result<(), Refusal> {
+        match &difference.places {
+            Some(places) => places.scan(self, &difference.span, visit),
+            None => self.scan(&difference.span, visit),
+        }
+    }
+
+    /// The keys in the span that were written or removed by a write that `theirs` lacks, up to about `keys_max`.
+    pub fn changed_keys(&self, span: &Span, theirs: &Knowledge, keys_max: usize) -> Result<ChangedKeys, Refusal> {
+        let (mut keys, mut forgotten, mut start) = (BTreeSet::new(), Spans::new(), span.start.clone());
+        let (mine, keys_max) = (self.knowledge().within(span), keys_max.max(1));
+        for (piece, base, _) in theirs.gains(&mine) {
+            start = start.max(piece.start);
+            while start < piece.end {
+                if keys.len() >= keys_max {
+                    return Ok(ChangedKeys { keys: keys.into_iter().collect(), end: start, forgotten });
+                }
+                let bytes_max = (keys_max - keys.len()).saturating_mul(size_of::<Removal>());
+                let mut difference = self.difference(&(start..piece.end.clone()), base, bytes_max)?;
+                // A large key may have millions of changes, and the first is enough.
+                let mut stop = None;
+                self.scan_difference(&difference, |stored| {
+                    if stored.unit.parts.iter().any(|part| difference.lists(&stored, part)) {
+                        keys.insert((stored.position, stored.key.clone()));
+                        if keys.len() >= keys_max || stored.has_own_row() {
+                            stop = Some(Border::after_key(stored.position, &stored.key));
+                            return ControlFlow::Break(());
+                        }
+                    }
+                    ControlFlow::Continue(())
+                })?;
+                start = stop.unwrap_or(difference.span.end.clone()).min(span.end.clone());
+                difference.span.end = difference.span.end.min(start.clone());
+                let removals = difference.removals.between(&difference.span, base, &difference.upto);
+                keys.extend(removals.named.into_iter().map(|removal| (removal.position, removal.key)));
+                forgotten.extend((!removals.forgotten.is_empty()).then_some(difference.span));
+            }
+        }
+        Ok(ChangedKeys { keys: keys.into_iter().collect(), end: span.end.clone(), forgotten })
+    }
+}

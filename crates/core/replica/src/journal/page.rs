@@ -1,0 +1,122 @@
+//! One row of a journal: a floor, and a section of marks for each actor.
+//!
+//! A section starts with its actor's last dot and its length, so a reader skips those that a peer has seen. In it each
+//! position is a step from the one before, and each name is told by how much it shares with the one before.
+
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Blob, Dot, Knowledge, Packed, Position, Span, Vector};
+use serde::{Deserialize, Serialize};
+
+use super::mark::{Mark, Name, positions};
+use crate::StorageError;
+use crate::store::{damaged, put, take};
+
+const HAS_NAME: u64 = 1;
+const HAS_BULK: u64 = 2;
+const FLAG_BITS: u32 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct Floor(#[serde(with = "Packed")] Knowledge);
+
+/// The last key, unit and part in a section.
+#[derive(Default)]
+struct LastName([Vec<u8>; 3]);
+
+impl LastName {
+    fn put(&mut self, Name { key, item }: &Name, output: &mut Vec<u8>) {
+        put(output, &item.is_some());
+        let names = [key].into_iter().chain(item.iter().flat_map(|(unit, part)| [unit, part]));
+        for (last, name) in self.0.iter_mut().zip(names) {
+            let shared = last.iter().zip(name.iter()).take_while(|(last, next)| last == next).count();
+            let is_same = shared == name.len() && shared == last.len();
+            put(output, &if is_same { 0 } else { shared + 1 });
+            if !is_same {
+                put(output, &(name.len() - shared));
+                output.extend_from_slice(&name[shared..]);
+                last.truncate(shared);
+                last.extend_from_slice(&name[shared..]);
+            }
+        }
+    }
+
+    /// Returns whether the name has an item.
+    fn take(&mut self, input: &mut &[u8]) -> Result<bool, StorageError> {
+        let has_item: bool = take(input)?;
+        for last in &mut self.0[..if has_item { 3 } else { 1 }] {
+            if let Some(shared) = take::<usize>(input)?.checked_sub(1) {
+                last.truncate(shared);
+                last.extend_from_slice(take(input)?);
+            }
+        }
+        Ok(has_item)
+    }
+
+    fn get(&self, has_item: bool) -> Name {
+        let [key, unit, part] = &self.0;
+        Name { key: Blob::new(key), item: has_item.then(|| (Blob::new(unit), Blob::new(part))) }
+    }
+}
+
+/// The marks must be [settled](Mark::settle).
+pub(super) fn encode(floor: &Knowledge, marks: &[Mark]) -> Vec<u8> {
+    let (mut page, mut section) = (Vec::new(), Vec::new());
+    put(&mut page, &Floor(floor.clone()));
+    for marks in marks.chunk_by(|left, right| left.dot.actor == right.dot.actor) {
+        let last = marks.iter().map(|mark| mark.dot).max().expect("a chunk is never empty");
+        let (mut position, mut last_name) = (0, LastName::default());
+        section.clear();
+        for Mark { dot, position: Position(next), name, bulk } in marks {
+            let flags = u64::from(name.is_some()) * HAS_NAME + u64::from(*bulk > 0) * HAS_BULK;
+            // No actor makes 2^62 writes. A forged dot only makes the older marks look newer.
+            let age = (last.sequence - dot.sequence).min(u64::MAX >> FLAG_BITS);
+            put(&mut section, &(next - std::mem::replace(&mut position, *next), age << FLAG_BITS | flags));
+            section.extend((*bulk > 0).then_some(bulk));
+            name.iter().for_each(|name| last_name.put(name, &mut section));
+        }
+        put(&mut page, &(last, section.len()));
+        page.extend_from_slice(&section);
+    }
+    page
+}
+
+/// A page's floor, and the rest of it.
+pub(super) fn open(mut page: &[u8]) -> Result<(Knowledge, Sections<'_>), StorageError> {
+    let Floor(floor) = take(&mut page)?;
+    Ok((floor, Sections(page)))
+}
+
+pub(super) struct Sections<'a>(&'a [u8]);
+
+impl Sections<'_> {
+    /// Visits the marks in the span that `known` lacks. A break skips the rest of that actor's.
+    pub fn visit(
+        mut self,
+        span: &Span,
+        known: &Vector,
+        mut visit: impl FnMut(Mark) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let (first, last) = positions(span);
+        while !self.0.is_empty() {
+            let (newest, mut section): (Dot, &[u8]) = take(&mut self.0)?;
+            let Some(ages) = newest.sequence.checked_sub(known.get(newest.actor)).filter(|ages| *ages > 0) else {
+                continue;
+            };
+            let (mut position, mut last_name) = (Position(0), LastName::default());
+            while !section.is_empty() && position <= last {
+                let (step, tagged): (u64, u64) = take(&mut section)?;
+                position.0 = position.0.checked_add(step).ok_or_else(|| damaged("a mark lies off the ring"))?;
+                let bulk = if tagged & HAS_BULK == 0 { 0 } else { take(&mut section)? };
+                let has_item = (tagged & HAS_NAME != 0).then(|| last_name.take(&mut section)).transpose()?;
+                if tagged >> FLAG_BITS < ages && position >= first {
+                    let dot = Dot { sequence: newest.sequence - (tagged >> FLAG_BITS), ..newest };
+                    let mark = Mark { dot, position, name: has_item.map(|it| last_name.get(it).into()), bulk };
+                    if mark.meets(span) && visit(mark).is_break() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

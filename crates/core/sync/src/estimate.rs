@@ -1,0 +1,77 @@
+//! About how many bytes a link will take for what a peer lacks, from a sample of it that is packed as a batch would be.
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, Knowledge, Part, RING, Removals, Span, Vector};
+use cellmesh_replica::{Refusal, Replica, Snapshot};
+
+use crate::spans::{merge_keys, push_unit};
+use crate::weight;
+use crate::wire::{Effort, FirstKnown, Packer};
+
+/// A unit of more weight is mostly payload, and packs quite unlike the others.
+const LIGHT_WEIGHT_MAX: usize = 1 << 10;
+/// No more than this is read of the heavy ones.
+const READ_WEIGHT_MAX: usize = 1 << 20;
+
+/// About the bytes on a link for all that a cell that knows `theirs` lacks in the span.
+pub fn backlog_bytes(replica: &Replica, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
+    Ok(sizes(replica, &replica.snapshot(span)?, span, theirs)?.iter().map(|(_, bytes)| bytes).sum())
+}
+
+/// The same, shared out among some places.
+pub(crate) fn sizes(
+    replica: &Replica,
+    snapshot: &Snapshot,
+    span: &Span,
+    theirs: &Knowledge,
+) -> Result<Vec<(Border, u64)>, Refusal> {
+    let mut sample = replica.sample(snapshot, span, theirs)?;
+    sample.written.sort_by_cached_key(|(stored, _)| stored.border());
+    sample.written.dedup_by_key(|(stored, _)| stored.border());
+    let [mut light, mut heavy, mut removed] = [(); 3].map(|()| Kind::default());
+    for (stored, times) in &sample.written {
+        let known = theirs.at(&stored.border());
+        let is_new = |part: &Part| part.versions.iter().any(|version| !known.has(version.dot));
+        let parts_weight = weight::OVERHEAD_BYTES * stored.unit.parts.iter().filter(|part| is_new(part)).count();
+        let weight = weight::OVERHEAD_BYTES + stored.key.len() + parts_weight + stored.bytes_of(is_new);
+        let kind = if weight > LIGHT_WEIGHT_MAX { &mut heavy } else { &mut light };
+        kind.weights.push((stored.border(), weight as f64 * times));
+        if kind.read_weight + weight <= READ_WEIGHT_MAX {
+            kind.read_weight += weight;
+            push_unit(&mut kind.keys, stored.position, &stored.key, snapshot.load(stored, is_new)?);
+        }
+    }
+    removed.weights.extend(sample.removed.iter().map(|(removal, times)| (removal.start(), *times)));
+    removed.read_weight = removed.weights.len();
+    removed.removals =
+        Removals::new(sample.removed.into_iter().map(|(removal, _)| removal).collect(), Vector::default());
+    Ok([light, heavy, removed].into_iter().flat_map(Kind::sizes).collect())
+}
+
+/// Sampled changes that pack alike.
+#[derive(Default)]
+struct Kind {
+    /// The weight that each stands for.
+    weights: Vec<(Border, f64)>,
+    /// Those that were read, and their own weight.
+    keys: Vec<KeyDelta>,
+    removals: Removals,
+    read_weight: usize,
+}
+
+impl Kind {
+    fn sizes(self) -> impl Iterator<Item = (Border, u64)> {
+        let Self { weights, keys, removals, read_weight } = self;
+        let bytes_per_weight =
+            if read_weight == 0 { 1.0 } else { packed_bytes(keys, removals) as f64 / read_weight as f64 };
+        weights.into_iter().map(move |(border, weight)| (border, (weight * bytes_per_weight).ceil() as u64))
+    }
+}
+
+fn packed_bytes(keys: Vec<KeyDelta>, removals: Removals) -> usize {
+    let parts = keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
+    let dots = parts.flat_map(|part| &part.versions).map(|version| version.dot);
+    let upto = dots.chain(removals.named.iter().map(|removal| removal.dot)).collect();
+    let keys = merge_keys(removals.deltas(), keys);
+    let frame = Frame { keys, removals, ..Frame::rise(RING.clone(), Vector::default(), upto) };
+    Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Usual).len()
+}
