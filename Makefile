@@ -35,7 +35,7 @@ clients: build $(VENV)/ready
 	$(call need,npm,nodejs npm)
 	cd tests/clients && npm ci --no-audit --no-fund && npm run lint
 	$(VENV)/bin/ruff format --check && $(VENV)/bin/ruff check && $(VENV)/bin/mypy
-	PYTHONPATH=examples $(VENV)/bin/python tests/clients/test_clients.py
+	PYTHONPATH=examples $(VENV)/bin/python -m unittest discover tests/clients
 
 example: build $(VENV)/ready
 	$(VENV)/bin/python examples/blackout.py

@@ -48,6 +48,7 @@ class LocalCluster:
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
+        self.peer_ports = {cell: next(ports) for cell in core}
         self._password, self._launcher, self._memory = password, launcher, memory
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._scratch = tempfile.TemporaryDirectory()
@@ -58,7 +59,7 @@ class LocalCluster:
             if cell in field:
                 self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n{field_settings}\n'
             else:
-                self._settings += f'tier = "core"\npeer = "127.0.0.1:{next(ports)}"\n'
+                self._settings += f'tier = "core"\npeer = "127.0.0.1:{self.peer_ports[cell]}"\n'
 
     def __enter__(self) -> Self:
         file = self._folder / "cluster.toml"
@@ -91,6 +92,10 @@ class LocalCluster:
 
     def stop(self, cell: str) -> None:
         self._processes.pop(cell).communicate()
+
+    def kill(self, cell: str) -> None:
+        self._processes[cell].kill()
+        self.stop(cell)
 
     def wait_until_caught_up(self) -> None:
         wait_until("the cells to catch up", lambda: all(map(self._is_caught_up, self._processes)))

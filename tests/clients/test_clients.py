@@ -95,7 +95,3 @@ class Example(unittest.TestCase):
         )
         for cell in ("depot", "ship", "camp"):
             self.assertIn(f"{cell}, after the blackout\n{merged}", output)
-
-
-if __name__ == "__main__":
-    unittest.main()
