@@ -327,7 +327,7 @@ async fn a_token_is_not_applied_again_after_the_disk_that_had_it_is_lost() -> Re
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_token_waits_while_the_only_home_that_has_its_write_is_out_of_reach() -> Result<()> {
+async fn a_token_counts_once_though_the_only_home_that_has_its_write_is_out_of_reach() -> Result<()> {
     for (holds, is_wiped) in [("*", true), ("*", false), ("{other}", true)] {
         let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("ship", [holds]))).await?;
         let old = cluster.back_up("ship").await?;
@@ -346,13 +346,12 @@ async fn a_token_waits_while_the_only_home_that_has_its_write_is_out_of_reach() 
             cluster.restore("ship", &old).await?;
         }
         run_when_ready(&cluster, "ship", "INCR plain").await?;
-        let reply = cluster.connect("ship").await?.show(write).await?;
-        ensure!(reply.starts_with("BEHIND"), "{reply}");
+        cluster.wait_for("the repeat", || cluster.run("ship", write)).await?;
+        assert_eq!(cluster.run("ship", "MESH ONCE order-2 INCR stock").await?, "2");
 
         cluster.relay.heal();
-        cluster.wait_for("a new token to be taken", || cluster.run("ship", "MESH ONCE order-2 INCR stock")).await?;
-        let reply = cluster.connect("ship").await?.show(write).await?;
-        ensure!(reply.starts_with("UNCERTAIN"), "{reply}");
+        cluster.wait_until_caught_up().await?;
+        assert_eq!(cluster.run("ship", write).await?, "1");
         cluster.wait_for_reply_everywhere("GET stock", "2").await?;
     }
     Ok(())

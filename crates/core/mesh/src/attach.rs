@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Spans, Tier, probe};
-use cellmesh_map::{Cell, Map, Member, Range, Status};
+use cellmesh_map::{Map, Member, Range, Status};
 use itertools::Itertools;
 
 use crate::message::Message;
@@ -53,9 +53,6 @@ impl Mesh {
                 self.plan_range(&map, map.range_at(stretch.start), &mut plan);
             }
             self.plan_neighbors(&map, &mut plan);
-            let cores =
-                self.unheard_witnesses(&map).into_iter().filter(|cell| map.cell(cell).is_some_and(Cell::is_core));
-            plan.dials.extend(cores.cloned());
         }
         self.plan_way_to_voters(&mut plan.dials);
         plan.dials.extend(self.retired.hearing.iter().cloned());

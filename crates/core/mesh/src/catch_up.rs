@@ -293,6 +293,7 @@ impl Mesh {
         let served = served.map(|(range, _)| range.stretch).collect_vec();
         if served != self.catch_up.served {
             self.replica.set_served(served.iter().map(|stretch| stretch.positions()).collect());
+            self.replica.retry_repeats(self.now);
             self.catch_up.served = served;
         }
         let accepted: Spans = staying.iter().map(|(range, _)| range.span()).collect();

@@ -59,9 +59,6 @@ impl Mesh {
         self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
         self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
         let has_disk = self.own_map().is_some();
-        if !has_disk && map.cell(&name).is_some_and(|cell| cell.announced > 0) {
-            self.doubt_tokens();
-        }
         let state = &mut self.notebook.state;
         let filled = std::mem::take(&mut state.filled);
         for (range, member) in map.ranges_of(&name) {

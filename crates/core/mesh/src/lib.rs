@@ -20,7 +20,6 @@ mod notebook;
 mod peers;
 mod petition;
 mod proposals;
-mod recall;
 mod retired;
 mod round_trip;
 mod rounds;

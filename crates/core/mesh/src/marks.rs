@@ -151,7 +151,6 @@ impl Mesh {
             state.progress = state.progress.max(remembered).saturating_add(LEAP);
             state.is_behind = true;
             self.catch_up.check_again();
-            self.doubt_tokens();
             self.peers.values_mut().for_each(|peer| peer.is_mark_due = true);
         }
     }

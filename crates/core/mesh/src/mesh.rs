@@ -204,8 +204,6 @@ impl Mesh {
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
             Ok(Message::Fleet(message)) => self.on_fleet(from, message),
             Ok(Message::Reports(bundles)) => bundles.into_iter().for_each(|bundle| self.on_reports(from, bundle)),
-            Ok(Message::Recall(start)) => self.on_recall(from, start),
-            Ok(Message::Receipts(receipts, next)) => self.on_receipts(from, receipts, next),
             Err(error) => self.close(from, error.to_string()),
         }
     }
@@ -220,7 +218,6 @@ impl Mesh {
         self.drop_handed_over();
         self.attach();
         self.catch_up();
-        self.recall_receipts();
         self.note_handovers();
         self.advance_mark();
         self.forget_taken_pins();
@@ -269,7 +266,6 @@ impl Mesh {
             map: self.notebook.map.clone(),
             served: self.catch_up.served_spans(),
             loading: self.catch_up.loading_spans(),
-            doubted: self.doubted(),
             linked: self.peers.keys().filter(|cell| !self.retired.hearing.contains(cell)).cloned().collect(),
             attached: self.is_attached(),
             clock_origin_ms: self.clocks.corrected,

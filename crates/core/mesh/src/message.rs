@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
-use cellmesh_replica::{Receipt, ReceiptCursor};
 use serde::{Deserialize, Serialize};
 
 use crate::ProposalError;
@@ -79,10 +78,6 @@ pub(crate) enum Message {
     Fleet(fleet::Message),
     /// Answers to roll calls, on their way to the keepers. Each bundle is of one replica.
     Reports(Vec<Bundle<rounds::Report>>),
-    /// Send me the receipts of my own clients' writes, from this place on.
-    Recall(ReceiptCursor),
-    /// Some of those, and where to go on if there may be more.
-    Receipts(Vec<Receipt>, Option<ReceiptCursor>),
 }
 
 /// Something about each of several ranges, with knowledge of them all, so that each actor is named once.

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Correction;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
-use crate::recall::Doubt;
 use crate::seal::Seal;
 
 const STATE: &str = "mesh/state";
@@ -23,7 +22,6 @@ const BASE_MAP: &str = "mesh/map";
 /// The map is saved at each version, so most saves write only the diff from the base.
 const MAP_DIFF: &str = "mesh/map-diff";
 const PLACE: &str = "mesh/place";
-const DOUBT: &str = "mesh/doubt";
 const SEAL: &str = "mesh/map-seal";
 const FORMAT: u8 = 1;
 
@@ -54,9 +52,6 @@ pub(crate) struct State {
     /// Its [`place`](crate::Identity::place) when it last passed the check at start. It has a note of its own.
     #[serde(skip)]
     pub place: u64,
-    /// So has this.
-    #[serde(skip)]
-    pub doubt: Option<Doubt>,
 }
 
 /// Why the mesh's notes cannot be read.
@@ -96,15 +91,14 @@ pub(crate) struct Notebook {
 impl Notebook {
     /// Reads the notes. A disk that has none takes the given name.
     pub fn open(replica: &Replica, new_disk: DiskId, place: u64) -> Result<Self, NotebookError> {
-        let (saved_place, doubt) = (read(replica, PLACE)?, read(replica, DOUBT)?);
-        let logged_state =
-            read(replica, STATE)?.map(|state| State { place: saved_place.unwrap_or(place), doubt, ..state });
+        let saved_place = read(replica, PLACE)?;
+        let logged_state = read(replica, STATE)?.map(|state| State { place: saved_place.unwrap_or(place), ..state });
         let base = read::<Diff>(replica, BASE_MAP)?.map(|whole| whole.apply_to(None)).transpose()?;
         let map = match read::<Diff>(replica, MAP_DIFF)? {
             Some(diff) => Some(diff.apply_to(base.as_ref())?),
             None => base,
         };
-        let mut state = logged_state.clone().unwrap_or_else(|| State {
+        let state = logged_state.clone().unwrap_or_else(|| State {
             disk: new_disk,
             kept: Spans::new(),
             filled: RangeMap::new(),
@@ -117,11 +111,7 @@ impl Notebook {
             progress: 0,
             marks: BTreeMap::new(),
             place,
-            doubt: None,
         });
-        if state.place != place {
-            state.doubt = Some(Doubt::of_copy());
-        }
         let logged_version = map.as_ref().map_or(0, Map::version);
         let (stamp, map) = (map.as_ref().map(Stamp::of), map.map(Arc::new));
         let seal = read::<Seal>(replica, SEAL)?;
@@ -189,9 +179,6 @@ impl Notebook {
 
     fn log_with(&mut self, append: impl FnOnce(Vec<Note>) -> Result<Lsn, Refusal>) -> Result<(), Refusal> {
         let mut notes = vec![note(STATE, Some(encode(&self.state))), note(PLACE, Some(encode(&self.state.place)))];
-        if self.state.doubt.as_ref() != self.logged_state.as_ref().and_then(|logged| logged.doubt.as_ref()) {
-            notes.push(note(DOUBT, self.state.doubt.as_ref().map(encode)));
-        }
         let mut base = (self.base_version, self.base_bytes);
         if let Some(map) = self.map.as_ref().filter(|map| map.version() != self.logged_version) {
             let diff = encode(&map.diff_since(self.base_version));

@@ -9,7 +9,6 @@ use cellmesh_map::{Claim, DiskId, Version};
 use crate::homecoming::Trials;
 use crate::lineage::Stamp;
 use crate::message::Question;
-use crate::recall::Search;
 
 /// One link. All of it is forgotten when the link ends.
 pub(crate) struct Peer {
@@ -30,9 +29,6 @@ pub(crate) struct Peer {
     pub proven: Option<Stamp>,
     /// Where this cell has asked what it knows.
     pub asked: Spans,
-    /// Whether this cell waits for its own clients' receipts from it, and the search for those that it has asked for.
-    pub is_asked_for_receipts: bool,
-    pub search: Option<Search>,
     /// The latest version that it was sent a diff to, and the latest that it was told of in any way.
     pub sent_version: Version,
     pub told_version: Version,
@@ -67,8 +63,6 @@ impl Peer {
             asked_for_map: None,
             proven: None,
             asked: Spans::new(),
-            is_asked_for_receipts: false,
-            search: None,
             sent_version: 0,
             told_version,
             follows: true,

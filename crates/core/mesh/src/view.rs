@@ -23,8 +23,6 @@ pub struct View {
     /// What it has data for, and will serve once the check at start has passed. That takes seconds at most, unless
     /// its disk proves to be an old one.
     pub loading: Spans,
-    /// Where it may have forgotten tokens with a lost disk, and has yet to hear from every cell that could remind it.
-    pub doubted: Spans,
     /// The cells of this cluster that it has a link to.
     pub linked: BTreeSet<CellId>,
     /// Whether it serves all that it holds, the map knows so, and all of it is linked to another home.
@@ -38,18 +36,8 @@ pub struct View {
 impl View {
     /// The view of a cell that knows nothing yet.
     pub fn empty(cell: CellId) -> Self {
-        let (served, loading, doubted, linked) = Default::default();
-        Self {
-            cell,
-            map: None,
-            served,
-            loading,
-            doubted,
-            linked,
-            attached: false,
-            clock_origin_ms: None,
-            rounds: Vec::new(),
-        }
+        let (served, loading, linked) = Default::default();
+        Self { cell, map: None, served, loading, linked, attached: false, clock_origin_ms: None, rounds: Vec::new() }
     }
 
     /// Whether this cell answers for the position from its own disk.

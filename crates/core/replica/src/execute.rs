@@ -154,9 +154,7 @@ impl Replica {
     fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: R) -> Outcome<'_, R> {
         open.iter_mut().for_each(OpenKey::catch_up);
         self.health.check_readable()?;
-        if let Some(token) = notes.receipt {
-            notes.written.extend(changed(open).map(|key| self.receipt_note(token, key.entry.position)));
-        }
+        notes.write_receipts(changed(open).map(|key| key.entry.position));
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
             let lsn = open.iter().map(|key| key.entry.lsn).fold(notes.read_lsn.get(), Lsn::max);
             return Ok((Executed { value, lsn, dot: None }, None));
@@ -196,7 +194,7 @@ impl Replica {
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
         let appended = self.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
-            dot.inspect(|dot| self.file_receipts(&mut notes, *dot));
+            dot.inspect(|dot| self.file_receipts(&mut notes, *dot, &unstored_notes));
             unstored_notes.record(notes, appended.lsn);
         }
         (appended, dot)

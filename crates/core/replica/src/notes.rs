@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::log::entry::Head;
 use crate::store::{Batch, Table, put};
-use crate::{Lsn, Refusal, Replica, StorageError, TokenId};
+use crate::{Effect, Lsn, Refusal, Replica, StorageError, TokenId};
 
 /// Starts the row key of every note.
 const ROW_PREFIX: u8 = b'n';
@@ -52,6 +52,11 @@ impl UnstoredNotes {
     pub fn record(&mut self, notes: Vec<Note>, lsn: Lsn) {
         self.changed.extend(notes.into_iter().map(|note| (note.name, note.value)));
         self.lsn = lsn;
+    }
+
+    /// A note's value, if it has changed.
+    pub fn get(&self, name: &[u8]) -> Option<Option<Blob>> {
+        self.changed.get(name).or_else(|| self.cut.get(name)).cloned()
     }
 
     /// The changes between two names, as far as it takes to find so many that are not deletions.
@@ -94,7 +99,7 @@ pub(crate) fn row_key(name: &[u8]) -> Vec<u8> {
 pub struct Notes<'a> {
     pub(crate) replica: &'a Replica,
     pub(crate) written: Vec<Note>,
-    pub(crate) receipt: Option<TokenId>,
+    pub(crate) receipt: Option<(TokenId, Vec<Effect>)>,
     /// The record that what was read depends on.
     pub(crate) read_lsn: Cell<Lsn>,
 }
@@ -123,11 +128,9 @@ impl<'a> Notes<'a> {
 impl Replica {
     /// A note's latest value, synced or not.
     pub fn note(&self, name: &[u8]) -> Result<Option<Blob>, Refusal> {
-        let unstored = self.notes.lock();
-        if let Some(value) = unstored.changed.get(name).or_else(|| unstored.cut.get(name)) {
-            return Ok(value.clone());
+        if let Some(value) = self.notes.lock().get(name) {
+            return Ok(value);
         }
-        drop(unstored);
         self.cache.backing.store.get(Table::Meta, &row_key(name)).map_err(|error| self.health.read_failed(error))
     }
 
@@ -172,7 +175,13 @@ impl Replica {
     }
 
     pub(crate) fn log_notes(&self, notes: Vec<Note>) -> Lsn {
+        self.log_notes_with(|_| notes)
+    }
+
+    /// Saves notes that depend on the latest ones.
+    pub(crate) fn log_notes_with(&self, make: impl FnOnce(&UnstoredNotes) -> Vec<Note>) -> Lsn {
         let mut unstored = self.notes.lock();
+        let notes = make(&unstored);
         let tail = self.lock_tail();
         let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
         let lsn = self.append_head(tail, &head).lsn;

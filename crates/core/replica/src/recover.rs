@@ -158,8 +158,9 @@ impl Replay<'_> {
                 }
                 self.rises.extend(ranges.iter().map(|range| ((*range, actor), entry.sequence)));
                 if !notes.is_empty() {
-                    replica.file_receipts(&mut notes, dot);
-                    replica.notes.lock().record(notes, self.lsn);
+                    let mut unstored = replica.notes.lock();
+                    replica.file_receipts(&mut notes, dot, &unstored);
+                    unstored.record(notes, self.lsn);
                 }
             }
             Head::Merge { span, gain, removals } => self.merge(span, (&gain, &removals), keys)?,

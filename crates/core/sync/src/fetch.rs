@@ -1,7 +1,7 @@
 //! What reading ahead shares with a link: single keys in the same wire format, their fingerprints and their receipts.
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Closing, Frame, RING, Span, Unit, Vector, overlap};
+use cellmesh_crdt::{Blob, Border, Closing, Frame, Now, RING, Span, Unit, Vector, overlap};
 use cellmesh_replica::{Receipt, Replica};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -96,6 +96,10 @@ pub fn receipts(frame: &Frame, link: &Link, room_bytes: usize, replica: &Replica
 }
 
 /// Logs the receipts that came with a key. Returns whether that worked.
-pub fn save_receipts(mut receipts: Vec<Receipt>, link: &Link, replica: &Replica) -> bool {
-    receipts.is_empty() || matches!(crate::receipts::save(&mut receipts, &link.spans(), replica), Ok(true))
+pub fn save_receipts(mut receipts: Vec<Receipt>, link: &Link, replica: &Replica, now: Now) -> bool {
+    receipts.is_empty() || {
+        let spans = link.spans();
+        receipts.retain(|receipt| spans.contains(&Border::before(receipt.position)));
+        replica.add_receipts(&receipts).inspect(|()| replica.settle_repeats(None, now)).is_ok()
+    }
 }

@@ -1,16 +1,17 @@
 //! A link: the handle that a driver feeds and polls.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, Receipt, Replica, Source};
+use cellmesh_replica::{Lsn, Replica, Source};
 use parking_lot::Mutex;
 
 use crate::budget::Share;
 use crate::peer::Peer;
-use crate::receipts::{self, Escort};
+use crate::receipts::{self, Page, ReceiptSender};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
 use crate::spans::Priorities;
@@ -85,7 +86,7 @@ pub struct Link {
     peer: Arc<Mutex<Peer>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
-    escort: Mutex<Escort>,
+    receipts: Mutex<ReceiptSender>,
     receiver: Mutex<Receiver>,
 }
 
@@ -112,7 +113,10 @@ struct Inbox {
     urgent: Spans,
     for_sender: Vec<send::Event>,
     for_receiver: Vec<receive::Event>,
-    receipts: Vec<Receipt>,
+    receipts: VecDeque<Page>,
+    /// What the peer's earlier links were sent the receipts of, and whether this end has said the same.
+    receipts_sent_before: Knowledge,
+    has_told_of_receipts: bool,
     /// All that the link has ever synced.
     spans_so_far: Spans,
     /// The bytes of batches that the receiving half had left packed at its last poll, and of those since.
@@ -132,12 +136,12 @@ impl Inbox {
 impl Link {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
-        let (source, escort) = (source_of(peer), Mutex::new(Escort::new(peer, &config)));
+        let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));
         let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
         Self {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
-            escort,
+            receipts,
             inbox: Mutex::default(),
             source,
             config,
@@ -211,9 +215,13 @@ impl Link {
                 self.count_packed(bytes.len())?;
                 receive::Event::Message(message)
             }
-            Message::Receipts(receipts) => {
+            Message::ReceiptsHad(complete) => {
+                self.inbox.lock().receipts_sent_before = complete;
+                return Ok(Half::Send);
+            }
+            Message::Receipts(page) => {
                 self.count_packed(bytes.len())?;
-                self.inbox.lock().receipts.extend(receipts);
+                self.inbox.lock().receipts.push_back(page);
                 return Ok(Half::Receive);
             }
             Message::Batch(delivery) => {
@@ -256,21 +264,22 @@ impl Link {
     /// Does one step of sending.
     pub fn poll_send(&self, replica: &Replica, path: Path, now: Now) -> Result<Step, Error> {
         self.note_copies(replica);
-        let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
-        if escort.is_holding() {
+        let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
+        if receipts.is_holding() {
             sender.read_history(replica);
-            return escort.resume(replica, path, now.uptime);
+            return receipts.resume(replica, path, now.uptime);
         }
         let events = {
             let mut inbox = self.inbox.lock();
             inbox.answer_bytes = 0;
+            receipts.skip(&std::mem::take(&mut inbox.receipts_sent_before));
             std::mem::take(&mut inbox.for_sender)
         };
         let pending_changed = events
             .iter()
             .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
         let step =
-            escort.escort(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
+            receipts.precede(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
         Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
     }
 
@@ -291,9 +300,9 @@ impl Link {
         let step = match half {
             _ if has_events => Ok(None),
             Half::Send => {
-                let (mut sender, mut escort) = (self.sender.lock(), self.escort.lock());
-                let step = if escort.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
-                step.map(|step| escort.escort(step, replica, &self.peer, path, now.uptime)).transpose()
+                let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
+                let step = if receipts.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
+                step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime)).transpose()
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         };
@@ -314,16 +323,28 @@ impl Link {
     /// Does one step of receiving.
     pub fn poll_receive(&self, replica: &Replica, now: Now) -> Result<Step, Error> {
         let mut receiver = self.receiver.lock();
-        let events = {
-            let mut inbox = self.inbox.lock();
-            let Inbox { receipts, spans_so_far, .. } = &mut *inbox;
-            if !receipts::save(receipts, spans_so_far, replica)? {
-                return Ok(Step { again: Some(now.uptime + self.config.retry), ..Step::default() });
-            }
-            inbox.packed_bytes = (0, 0);
-            std::mem::take(&mut inbox.for_receiver)
-        };
-        let step = receiver.poll(events, replica, now);
+        let mut inbox = self.inbox.lock();
+        let (mut pages, mut events) = (std::mem::take(&mut inbox.receipts), std::mem::take(&mut inbox.for_receiver));
+        let (spans, packed_bytes) =
+            (if pages.is_empty() { Spans::new() } else { inbox.spans_so_far.clone() }, inbox.packed_bytes);
+        drop(inbox);
+        receipts::save(&mut pages, &spans, self.source, replica)?;
+        let mut inbox = self.inbox.lock();
+        if !pages.is_empty() {
+            pages.append(&mut inbox.receipts);
+            events.append(&mut inbox.for_receiver);
+            (inbox.receipts, inbox.for_receiver) = (pages, events);
+            return Ok(Step { again: Some(now.uptime + self.config.retry), ..Step::default() });
+        }
+        inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
+        let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);
+        drop(inbox);
+        let mut step = receiver.poll(events, replica, now);
+        let had = is_first.then(|| replica.receipts_ahead_from(self.source)).filter(|had| had.stretch_count() > 0);
+        if let (Ok(step), Some(had)) = (&mut step, had) {
+            // It goes before the first request for frames.
+            step.messages.insert(0, (Lane::Control, wire::encode(&Message::ReceiptsHad(had))));
+        }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
         self.note_copies(replica);
         step

@@ -53,9 +53,10 @@ fn change(unit: &Unit) -> Option<(&'static str, bool)> {
     let has = |role| Item::all(number_parts(unit)).any(|item| item.role == role);
     if is_assigned {
         Some((assigned, false))
-    } else if has(Role::Run) {
+    } else if has(Role::Run) || has(Role::Void) {
         Some((incremented, false))
     } else {
-        (!has(Role::Fold) && !has(Role::Anchor) && !has(Role::Mark) && !has(Role::Notch)).then_some((removed, true))
+        (![Role::Fold, Role::Anchor, Role::Mark, Role::Notch, Role::Rerun].into_iter().any(has))
+            .then_some((removed, true))
     }
 }

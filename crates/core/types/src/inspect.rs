@@ -5,17 +5,17 @@ use cellmesh_resp::format_double;
 
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
-use crate::json;
 use crate::kind::{Kind, for_each_unit, member_of};
 use crate::number::{self, Number, WHOLE_UNIT};
 use crate::value::{self, ASSIGNMENT, Text};
+use crate::{json, once};
 
 /// The type that the key shows, unless it does not exist.
 pub fn kind_of(key: &mut dyn Key) -> Option<Kind> {
     Entry::with(key, Entry::kind)
 }
 
-/// A value that was saved but does not show, or an increment that is in doubt.
+/// A value that was saved but does not show, an increment that is in doubt, or a write that ran twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Conflict {
     /// The type that it was written as.
@@ -46,6 +46,7 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
             Some(kind) => {
                 let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
                 conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));
+                conflicts.extend(once::reruns(unit, path));
             }
         });
         conflicts

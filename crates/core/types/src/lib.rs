@@ -21,6 +21,7 @@ mod kind;
 mod likely_units;
 mod memory_key;
 mod number;
+mod once;
 mod payload;
 mod removal;
 #[cfg(feature = "testing")]
@@ -35,3 +36,4 @@ pub use glob::glob_matches;
 pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};
 pub use kind::Kind;
+pub use once::{Recorder, settle_repeats};

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
-/// Format 1 had no receipts.
-pub(crate) const VERSION: u8 = 2;
+/// Format 1 had no receipts, and those of format 2 had no effects.
+pub(crate) const VERSION: u8 = 3;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
 const RECORD_BYTES_MAX: u32 = 1 << 30;
@@ -152,12 +152,13 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     input: R,
     seal: Seal,
+    version: u8,
 }
 
 impl<R: Read> Reader<R> {
     /// Takes an input from which the label was just read.
     pub fn new(input: R, courier_key: &[u8], label: &Label) -> Self {
-        Self { input, seal: Seal::new(courier_key, label) }
+        Self { input, seal: Seal::new(courier_key, label), version: label.version }
     }
 
     /// The next record. The last is [`Record::End`].
@@ -167,7 +168,14 @@ impl<R: Read> Reader<R> {
         let packed = self.seal.key.open_in_place(nonce, Aad::empty(), &mut record).map_err(|_| Error::Damaged)?;
         let mut plain = Vec::new();
         let unpacked = zstd::Decoder::with_buffer(&*packed)?.take(RECORD_BYTES_MAX.into()).read_to_end(&mut plain);
-        unpacked.ok().and_then(|_| postcard::from_bytes::<Record>(&plain).ok()).ok_or(Error::Malformed)?.checked()
+        unpacked.ok().and_then(|_| self.decode(&plain).ok()).ok_or(Error::Malformed)?.checked()
+    }
+
+    fn decode(&self, plain: &[u8]) -> postcard::Result<Record> {
+        const RECEIPTS_TAG: u8 = 2;
+        let (2, [RECEIPTS_TAG, receipts @ ..]) = (self.version, plain) else { return postcard::from_bytes(plain) };
+        let without_effects = |(dot, position, token)| Receipt { dot, position, token, effects: Vec::new() };
+        Ok(Record::Receipts(postcard::from_bytes::<Vec<_>>(receipts)?.into_iter().map(without_effects).collect()))
     }
 }
 

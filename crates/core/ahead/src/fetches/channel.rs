@@ -134,7 +134,8 @@ impl Fetcher {
             }
             Note::State(more, receipts) => {
                 (!receipts.is_empty()).then(|| probe!("ahead: a fetch brought receipts"));
-                if replica.add_closings(&closings).is_err() || !fetch::save_receipts(receipts, from.link, replica) {
+                if replica.add_closings(&closings).is_err() || !fetch::save_receipts(receipts, from.link, replica, now)
+                {
                     Vector::default()
                 } else if ahead.overlay.absorb(&Fetched::new(key.clone(), base, upto, units), now) {
                     news.join(&more)

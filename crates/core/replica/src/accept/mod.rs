@@ -59,6 +59,8 @@ impl Replica {
         }
         self.health.frame_observer.get().inspect(|observer| observer(frame));
         self.adopt_time(frame, now);
+        // Receipts come ahead of their writes, so a repeat can be void before it shows.
+        self.settle_repeats(None, now);
         let round = frame.upto.get(Actor::ROUND);
         self.hear_of_round(&frame.span, round);
         for (span, known) in known.pieces(&frame.span).into_iter().filter(|(_, known)| !known.covers(&frame.upto)) {
@@ -67,6 +69,7 @@ impl Replica {
         }
         // A range that began to be served meanwhile took its round from the knowledge before.
         self.hear_of_round(&frame.span, round);
+        self.settle_repeats(Some(frame), now);
         Ok(Verdict::Accepted(lsn))
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Border, CellId, Now, probe};
+use cellmesh_crdt::{Blob, CellId, Now, probe};
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -17,15 +17,7 @@ use super::transaction::{self, Transaction};
 use super::{Builtin, NOT_AUTHENTICATED, error, wrong_arity};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Goal, Job, Outcome};
-use crate::work::{Attempt, Binding, Executor, Recalled, Token, Work, encode_reply};
-
-const DOUBTED: &str = "BEHIND this cell has lost a disk, and a replica that may know this token is out of reach";
-
-/// Whether this cell may have taken a token for these keys on a disk that it has lost.
-fn is_doubted(executor: &Executor, job: &Job) -> bool {
-    let view = executor.view.load();
-    job.positions.iter().any(|position| view.doubted.contains(&Border::before(*position)))
-}
+use crate::work::{Attempt, Binding, Recalled, Token, Work, encode_reply};
 
 pub(super) fn once(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let [token, call @ ..] = args else { return Err(wrong_arity("mesh|once")) };
@@ -60,7 +52,7 @@ fn prepare(session: &Session, token: &[u8], command: &Command, call: &[&[u8]]) -
 
 pub(super) fn start(session: &mut Session, (attempt, job): (Attempt, Job), now: Now) -> Next {
     let executor = session.service.executor.clone();
-    if session.is_local(&job.positions) && !is_doubted(&executor, &job) && executor.tokens.claim([&attempt.token]) {
+    if session.is_local(&job.positions) && executor.tokens.claim([&attempt.token]) {
         let is_unbound = executor.tokens.binding(&attempt).is_ok_and(|binding| binding.is_none());
         let outcome = is_unbound.then(|| executor.run_own(&job, session.protocol, now));
         executor.tokens.release([&attempt.token]);
@@ -131,13 +123,6 @@ impl Batch {
             port.sleep(port.service.config.tick).await;
         }
         let _claim = Claim(&port, &self.tokens);
-        // A cell with no map has yet to find out whether it has lost a disk.
-        let (executor, deadline) = (&port.service.executor, port.now().uptime + port.service.config.route_wait);
-        let must_wait =
-            || executor.view.load().map.is_none() || self.writes.iter().any(|(_, job)| is_doubted(executor, job));
-        while must_wait() && port.now().uptime < deadline {
-            port.sleep(port.service.config.tick).await;
-        }
         let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
         let mut time_left = port.service.config.route_wait;
         for (attempt, job) in &self.writes {
@@ -173,16 +158,7 @@ async fn earlier_reply(
         }
         executor.tokens.unbind(&attempt.token)?;
     }
-    let (has_map, is_doubted) = (executor.view.load().map.is_some(), is_doubted(executor, job));
-    let earlier = executor.replica.execute(&[], cellmesh_replica::Access::Read, port.now(), |_, notes| {
-        executor.tokens.earlier_reply(notes, &executor.cell, attempt, &job.positions, port.protocol)
-    })?;
-    match earlier.value {
-        Some((reply, _)) => Ok((Some(reply), Lsn::default())),
-        None if !has_map => Err(Failure::Loading),
-        None if is_doubted => Err(Failure::Refused(DOUBTED.into())),
-        None => Ok((None, Lsn::default())),
-    }
+    Ok((None, Lsn::default()))
 }
 
 /// Runs writes that have not run anywhere, each at the cell that its token is bound to by then.

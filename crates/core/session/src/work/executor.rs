@@ -8,9 +8,9 @@ use arc_swap::ArcSwap;
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, Vector, hash_tag};
 use cellmesh_map::{Status, Stretch};
 use cellmesh_mesh::View;
-use cellmesh_replica::{Access, Executed, Lsn, Refusal};
+use cellmesh_replica::{Access, Effect, Executed, Lsn, Refusal};
 use cellmesh_resp::{Args, Protocol, Reply, RequestLimits, RequestParser, parse_reply};
-use cellmesh_types::{Command, KeyCopy, KeyNames, conflicts};
+use cellmesh_types::{Command, KeyCopy, KeyNames, Recorder, conflicts};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -284,8 +284,8 @@ impl Executor {
                 earlier_dot = dot;
                 return reply;
             }
-            let mut locked: BTreeMap<&[u8], &mut dyn Key> =
-                keys.iter().copied().zip(locked.iter_mut().map(|key| &mut **key as &mut dyn Key)).collect();
+            let recorders = locked.iter_mut().map(|key| Recorder::new(*key));
+            let mut locked: BTreeMap<&[u8], Recorder> = keys.iter().copied().zip(recorders).collect();
             let mut reply_bytes = 0;
             let replies = steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
             // Every step runs, but replies past the limit are not kept.
@@ -301,7 +301,16 @@ impl Executor {
                 false => replies.pop().into(),
             };
             if let Some(attempt) = attempt {
-                self.tokens.save_reply(notes, caller.cell, attempt, &reply, now);
+                let effect = |(key, recorder): (&[u8], Recorder)| {
+                    Some(Effect { key: key.into(), summary: recorder.summary(attempt.digest)? })
+                };
+                self.tokens.save(
+                    notes,
+                    caller.cell,
+                    attempt,
+                    (&reply, locked.into_iter().filter_map(effect).collect()),
+                    now,
+                );
             }
             encode_reply(&reply, protocol)
         })?;
@@ -339,9 +348,12 @@ impl Executor {
 
 impl<'a> Call<'a> {
     /// Runs the command on its own keys among those of a script.
-    fn run(self, locked: &mut BTreeMap<&'a [u8], &mut dyn Key>) -> Reply {
+    fn run(self, locked: &mut BTreeMap<&'a [u8], Recorder>) -> Reply {
         let mut own: SmallVec<[_; 2]> = self.keys.iter().filter_map(|name| locked.remove(name)).collect();
-        let reply = self.command.run(&self.args, &mut own);
+        let reply = self
+            .command
+            .run(&self.args, &mut SmallVec::<[_; 2]>::from_iter(own.iter_mut().map(|key| key as &mut dyn Key)));
+        own.iter_mut().for_each(|key| key.end_command(self.command));
         locked.extend(self.keys.into_iter().zip(own));
         reply
     }

@@ -4,7 +4,8 @@
 //! where it goes. Both are notes, so they stay when the key's range moves away, and both name the command.
 //!
 //! Either disk may be lost while the write lives on. So the write also has a receipt, which goes with it to the homes.
-//! A cell that has the receipt and no reply answers `UNCERTAIN`.
+//! A cell that has the receipt and no reply answers `UNCERTAIN`. One that has neither runs the write again, and the
+//! replicas make up for that when the two receipts meet.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, CellId, Dot, Now, Position, probe};
 use cellmesh_map::DiskId;
 use cellmesh_mesh::View;
-use cellmesh_replica::{Access, Executed, Lsn, Note, Notes, Refusal, Replica, StorageError, TokenId};
+use cellmesh_replica::{Access, Effect, Executed, Lsn, Note, Notes, Refusal, Replica, StorageError, TokenId};
 use cellmesh_resp::{Protocol, Reply};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -125,6 +126,7 @@ impl Tokens {
         let saved = replica.note(RUNNING_TIME_NAME)?.map(|value| decode::<()>(&value)).transpose()?;
         let earlier_running_time = saved.map_or(Duration::ZERO, |(time, ())| time);
         replica.set_running_time(earlier_running_time);
+        replica.settle_repeats_with(cellmesh_types::settle_repeats);
         // Those sort before the others.
         let first = replica.notes(PREFIX, b"", 1)?.pop();
         let has_unowned = first.is_some_and(|(name, _)| !name[PREFIX.len()..].starts_with(b"user/"));
@@ -176,11 +178,19 @@ impl Tokens {
         Some((saved.resp3.filter(|_| protocol == Protocol::Resp3).unwrap_or(saved.resp2), dot))
     }
 
-    pub fn save_reply(&self, notes: &mut Notes, origin: &CellId, attempt: &Attempt, reply: &Reply, now: Now) {
+    /// Saves the reply and the receipts in the write's own record.
+    pub fn save(
+        &self,
+        notes: &mut Notes,
+        origin: &CellId,
+        attempt: &Attempt,
+        (reply, effects): (&Reply, Vec<Effect>),
+        now: Now,
+    ) {
         let (resp2, resp3) = (encode_reply(reply, Protocol::Resp2), encode_reply(reply, Protocol::Resp3));
         let saved = SavedReply { resp3: (resp3 != resp2).then_some(resp3), resp2 };
         notes.put(&attempt.token.note_name(Kind::Reply(origin)), Some(self.encode(&(attempt.digest, saved), now)));
-        notes.put_receipt(attempt.token.id(origin));
+        notes.put_receipt(attempt.token.id(origin), effects);
     }
 
     /// Looks for a saved reply, whether the keys are served here or not. A receipt is no answer, since another cell
@@ -264,6 +274,7 @@ impl Tokens {
 
     /// Saves the running time, and deletes some of the tokens that have had their life.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
+        self.replica.retry_repeats(now);
         let mut from = self.sweep_from.lock();
         let cutoff = (self.earlier_running_time + now.uptime).checked_sub(self.life);
         self.replica.set_running_time(self.earlier_running_time + now.uptime);

@@ -84,7 +84,8 @@ fn a_cell_that_has_the_receipt_by_now_still_asks_for_the_first_reply() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");
-    let receipts = world.cells[home].replica.receipts_from(Default::default(), 2).unwrap();
+    let replica = &world.cells[home].replica;
+    let receipts = replica.receipts_in(&replica.published().knowledge).flatten().flatten().collect::<Vec<_>>();
     assert_eq!(receipts.len(), 1);
     world.cells[FIELD].replica.add_receipts(&receipts).unwrap();
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");

@@ -18,7 +18,6 @@ mod vectors;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Knowledge, Packed, Span, Spans};
-use cellmesh_replica::Receipt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +28,7 @@ pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
 use meter::short_list;
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 
+use crate::receipts::Page;
 use crate::sketch::{Evidence, Need};
 use crate::{Backlog, Error};
 
@@ -53,7 +53,9 @@ pub(crate) enum Message {
     ToSender(ToSender),
     ToReceiver(ToReceiver),
     /// Those of the writes in the batches that follow on the bulk lane.
-    Receipts(Vec<Receipt>),
+    Receipts(Page),
+    /// Your earlier links have sent me the receipts of all this.
+    ReceiptsHad(#[serde(with = "Packed")] Knowledge),
 }
 
 /// Frames, packed. Batches are numbered by their order on the bulk lane.

@@ -146,7 +146,7 @@ fn write_with_tokens(net: &mut Net, key: &str, numbers: std::ops::Range<usize>) 
     for number in numbers {
         let written = net.cells[SHIP].replica.execute(&[key.as_bytes()], Access::Write, net.clock(), |keys, notes| {
             keys[0].put(b"", b"", 1, number.to_string().as_bytes().into());
-            notes.put_receipt(token(number));
+            notes.put_receipt(token(number), Vec::new());
         });
         written.expect("the ship takes writes");
     }

@@ -21,7 +21,7 @@ fn write(net: &mut Net, keys: &[&[u8]], taker: usize, numbers: Range<usize>) {
     for number in numbers {
         let written = net.cells[HOME].replica.execute(keys, Access::Write, net.clock(), |keys, notes| {
             keys.iter_mut().for_each(|key| key.put(b"", b"", 1, number.to_string().as_bytes().into()));
-            notes.put_receipt(token(taker, number));
+            notes.put_receipt(token(taker, number), Vec::new());
         });
         written.expect("the home takes writes");
         if number % 20 == 0 {

@@ -43,14 +43,14 @@ pub struct Census {
     pub folds: usize,
 }
 
-/// Counts the parts of a key's numbers. A mark or a notch counts as a cut.
+/// Counts the parts of a key's numbers. All that is not named counts as a cut.
 pub fn census(key: &mut dyn Key) -> Census {
     let mut census = Census::default();
     for_each_unit(key, b"", |unit| {
         for item in Item::all(number::number_parts(unit)) {
             *match item.role {
                 Role::Run => &mut census.runs,
-                Role::Cut | Role::Mark | Role::Notch => &mut census.cuts,
+                Role::Cut | Role::Mark | Role::Notch | Role::Void | Role::Rerun => &mut census.cuts,
                 Role::Stub => &mut census.stubs,
                 Role::Anchor => &mut census.anchors,
                 Role::Fold => &mut census.folds,

@@ -29,16 +29,21 @@ pub(crate) enum Role {
     Fold = 5,
     /// Its id is the run's first dot, and the sequence number that it notes.
     Notch = 6,
+    /// Its id is the run's first dot, and the sequence number of the write that does not count.
+    Void = 7,
+    /// Its id is the dot of a write that ran twice. It has no bearing on the number: see [`crate::once`].
+    Rerun = 8,
 }
 
 impl Role {
-    const ALL: [Self; 7] = [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold, Self::Notch];
+    const ALL: [Self; 9] =
+        [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold, Self::Notch, Self::Void, Self::Rerun];
 
     fn id_bytes(self) -> usize {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
-            Self::Cut | Self::Mark => size_of::<Dot>(),
-            Self::Notch => size_of::<Dot>() + size_of::<u64>(),
+            Self::Cut | Self::Mark | Self::Rerun => size_of::<Dot>(),
+            Self::Notch | Self::Void => size_of::<Dot>() + size_of::<u64>(),
             Self::Stub => 0,
             Self::Anchor | Self::Fold => size_of::<u32>(),
         }
@@ -61,7 +66,7 @@ pub(crate) struct Item<'a> {
     pub(crate) part: &'a Blob,
     pub(crate) place: &'a [u8],
     pub(crate) role: Role,
-    id: &'a [u8],
+    pub(super) id: &'a [u8],
     pub(crate) version: &'a Version,
 }
 
@@ -103,6 +108,10 @@ pub(crate) fn is_number_name(part_name: &[u8]) -> bool {
     part_name.first() == Some(&NUMBER_PREFIX)
 }
 
+pub(crate) fn is_run_name(part_name: &[u8]) -> bool {
+    is_number_name(part_name) && part_name.last() == Some(&(Role::Run as u8))
+}
+
 /// The parts of all the unit's numbers.
 pub(crate) fn number_parts(unit: &Unit) -> &[Part] {
     &unit.parts[unit.parts.partition_point(|part| !is_number_part(part))..]
@@ -141,6 +150,12 @@ impl<'a> Run<'a> {
         let dot = item.version.dot;
         let first = if first_sequence == Self::OWN_SEQUENCE { dot } else { Dot { sequence: first_sequence, ..dot } };
         Some(Self { item, first, round, total })
+    }
+
+    /// The run with this part name.
+    pub(crate) fn named(unit: &'a Unit, part_name: &[u8]) -> Option<Self> {
+        let index = unit.find(part_name).ok()?;
+        Item::all(&unit.parts[index..=index]).find_map(Self::decode)
     }
 
     pub(super) fn part_name(place: &[u8], actor: Actor, slot: u16) -> Buffer {
@@ -192,6 +207,7 @@ pub(crate) struct Cut<'a> {
 
 impl<'a> Cut<'a> {
     pub(crate) fn decode(item: Item<'a>) -> Option<Self> {
+        matches!(item.role, Role::Cut | Role::Mark | Role::Notch).then_some(())?;
         let (&[actor, sequence, ..], []) = item.id.as_chunks() else { return None };
         let run = Dot { actor: Actor(u64::from_be_bytes(actor)), sequence: u64::from_be_bytes(sequence) };
         let (round, seen_sequence, total) = payload::decode(item.version)?;

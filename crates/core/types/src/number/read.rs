@@ -3,8 +3,8 @@
 use cellmesh_crdt::{Closing, Dot, Unit, Version};
 use smallvec::SmallVec;
 
-use super::Amount;
 use super::parts::{Fold, Item, Role, Run, is_number_part};
+use super::{Amount, voids};
 
 /// The sum of the increments at one place, or `None` if none counts.
 pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amount> {
@@ -21,12 +21,14 @@ pub(crate) struct Number<'a> {
     pub(crate) anchors: Vec<Item<'a>>,
     has_cut: bool,
     has_stub: bool,
+    has_void: bool,
 }
 
 impl<'a> Number<'a> {
     pub(crate) fn read(unit: &'a Unit, place: &[u8], closings: &'a [Closing]) -> Self {
         let (runs, folds, anchors) = Default::default();
-        let mut number = Self { unit, closings, runs, folds, anchors, has_cut: false, has_stub: false };
+        let mut number =
+            Self { unit, closings, runs, folds, anchors, has_cut: false, has_stub: false, has_void: false };
         for item in Item::at(unit, place, b"") {
             match item.role {
                 Role::Run => number.runs.extend(Run::decode(item)),
@@ -34,7 +36,8 @@ impl<'a> Number<'a> {
                 Role::Anchor => number.anchors.push(item),
                 Role::Cut => number.has_cut = true,
                 Role::Stub => number.has_stub = true,
-                Role::Mark | Role::Notch => {}
+                Role::Void => number.has_void = true,
+                Role::Mark | Role::Notch | Role::Rerun => {}
             }
         }
         number
@@ -74,11 +77,17 @@ impl<'a> Number<'a> {
         run.notches(self.unit).map(|notch| notch.seen())
     }
 
-    /// What the run added beyond its highest cut, unless that cut had seen all of it.
+    /// What the run added beyond its highest cut, unless that cut had seen all of it or the rest is void.
     pub(crate) fn worth(&self, run: &Run) -> Option<Amount> {
-        match self.has_cut.then(|| run.highest(Role::Cut, self.unit)).flatten() {
-            Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total),
-            None => Some(run.total.clone()),
+        let cut = self.has_cut.then(|| run.highest(Role::Cut, self.unit)).flatten();
+        let worth = match &cut {
+            Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total)?,
+            None => run.total.clone(),
+        };
+        if self.has_void {
+            voids::subtract(worth, run, cut.map(|cut| cut.seen_sequence), &self.runs, self.unit)
+        } else {
+            Some(worth)
         }
     }
 

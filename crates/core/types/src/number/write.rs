@@ -7,7 +7,7 @@ use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Version, probe};
 use smallvec::SmallVec;
 
 use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, parts_under, places};
-use super::{Amount, Number};
+use super::{Amount, Increment, Number};
 use crate::entry::Entry;
 use crate::expiry::Expiry;
 use crate::payload::Buffer;
@@ -198,7 +198,7 @@ pub(super) struct Edits {
 }
 
 impl Edits {
-    /// Removes the items at and under a place that end, but a cut only with its run, which may be yet to arrive.
+    /// Removes the items at and under a place that end, but a cut or a void only with its run, which may be yet to arrive.
     fn end(&mut self, unit: &Unit, place: &[u8], actor: Actor, ends: impl Fn(&Item) -> bool) {
         let mut spent_cuts = BTreeSet::new();
         for run in items_under(unit, place).filter_map(Run::decode).filter(|run| ends(&run.item)) {
@@ -209,7 +209,12 @@ impl Edits {
             }
         }
         for item in items_under(unit, place) {
-            let is_removed = if item.role == Role::Cut { spent_cuts.contains(&**item.part) } else { ends(&item) };
+            let is_removed = match item.role {
+                Role::Cut => spent_cuts.contains(&**item.part),
+                Role::Void => Increment::named_by(&item)
+                    .is_some_and(|void| void.run_in(unit, item.place).is_some_and(|run| ends(&run.item))),
+                _ => ends(&item),
+            };
             if is_removed {
                 self.removals.push((item.part.clone(), item.version.dot));
                 if matches!(item.role, Role::Run | Role::Fold | Role::Stub) {

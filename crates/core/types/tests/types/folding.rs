@@ -11,18 +11,18 @@ use proptest::test_runner::RngSeed;
 use crate::script::play;
 
 const STRING_UNIT: &[u8] = &[1];
-const STEPS: usize = 5;
+pub const STEPS: usize = 5;
 
 /// A round that the first cell keeps. Every cell reports before each step, and may write between them.
 #[derive(Default)]
-struct Round {
+pub struct Round {
     number: u64,
     steps_taken: usize,
     stable: Vector,
 }
 
 impl Round {
-    fn step(&mut self, cells: &mut [Cell; 3]) {
+    pub fn step(&mut self, cells: &mut [Cell; 3]) {
         let keeper = &mut cells[0];
         match self.steps_taken % STEPS {
             0 => {

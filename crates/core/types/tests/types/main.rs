@@ -11,5 +11,6 @@ mod kvrocks;
 mod longer_lives;
 mod merges;
 mod peer;
+mod repeats;
 mod script;
 mod valkey;

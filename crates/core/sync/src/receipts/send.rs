@@ -1,4 +1,6 @@
-//! Sends receipts ahead of the batches that may carry their writes, so that no peer has a write without its receipt.
+//! Sends receipts ahead of the batches that may carry their writes.
+//!
+//! Each page of a backlog says how far the receipts are now complete. The peer tells the next link, which goes on there.
 //!
 //! A hot key with tokens would cost every holder's link bytes for each increment. So a holder that has had its share is
 //! spared the receipts of other cells' clients, but only those that a second home has.
@@ -6,10 +8,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Border, CellId, Frame, Knowledge, Span, Spans, probe};
-use cellmesh_replica::{Receipt, Refusal, Replica, Taker, UnreadReceipts};
+use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Span, Vector, probe};
+use cellmesh_replica::{Receipt, Replica, Taker, UnreadReceipts};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::{Page, RECEIPT_BYTES};
 use crate::peer::Peer;
 use crate::wire::Message;
 use crate::{Config, Error, Lane, Path, Step};
@@ -17,8 +21,6 @@ use crate::{Config, Error, Lane, Path, Step};
 /// Receipts have no credit, so a backlog of them waits for the lane instead.
 const QUEUED_BYTES_MAX: usize = 256 << 10;
 const POLL_GAP: Duration = Duration::from_millis(20);
-/// What a receipt takes on the wire.
-pub(crate) const RECEIPT_BYTES: usize = 32;
 /// A holder is sent the receipts of other cells' clients up to this share of its link.
 const LINK_SHARE: f64 = 0.05;
 /// How long a batch waits for a second home to confirm, before the receipts that it lacks go to the holder instead.
@@ -26,12 +28,8 @@ const COPY_PATIENCE: Duration = Duration::from_secs(1);
 /// The rate that is assumed for a link that has carried too little to tell.
 const BYTES_PER_SECOND_MIN: u64 = 32 << 10;
 
-/// The most receipts that come with a fetched key, and the most that a holder is not spared.
-const FETCHED_MAX: usize = 1 << 16;
-const FETCHED_BY_HOLDER_MAX: usize = 256;
-
 /// Holds a sender's batches back until their receipts have left.
-pub(crate) struct Escort {
+pub(crate) struct ReceiptSender {
     /// The peer, if it is a holder. It needs its own clients' receipts, and the others only in case a home is lost.
     holder: Option<Taker>,
     /// How many of the others it may still be sent, as of when, and the most that it can save up.
@@ -43,11 +41,12 @@ pub(crate) struct Escort {
     /// What that will be true of once the held batches leave.
     goal: Knowledge,
     plan: Plan,
+    is_backlog: bool,
     /// How many batches the goals so far have taken in.
     batches_seen: u64,
     /// The last goal that no second home confirmed in time. Until one has, batches do not wait.
     overdue: Knowledge,
-    unread: Vec<UnreadReceipts>,
+    unread: UnreadReceipts,
     held: Vec<(Lane, Bytes)>,
 }
 
@@ -60,7 +59,7 @@ enum Plan {
     Spare(Knowledge),
 }
 
-impl Escort {
+impl ReceiptSender {
     pub fn new(peer: &CellId, config: &Config) -> Self {
         let (told, goal, overdue, unread, held) = Default::default();
         let allowance_max = config.receipts_at_once as f64;
@@ -72,11 +71,17 @@ impl Escort {
             told,
             goal,
             plan: Plan::All,
+            is_backlog: false,
             batches_seen: 0,
             overdue,
             unread,
             held,
         }
+    }
+
+    /// Takes the peer's word for what an earlier link has sent it.
+    pub fn skip(&mut self, complete: &Knowledge) {
+        self.told.join(complete);
     }
 
     /// While it is, the sender must not be polled.
@@ -85,7 +90,7 @@ impl Escort {
     }
 
     /// Puts the receipts that the peer lacks before the batches of a sender's step.
-    pub fn escort(
+    pub fn precede(
         &mut self,
         mut step: Step,
         replica: &Replica,
@@ -113,6 +118,7 @@ impl Escort {
         self.allowance =
             ((left + uptime.saturating_sub(since).as_secs_f64() * per_second).min(self.allowance_max), uptime);
         (self.plan, self.unread) = (Plan::All, replica.receipt_stretches(&self.told, &self.goal, None));
+        self.is_backlog = step.backlog;
         self.held = step.messages.extract_if(.., |message| is_bulk(message)).collect();
         self.advance(&mut step, replica, uptime)?;
         Ok(step)
@@ -146,10 +152,12 @@ impl Escort {
         let mut receipts = replica.read_receipts(&mut self.unread, self.page_receipts)?;
         receipts.retain(|receipt| self.is_due(receipt));
         if matches!(self.plan, Plan::All) {
-            self.allowance.0 -= receipts.iter().filter(|receipt| Some(receipt.taker()) != self.holder).count() as f64;
+            self.allowance.0 -= receipts.iter().filter(|it| Some(it.token.taker) != self.holder).count() as f64;
         }
+        self.is_backlog |= !self.unread.is_empty();
         if !receipts.is_empty() {
-            step.send(Lane::Bulk, &Message::Receipts(receipts));
+            let complete = if self.is_backlog { self.complete_with(&receipts) } else { Knowledge::default() };
+            step.send(Lane::Bulk, &Message::Receipts(Page::pack(receipts, complete)));
         }
         if self.unread.is_empty() {
             self.told.join(&std::mem::take(&mut self.goal));
@@ -158,6 +166,13 @@ impl Escort {
             step.again_at(uptime);
         }
         Ok(())
+    }
+
+    /// The part of the goal that has been read, for the actors of these receipts.
+    fn complete_with(&self, receipts: &[Receipt]) -> Knowledge {
+        let read = |actor| Dot { actor, sequence: self.unread.read_up_to(actor) };
+        let read = Vector::from_iter(receipts.iter().map(|receipt| receipt.dot.actor).dedup().map(read));
+        self.goal.iter().map(|(span, goal)| (span.clone(), goal.meet(&read))).collect_vec().into()
     }
 
     /// Returns false if it is better to wait for a second home.
@@ -180,14 +195,14 @@ impl Escort {
         } else {
             return false;
         }
-        self.unread.extend(replica.receipt_stretches(&self.told, &self.goal, self.holder));
+        self.unread.add(replica.receipt_stretches(&self.told, &self.goal, self.holder));
         self.plan = Plan::Spare(spared);
         true
     }
 
     fn is_due(&self, receipt: &Receipt) -> bool {
         let settled = match &self.plan {
-            Plan::Spare(spared) if Some(receipt.taker()) != self.holder => spared,
+            Plan::Spare(spared) if Some(receipt.token.taker) != self.holder => spared,
             _ => &self.told,
         };
         receipt.is_in(&self.goal) && !receipt.is_in(settled)
@@ -201,43 +216,4 @@ fn spans_of(knowledge: &Knowledge) -> impl Iterator<Item = &Span> {
 /// A receipt counts as lying at the start of its position.
 fn from_whole_position(span: &Span) -> Span {
     span.start.position().map_or(Border::End, Border::before)..span.end.clone()
-}
-
-/// The receipts that must go with a fetched key, since the peer may merge it. None if they cannot be read or do not fit.
-///
-/// As with batches, a holder is spared those of a hot key that a second home has.
-pub(crate) fn of_fetch(
-    frame: &Frame,
-    is_to_holder: bool,
-    room_bytes: usize,
-    replica: &Replica,
-) -> Option<Vec<Receipt>> {
-    let read = |base, count_max: usize| {
-        let receipts = replica.receipts_at(frame.keys[0].position, base, &frame.upto, count_max + 1).ok();
-        receipts.filter(|receipts| receipts.len() <= count_max)
-    };
-    let count_max = FETCHED_MAX.min(room_bytes / RECEIPT_BYTES);
-    if !replica.has_receipts() {
-        Some(Vec::new())
-    } else if is_to_holder {
-        let spared = frame.base.join(&replica.copied([&frame.span]).least(&frame.span));
-        read(&frame.base, FETCHED_BY_HOLDER_MAX).or_else(|| read(&spared, count_max))
-    } else {
-        read(&frame.base, count_max)
-    }
-}
-
-/// Saves a peer's receipts, which may speak only for the spans that the link has synced. Returns false if the disk is full.
-pub(crate) fn save(receipts: &mut Vec<Receipt>, spans: &Spans, replica: &Replica) -> Result<bool, Error> {
-    receipts.retain(|receipt| spans.contains(&Border::before(receipt.position)));
-    if receipts.is_empty() {
-        return Ok(true);
-    }
-    match replica.add_receipts(receipts) {
-        Err(Refusal::DiskFull) => Ok(false),
-        saved => {
-            receipts.clear();
-            Ok(saved.map(|()| true)?)
-        }
-    }
 }

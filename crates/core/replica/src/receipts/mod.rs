@@ -1,0 +1,329 @@
+//! Receipts: which write a client's token stood for, so that a cell which has the write knows a repeat of it.
+//!
+//! A write has a receipt at each key that it changed, since its keys travel apart. They are saved in the write's own
+//! record, and links send them ahead of the first frame that may carry the write. A key that is fetched comes with its
+//! receipts. So they need no sync of their own.
+
+mod repeats;
+mod rows;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Actor, Blob, Dot, Knowledge, Position, RING, Span, Vector};
+use itertools::Itertools;
+use repeats::Repeats;
+pub use repeats::Settle;
+use rows::{BY_POSITION, BY_TOKEN, Cursor, Dots, OF_THIS_WRITE, Saved, Use, decode_dots, name_under, words_in};
+pub use rows::{Effect, Receipt, Taker, TokenId};
+
+use crate::notes::UnstoredNotes;
+use crate::{Note, Notes, Refusal, Replica, Source};
+
+/// A page ends with the receipt that takes its effects past this size.
+const PAGE_EFFECT_BYTES: usize = 256 << 10;
+/// How many receipts are read from the store at a time, whatever their size.
+const READ_AT_ONCE: usize = 512;
+/// Only keys that were made to share one position can pass this. Their receipt then leaves some out.
+const EFFECT_BYTES_MAX: usize = 256 << 10;
+
+/// For each actor, the stretch of its receipts that is still to be read.
+#[derive(Clone, Debug, Default)]
+pub struct UnreadReceipts(BTreeMap<Actor, (Cursor, Cursor)>);
+
+impl UnreadReceipts {
+    /// Whether all have been read.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Adds others, and any that lie between.
+    pub fn add(&mut self, others: Self) {
+        others.0.into_iter().for_each(|(actor, (from, until))| self.widen(actor, from, until));
+    }
+
+    fn widen(&mut self, actor: Actor, from: Cursor, until: Cursor) {
+        let stretch = self.0.entry(actor).or_insert((from, until));
+        *stretch = (from.min(stretch.0), until.max(stretch.1));
+    }
+
+    /// The last of the actor's writes before which none is left.
+    pub fn read_up_to(&self, actor: Actor) -> u64 {
+        self.0.get(&actor).map_or(u64::MAX, |(from, _)| from.dot().sequence - 1)
+    }
+}
+
+/// What is kept in memory. It tells where there are no receipts, so that links seldom read the store.
+#[derive(Default)]
+pub(crate) struct ReceiptIndex {
+    seconds: u64,
+    /// What some other core cell has been seen to have on its disk.
+    copied: Knowledge,
+    /// The writes whose receipts each peer has sent ahead of a backlog.
+    sent_ahead: BTreeMap<Source, Knowledge>,
+    actors: BTreeMap<Actor, Latest>,
+    repeats: Repeats,
+}
+
+/// The highest sequence numbers among an actor's receipts.
+#[derive(Default)]
+struct Latest {
+    of_all: u64,
+    at_start: u64,
+    since_start: BTreeMap<Taker, u64>,
+}
+
+impl ReceiptIndex {
+    /// Takes in a receipt, given the token's earlier writes at its position, and returns the notes to save.
+    fn file(&mut self, receipt: &Receipt, seconds: u64, dots: &mut Dots) -> impl Iterator<Item = Note> + use<> {
+        let latest = self.actors.entry(receipt.dot.actor).or_default();
+        for sequence in [&mut latest.of_all, latest.since_start.entry(receipt.token.taker).or_default()] {
+            *sequence = receipt.dot.sequence.max(*sequence);
+        }
+        let is_new = !dots.contains(&receipt.dot);
+        dots.extend(is_new.then_some(receipt.dot));
+        let repeat = (is_new && dots.len() > 1).then(|| self.repeats.add(receipt.token_use()));
+        receipt.notes(seconds, dots).into_iter().chain(repeat)
+    }
+}
+
+impl Notes<'_> {
+    /// Gives the command's write a receipt at each key that it changes, with what it did there.
+    pub fn put_receipt(&mut self, token: TokenId, effects: Vec<Effect>) {
+        self.receipt = Some((token, effects));
+    }
+
+    /// The dot of the token's write to these keys, wherever it ran.
+    pub fn receipt(&self, token: TokenId, positions: &[Position]) -> Option<Dot> {
+        let name = |&position| Use { position, fingerprint: token.fingerprint }.note_name(BY_TOKEN);
+        positions.iter().find_map(|position| decode_dots(self.get(&name(position))).first().copied())
+    }
+
+    /// Whether the token has a receipt at any key.
+    pub fn has_receipt_anywhere(&self, token: TokenId) -> bool {
+        self.replica.notes(&name_under(BY_TOKEN, [token.fingerprint]), b"", 1).is_ok_and(|found| !found.is_empty())
+    }
+
+    /// Adds the notes that stand for the receipts in the record of a write to these positions.
+    pub(crate) fn write_receipts(&mut self, changed: impl Iterator<Item = Position>) {
+        let Some((token, effects)) = self.receipt.take() else { return };
+        let seconds = self.replica.receipts.read().seconds;
+        let mut effects = effects.into_iter().into_group_map_by(|effect| Position::of(&effect.key));
+        for position in changed.unique() {
+            let (mut effects, mut bytes) = (effects.remove(&position).unwrap_or_default(), 0);
+            effects.retain(|effect| {
+                bytes += effect.key.len() + effect.summary.len();
+                bytes <= EFFECT_BYTES_MAX
+            });
+            self.written.push(Saved { seconds, token, effects }.note(&name_under(OF_THIS_WRITE, [position.0])));
+        }
+    }
+}
+
+impl Replica {
+    /// Files the receipts among a write's notes under the write's dot.
+    pub(crate) fn file_receipts(&self, notes: &mut Vec<Note>, dot: Dot, unstored: &UnstoredNotes) {
+        for note in notes.extract_if(.., |note| note.name.starts_with(OF_THIS_WRITE)).collect_vec() {
+            if let Some(Ok(saved)) = note.value.as_deref().map(Saved::decode) {
+                let (seconds, receipt) = (saved.seconds, saved.at(dot, Position(words_in::<1>(&note.name)[0])));
+                // There was none when the command began, but a link may have brought one since.
+                let mut dots = decode_dots(unstored.get(&receipt.token_use().note_name(BY_TOKEN)).flatten());
+                notes.extend(self.receipts.write().file(&receipt, seconds, &mut dots));
+            }
+        }
+    }
+
+    /// Saves receipts from another cell.
+    pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
+        self.health()?;
+        let mut known = BTreeMap::new();
+        for token_use in receipts.iter().map(Receipt::token_use) {
+            known.insert(token_use, decode_dots(self.note(&token_use.note_name(BY_TOKEN))?));
+        }
+        let new = receipts.iter().filter(|receipt| !known[&receipt.token_use()].contains(&receipt.dot)).collect_vec();
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.log_notes_with(|unstored| {
+            for (token_use, dots) in &mut known {
+                unstored.get(&token_use.note_name(BY_TOKEN)).into_iter().for_each(|newer| *dots = decode_dots(newer));
+            }
+            let mut index = self.receipts.write();
+            let seconds = index.seconds;
+            new.iter().flat_map(|it| index.file(it, seconds, known.entry(it.token_use()).or_default())).collect()
+        });
+        Ok(())
+    }
+
+    /// Notes that this peer has sent the receipts of all these writes, which may be long in coming.
+    pub fn note_receipts_from(&self, peer: Source, complete: &Knowledge) {
+        if complete.stretch_count() > 0 {
+            self.receipts.write().sent_ahead.entry(peer).or_default().join(complete);
+        }
+    }
+
+    /// What has been noted so in this run, where the writes have not all come.
+    pub fn receipts_ahead_from(&self, peer: Source) -> Knowledge {
+        let (known, mut index) = (self.published().knowledge, self.receipts.write());
+        let Some(complete) = index.sent_ahead.get_mut(&peer) else { return Knowledge::default() };
+        *complete = complete.over(known.lacks(complete).iter());
+        complete.clone()
+    }
+
+    /// Whether there may be any.
+    pub fn has_receipts(&self) -> bool {
+        !self.receipts.read().actors.is_empty()
+    }
+
+    /// The stretches that may have receipts which `upto` covers and `base` does not. With a taker, only that one's count.
+    pub fn receipt_stretches(&self, base: &Knowledge, upto: &Knowledge, taker: Option<Taker>) -> UnreadReceipts {
+        let (index, mut unread) = (self.receipts.read(), UnreadReceipts::default());
+        for (_, before, known) in base.gains(upto) {
+            for Dot { actor, sequence: last } in known.beyond(before) {
+                let Some(latest) = index.actors.get(&actor) else { continue };
+                let of_taker = |taker| latest.since_start.get(&taker).copied().unwrap_or(0).max(latest.at_start);
+                let (first, last) = (before.get(actor), last.min(taker.map_or(latest.of_all, of_taker)));
+                if last > first {
+                    unread.widen(
+                        actor,
+                        Cursor::before(actor, first + 1),
+                        Cursor::before(actor, last.saturating_add(1)),
+                    );
+                }
+            }
+        }
+        unread
+    }
+
+    /// Takes a page of up to so many receipts off the stretches.
+    pub fn read_receipts(&self, unread: &mut UnreadReceipts, count_max: usize) -> Result<Vec<Receipt>, Refusal> {
+        let (mut receipts, mut bytes) = (Vec::new(), 0);
+        while receipts.len() < count_max
+            && let Some(mut stretch) = unread.0.first_entry()
+        {
+            let ((from, until), count) = (stretch.get_mut(), READ_AT_ONCE.min(count_max - receipts.len()));
+            let read = self.saved_receipts(*from, *until, count)?;
+            let is_last = read.len() < count;
+            for (receipt, _) in read {
+                (*from, bytes) = (Cursor::after(&receipt), bytes + receipt.effect_bytes());
+                receipts.push(receipt);
+                if bytes > PAGE_EFFECT_BYTES {
+                    return Ok(receipts);
+                }
+            }
+            if is_last {
+                stretch.remove();
+            }
+        }
+        Ok(receipts)
+    }
+
+    /// Up to so many receipts of the writes to one position that `upto` covers and `base` does not.
+    pub fn receipts_at(
+        &self,
+        position: Position,
+        base: &Vector,
+        upto: &Vector,
+        count_max: usize,
+    ) -> Result<Vec<Receipt>, Refusal> {
+        let [base, upto] = [base, upto].map(|known| vec![(RING.clone(), known.clone())].into());
+        let name_at = |Cursor([actor, sequence, _])| name_under(BY_POSITION, [position.0, actor, sequence]);
+        let (mut receipts, mut next_actor) = (Vec::new(), 0);
+        for (Actor(actor), (from, until)) in self.receipt_stretches(&base, &upto, None).0 {
+            // Few of the actors have written any one key, so one look skips most of them.
+            if next_actor <= actor {
+                let Some((name, _)) = self.notes_between(&name_at(from), &name_at(Cursor::END), 1)?.pop() else {
+                    break;
+                };
+                [next_actor, _] = words_in(&name);
+            }
+            if next_actor == actor {
+                for (name, value) in self.notes_between(&name_at(from), &name_at(until), count_max - receipts.len())? {
+                    let dot = Dot { actor: Actor(actor), sequence: words_in::<1>(&name)[0] };
+                    let (token, effects) = rows::decode_token_and_effects(&value)?;
+                    receipts.push(Receipt { dot, position, token, effects });
+                }
+            }
+        }
+        Ok(receipts)
+    }
+
+    /// Whether the token's write to these keys has run anywhere. They need not be served here.
+    pub fn has_receipt(&self, token: TokenId, positions: &[Position]) -> Result<bool, Refusal> {
+        let has_receipt = Notes::new(self).receipt(token, positions).is_some();
+        self.health.check_readable().map(|()| has_receipt)
+    }
+
+    /// All the receipts that the knowledge covers, a page at a time.
+    pub fn receipts_in<'a>(&'a self, known: &'a Knowledge) -> impl Iterator<Item = Result<Vec<Receipt>, Refusal>> + 'a {
+        const PAGE_RECEIPTS: usize = 16_384;
+        let mut unread = self.receipt_stretches(&Knowledge::default(), known, None);
+        std::iter::from_fn(move || {
+            let page = (!unread.is_empty()).then(|| self.read_receipts(&mut unread, PAGE_RECEIPTS))?;
+            Some(page.map(|page| page.into_iter().filter(|receipt| receipt.is_in(known)).collect()))
+        })
+    }
+
+    /// Each with the running time at which it was saved.
+    fn saved_receipts(&self, from: Cursor, until: Cursor, count_max: usize) -> Result<Vec<(Receipt, u64)>, Refusal> {
+        let read = |(name, value): (Blob, Blob)| {
+            let (place, saved) = (Cursor(words_in(&name)), Saved::decode(&value)?);
+            let seconds = saved.seconds;
+            Ok((saved.at(place.dot(), Position(place.0[2])), seconds))
+        };
+        self.notes_between(&from.note_name(), &until.note_name(), count_max)?.into_iter().map(read).collect()
+    }
+
+    /// The first receipts of an actor, from a sequence number on.
+    fn receipts_of(&self, actor: Actor, sequence: u64, count_max: usize) -> Result<Vec<(Receipt, u64)>, Refusal> {
+        self.saved_receipts(Cursor::before(actor, sequence), Cursor::before(actor, u64::MAX), count_max)
+    }
+
+    /// Finds each actor's last receipt by halving, since the store is read only forwards.
+    pub(crate) fn load_receipts(&self) -> Result<(), Refusal> {
+        const SEQUENCE_BITS: u32 = 48;
+        let mut from = Cursor::default();
+        while let Some((first, _)) = self.saved_receipts(from, Cursor::END, 1)?.pop() {
+            let Dot { actor, sequence: mut last } = first.dot;
+            for bit in (0..SEQUENCE_BITS).rev() {
+                let further = self.receipts_of(actor, last.saturating_add(1 << bit), 1)?.pop();
+                last = further.map_or(last, |(receipt, _)| receipt.dot.sequence);
+            }
+            let latest = Latest { of_all: last, at_start: last, since_start: BTreeMap::new() };
+            self.receipts.write().actors.insert(actor, latest);
+            let Some(next) = actor.0.checked_add(1) else { break };
+            from = Cursor::before(Actor(next), 0);
+        }
+        self.load_repeats()
+    }
+
+    /// Notes what another core cell has on its disk.
+    pub fn note_copied(&self, known: &Knowledge) {
+        self.receipts.write().copied.join(known);
+    }
+
+    /// The writes whose receipts do not depend on this disk alone. It starts empty in each run.
+    pub fn copied<'a>(&self, spans: impl IntoIterator<Item = &'a Span>) -> Knowledge {
+        self.receipts.read().copied.over(spans)
+    }
+
+    /// Says how long the cell has run over all its starts, which new receipts are marked with.
+    pub fn set_running_time(&self, running_time: Duration) {
+        self.receipts.write().seconds = running_time.as_secs() + 1;
+    }
+
+    /// Deletes up to so many receipts that were saved before this running time.
+    pub fn expire_receipts(&self, cutoff: Duration, count_max: usize) -> Result<(), Refusal> {
+        let (actors, mut deletions) = (Vec::from_iter(self.receipts.read().actors.keys().copied()), Vec::new());
+        let is_old = |(_, seconds): &(Receipt, u64)| *seconds < cutoff.as_secs();
+        for actor in actors {
+            if self.receipts_of(actor, 0, 1)?.first().is_some_and(is_old) {
+                let page = self.receipts_of(actor, 0, count_max - deletions.len() / 3)?;
+                let notes =
+                    page.into_iter().take_while(is_old).flat_map(|(receipt, seconds)| receipt.notes(seconds, &[]));
+                deletions.extend(notes.map(|note| Note { value: None, ..note }));
+            }
+        }
+        if deletions.is_empty() { Ok(()) } else { self.put_notes(deletions).map(drop) }
+    }
+}

@@ -1,0 +1,83 @@
+//! The bytes of some receipts on a link. Like fields lie together, so little is left but each token's fingerprint.
+
+use bytes::Bytes;
+use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Position};
+use cellmesh_replica::{Effect, Receipt, Taker, TokenId};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::wire::Malformed;
+
+/// Compressing less saves too little.
+const COMPRESSED_BYTES_MIN: usize = 256;
+/// Several times what a replica reads at once.
+const PLAIN_BYTES_MAX: usize = 2 << 20;
+const MALFORMED: Malformed = Malformed("a page of receipts is malformed");
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Page {
+    Plain(Bytes),
+    Compressed(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Columns {
+    #[serde(with = "Packed")]
+    complete: Knowledge,
+    fingerprints: Vec<[u8; 8]>,
+    /// Each with how many receipts in a row have it.
+    actors: Vec<(usize, Actor)>,
+    takers: Vec<(usize, Taker)>,
+    sequence_steps: Vec<u64>,
+    /// Only of the receipts that name no key.
+    positions: Vec<Position>,
+    effects: Vec<Vec<Effect>>,
+}
+
+impl Page {
+    /// `complete` is what the peer lacks no receipt of once it has these.
+    pub fn pack(receipts: Vec<Receipt>, complete: Knowledge) -> Self {
+        let sequences = [0].into_iter().chain(receipts.iter().map(|it| it.dot.sequence));
+        let columns = Columns {
+            complete,
+            fingerprints: receipts.iter().map(|it| it.token.fingerprint.to_le_bytes()).collect(),
+            actors: receipts.iter().map(|it| it.dot.actor).dedup_with_count().collect(),
+            takers: receipts.iter().map(|it| it.token.taker).dedup_with_count().collect(),
+            sequence_steps: sequences.tuple_windows().map(|(last, next)| next.wrapping_sub(last)).collect(),
+            positions: receipts.iter().filter(|it| it.effects.is_empty()).map(|it| it.position).collect(),
+            effects: receipts.into_iter().map(|it| it.effects).collect(),
+        };
+        let plain = postcard::to_stdvec(&columns).expect("receipts are plain data");
+        match plain.len() {
+            ..COMPRESSED_BYTES_MIN => Self::Plain(plain.into()),
+            _ => Self::Compressed(zstd::bulk::compress(&plain, 0).expect("memory takes any write").into()),
+        }
+    }
+
+    pub fn unpack(&self) -> Result<(Vec<Receipt>, Knowledge), Malformed> {
+        let plain = match self {
+            Self::Plain(plain) if plain.len() <= PLAIN_BYTES_MAX => plain.clone(),
+            Self::Plain(_) => return Err(MALFORMED),
+            Self::Compressed(packed) => zstd::bulk::decompress(packed, PLAIN_BYTES_MAX).map_err(|_| MALFORMED)?.into(),
+        };
+        let columns: Columns = postcard::from_bytes(&plain).map_err(|_| MALFORMED)?;
+        let (mut actors, mut takers) = (repeated(columns.actors), repeated(columns.takers));
+        let (mut steps, mut positions) = (columns.sequence_steps.into_iter(), columns.positions.into_iter());
+        let (mut effects, mut sequence) = (columns.effects.into_iter(), 0_u64);
+        let receipts = columns.fingerprints.into_iter().map(|fingerprint| {
+            sequence = sequence.wrapping_add(steps.next()?);
+            let effects = effects.next()?;
+            Some(Receipt {
+                dot: Dot { actor: actors.next()?, sequence },
+                position: effects.first().map(|effect| Position::of(&effect.key)).or_else(|| positions.next())?,
+                token: TokenId { taker: takers.next()?, fingerprint: u64::from_le_bytes(fingerprint) },
+                effects,
+            })
+        });
+        Ok((receipts.collect::<Option<_>>().ok_or(MALFORMED)?, columns.complete))
+    }
+}
+
+fn repeated<T: Clone>(runs: Vec<(usize, T)>) -> impl Iterator<Item = T> {
+    runs.into_iter().flat_map(|(count, value)| std::iter::repeat_n(value, count))
+}

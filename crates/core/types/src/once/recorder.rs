@@ -1,0 +1,149 @@
+//! Watches what commands do to a key, to sum it up for a receipt.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Unit, Vector, Version};
+
+use super::{Addition, Rerun, Summary};
+use crate::kind::Kind;
+use crate::number::{Amount, Run, is_run_name};
+use crate::{Command, payload};
+
+/// Every replica is sent the summary. With a longer one, the write is only reported if it runs twice.
+const SUMMARY_BYTES_MAX: usize = 64 << 10;
+/// How much of a unit's name is kept to show where that was.
+const NAME_BYTES_MAX: usize = 64;
+
+/// A locked key that notes what is done to it.
+pub struct Recorder<'a> {
+    key: &'a mut dyn Key,
+    /// By unit and part: each run that was written, with its first dot and total from before.
+    runs: BTreeMap<(Blob, Blob), Option<(Dot, Amount)>>,
+    /// The first unit of a value that the running command changed, or an empty name if it changed something else.
+    changed: Option<Blob>,
+    has_added: bool,
+    /// The first command that added to a number, and the first that did something else.
+    adding: Option<Rerun>,
+    other: Option<Rerun>,
+}
+
+impl<'a> Recorder<'a> {
+    /// Starts to watch a key.
+    pub fn new(key: &'a mut dyn Key) -> Self {
+        Self { key, runs: BTreeMap::new(), changed: None, has_added: false, adding: None, other: None }
+    }
+
+    /// Says that this command has run on the key.
+    pub fn end_command(&mut self, command: &Command) {
+        let first = if std::mem::take(&mut self.has_added) { &mut self.adding } else { &mut self.other };
+        if let Some(unit) = self.changed.take() {
+            first.get_or_insert_with(|| Rerun { command: command.name.into(), unit });
+        }
+    }
+
+    /// What the commands did, unless they changed nothing. Equal commands must have equal digests.
+    pub fn summary(self, digest: u64) -> Option<Blob> {
+        self.other.as_ref().or(self.adding.as_ref())?;
+        let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
+        let addition = |((unit, part), before): ((Blob, Blob), Option<(Dot, Amount)>)| {
+            let run = Run::named(self.key.unit(&unit)?, &part)?;
+            let before = before.filter(|(first, _)| *first == run.first && !first.is_pending());
+            let amount = before.as_ref().map_or_else(|| run.total.clone(), |(_, total)| &run.total - total);
+            Some(Addition { place: run.item.place.into(), run: before.map(|(first, _)| first.sequence), amount, unit })
+        };
+        let summary = Summary {
+            digest,
+            minute,
+            additions: self.runs.into_iter().filter_map(addition).collect(),
+            other: self.other,
+        };
+        let brief =
+            |summary: Summary| Summary { additions: Vec::new(), other: summary.other.or(self.adding), ..summary };
+        let bytes = payload::encode(&summary);
+        Some(if bytes.len() <= SUMMARY_BYTES_MAX { bytes } else { payload::encode(&brief(summary)) })
+    }
+
+    fn note_change(&mut self, unit: &[u8]) {
+        if self.changed.as_ref().is_none_or(|name| name.is_empty()) {
+            let name = Unit::named(unit[..unit.len().min(NAME_BYTES_MAX)].into());
+            self.changed = Some(Kind::of(&name).map(|_| name.name).unwrap_or_default());
+        }
+    }
+}
+
+impl Key for Recorder<'_> {
+    fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
+        self.note_change(unit);
+        if is_run_name(part) {
+            self.has_added = true;
+            let before = || Run::named(self.key.unit(unit)?, part).map(|run| (run.first, run.total));
+            self.runs.entry((unit.into(), part.into())).or_insert_with(before);
+        }
+        self.key.put(unit, part, time_ms, payload);
+    }
+
+    fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
+        if self.key.unit(unit).is_some_and(|unit| !unit.versions(part).iter().all(keep)) {
+            self.note_change(unit);
+        }
+        self.key.retain(unit, part, keep);
+    }
+
+    fn clear(&mut self) {
+        self.note_change(b"");
+        self.key.clear();
+    }
+
+    fn unit(&mut self, name: &[u8]) -> Option<&Unit> {
+        self.key.unit(name)
+    }
+
+    fn scan(&mut self, from: &[u8], visit: &mut dyn FnMut(&Unit) -> ControlFlow<()>) {
+        self.key.scan(from, visit);
+    }
+
+    fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
+        self.key.memo()
+    }
+
+    fn index(&mut self) -> Option<&mut dyn Index> {
+        self.key.index()
+    }
+
+    fn ensure_index(&mut self) {
+        self.key.ensure_index();
+    }
+
+    fn prefetch(&mut self, names: &mut dyn Iterator<Item = Blob>) {
+        self.key.prefetch(names);
+    }
+
+    fn actor(&self) -> Actor {
+        self.key.actor()
+    }
+
+    fn round(&mut self) -> u64 {
+        self.key.round()
+    }
+
+    fn closings(&mut self) -> Closings {
+        self.key.closings()
+    }
+
+    fn seen(&mut self) -> Vector {
+        self.key.seen()
+    }
+
+    fn hybrid_time_ms(&mut self) -> u64 {
+        self.key.hybrid_time_ms()
+    }
+
+    fn clock_ms(&self) -> u64 {
+        self.key.clock_ms()
+    }
+
+    fn fresh_name(&mut self) -> [u8; NAME_BYTES] {
+        self.key.fresh_name()
+    }
+}

@@ -1,0 +1,140 @@
+//! A token that runs more than once, at cells that have not heard of each other's runs.
+
+use cellmesh_crdt::{Blob, Dot, Key};
+use cellmesh_types::collect::census;
+use cellmesh_types::testing::{Cell, cells, merge_all};
+use cellmesh_types::{Command, Recorder, settle_repeats};
+use itertools::Itertools;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::folding::{Round, STEPS};
+
+type Receipt = (Dot, Blob);
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// Runs commands on `k` as one write.
+fn run_with_token(cell: &mut Cell, commands: &str) -> Receipt {
+    let summary = cell.with_key("k", |key| {
+        let mut recorder = Recorder::new(key);
+        for line in commands.split("; ") {
+            let args = line.split(' ').map(str::as_bytes).collect_vec();
+            let command = Command::find(args[0]).unwrap();
+            command.run(&args, &mut [&mut recorder as &mut dyn Key]);
+            recorder.end_command(command);
+        }
+        recorder.summary(commands.len() as u64)
+    });
+    (Dot { actor: cell.actor, sequence: cell.known.get(cell.actor) }, summary.unwrap())
+}
+
+fn settle(cell: &mut Cell, receipts: &[Receipt]) {
+    let writes = receipts.iter().map(|(dot, summary)| (*dot, Some(&**summary))).collect_vec();
+    cell.with_key("k", |key| settle_repeats(key, &writes));
+}
+
+fn merge_and_settle(cells: &mut [Cell], receipts: &[Receipt]) {
+    merge_all(cells);
+    cells.iter_mut().for_each(|cell| settle(cell, receipts));
+    merge_all(cells);
+}
+
+#[test]
+fn a_transaction_adds_once_and_its_other_commands_are_reported() {
+    for (commands, value, reported) in [
+        ("INCRBY k 2; INCRBY k 3", "15", None),
+        ("INCRBY k 2; EXPIRE k 100", "12", Some("EXPIRE")),
+        ("INCRBY k 2; SET k 50; INCRBY k 3", "53", Some("SET")),
+    ] {
+        let mut cells = cells::<2>();
+        cells.iter_mut().for_each(|cell| _ = cell.run("INCRBY k 5"));
+        merge_all(&mut cells);
+        let receipts = cells.each_mut().map(|cell| run_with_token(cell, commands));
+        merge_and_settle(&mut cells, &receipts);
+        assert_eq!(cells[0].run("GET k"), value, "{commands}");
+        let reported = reported.map(|command| format!("={command} ran twice under one MESH ONCE token"));
+        assert_eq!(cells[1].conflicts("k"), Vec::from_iter(reported));
+    }
+}
+
+#[test]
+fn a_repeat_counts_if_only_the_receipt_of_the_other_write_has_survived() {
+    for lost in 0..2 {
+        let mut cells = cells::<2>();
+        let receipts = cells.each_mut().map(|cell| run_with_token(cell, "INCR k"));
+        settle(&mut cells[1 - lost], &receipts);
+        assert_eq!(cells[1 - lost].run("GET k"), "1");
+    }
+}
+
+#[test]
+fn another_command_or_a_use_after_the_tokens_life_is_no_repeat_but_a_wrong_clock_hides_none() {
+    for (second, days_later, total) in
+        [("INCRBY k 10", 0, "11"), ("INCR k", 7, "2"), ("INCR k", 6, "1"), ("INCR k", 3650, "1")]
+    {
+        let mut cells = cells::<2>();
+        cells[1].clock_ms += days_later * DAY_MS;
+        let receipts = [run_with_token(&mut cells[0], "INCR k"), run_with_token(&mut cells[1], second)];
+        merge_and_settle(&mut cells, &receipts);
+        assert_eq!(cells[0].run("GET k"), total);
+    }
+}
+
+#[test]
+fn a_void_outlasts_a_deletion_that_had_not_seen_its_increment() {
+    for write in ["INCR k", "HINCRBY k field 1"] {
+        let [mut first, mut second] = cells();
+        let receipts = [&mut first, &mut second].map(|cell| run_with_token(cell, write));
+        settle(&mut first, &receipts);
+        first.run("DEL k");
+        first.hear(&second);
+        assert_eq!(first.run("EXISTS k"), "0");
+    }
+}
+
+#[test]
+fn rounds_clear_away_voids_and_old_reruns_and_a_late_cell_changes_nothing() {
+    let mut cells = cells::<3>();
+    let receipts = cells.each_mut().map(|cell| run_with_token(cell, "INCR k; EXPIRE k 9000000"));
+    merge_and_settle(&mut cells, &receipts);
+    cells[0].run("PERSIST k");
+    cells[0].clock_ms += 31 * DAY_MS;
+    let mut round = Round::default();
+    for _ in 0..STEPS {
+        merge_all(&mut cells);
+        round.step(&mut cells);
+    }
+    let left = cells[0].with_key("k", census);
+    assert_eq!((left.runs, left.cuts, left.folds), (0, 0, 1));
+    merge_and_settle(&mut cells, &receipts);
+    assert_eq!(cells[2].run("GET k"), "1");
+}
+
+fn sum_seen(cell: &Cell, receipts: &[Vec<Receipt>]) -> u32 {
+    let is_seen = |receipts: &Vec<Receipt>| receipts.iter().any(|(dot, _)| cell.known.has(*dot));
+    receipts.iter().positions(is_seen).map(|token| 1 << (2 * token)).sum()
+}
+
+proptest! {
+    /// Each token adds a power of four, and each cell runs it unless it has seen a run of it. Receipts come ahead of writes.
+    #[test]
+    fn each_token_counts_once_at_every_moment(steps in vec((0..4_u8, 0..3_usize, 0..6_usize), 0..60)) {
+        let (mut cells, mut receipts) = (cells::<3>(), <[Vec<Receipt>; 6]>::default());
+        for (action, cell, token) in steps {
+            let is_new = receipts[token].iter().all(|(dot, _)| !cells[cell].known.has(*dot));
+            match action {
+                0 | 1 if is_new => receipts[token].push(run_with_token(&mut cells[cell], &format!("INCRBY k {}", 1 << (2 * token)))),
+                2 => settle(&mut cells[cell], &receipts[token]),
+                _ => {
+                    let [hearer, other] = cells.get_disjoint_mut([cell, (cell + 1 + token % 2) % 3]).unwrap();
+                    receipts.iter().for_each(|receipts| settle(hearer, receipts));
+                    hearer.hear(other);
+                    prop_assert_eq!(hearer.run("GET k").parse().unwrap_or(0), sum_seen(hearer, &receipts));
+                }
+            }
+        }
+        receipts.iter().for_each(|receipts| merge_and_settle(&mut cells, receipts));
+        prop_assert_eq!(cells[0].run("GET k").parse().unwrap_or(0), sum_seen(&cells[0], &receipts));
+    }
+}

@@ -1,0 +1,59 @@
+# A token that has run twice
+
+This follows [tokens that outlive a disk](token-receipts.md), and overturns two of its choices.
+
+## Problem
+
+A cell that had lost its disk asked every core cell and neighbour for its receipts, and refused unknown tokens until all had
+answered. That failed both ways. A ship that was restored in the dark could ask nobody, so 100 less one order of 40 gave 20.
+A ship with a new disk refused fresh tokens for as long as a neighbour was dark. No cell can tell those two apart when the
+token comes. So it must take the token, and the repeat must be found later.
+
+## How receipts travel
+
+| option | verdict |
+| --- | --- |
+| As ordinary items beside their key | Deletes the most: they would resume, move, be fetched and go by courier with no code of their own. But every holder gets every item. At about 25 B each, 20,000 tokens a second on the shared stock tag are 4 Mbit/s on each ship's 2 Mbit/s link, and 130 GB after 72 dark hours. A backlog would grow with the writes and not with the keys. |
+| As items in a range that only the taker and its homes hold | Costs holders nothing. But the write and its receipt then take different ways, and a disk that dies between them leaves a write with no receipt. |
+| Inside frames | Atomic with their writes. But a frame cannot be cut inside a key's receipts, and every path that makes frames would change. |
+| Ahead of frames, as before (chosen) | The asking is deleted: a message pair, a saved state, a field of the view and an error. |
+
+The first three were judged on paper. A fetched key still brings its receipts, since it can be merged when its source is gone.
+
+## How a repeat is taken back
+
+The earlier entry rejected this, because each replica that saw both receipts would cancel, and a `SET` that had seen one run
+would make the cancelling wrong. Both objections are to a cancelling *increment*.
+
+| option | verdict |
+| --- | --- |
+| The taker writes the opposite amount | It cancels again after the next restore, and is wrong after a `SET`. |
+| Each token's increment is a run of its own, named by the token | No receipts needed, and each read of a hot counter adds up a week of runs. |
+| Each side voids the write that it lacks, and reads break the tie | No cell ever shows both. But the write that counts can change later, and a cell that decides after a fold would void the second too. |
+| A *void* that names one write of one run, in a fixed order (chosen) | Any number of cells make the same item. A cut hides it with its increment, and a fold takes both in. |
+
+A receipt goes ahead of its write, which may then be lost. So the first write in the order must have arrived before another
+is void for good. The first version simply waited for that, and one of the two sides then showed both for a moment, or for
+as long as the key was only read ahead. Now that side makes a void at once that names its twin, and holds only beside it.
+
+If a `SET` or `DEL` had seen either run, both are void. Otherwise the order would come off the new count a second time.
+
+A receipt now carries the key and what was added where. That is read off the runs that the write touched, and not off the
+command, so it is right for `JSON.NUMINCRBY` on many paths and for `INCR`, `SET`, `INCR` in one transaction.
+
+Other commands have no inverse. They leave a note that `MESH CONFLICTS` lists. It is stored as a number's part, because
+deletion, expiry and collection already carry those in keys of any type. It names the command and not its arguments, which
+may be large, or belong to keys that the reader may not see.
+
+A trap that was found on paper: a token is free again after 7 days, while a home that got the receipt in a move keeps it
+longer. A second, lawful use would have been voided, which is a lost write. So receipts carry the minute, and writes between 7
+days and a year apart are no repeats. Further apart, a clock is wrong. They also carry 16 bits of the command's hash.
+
+## Resuming
+
+Receipts were sent from the peer's knowledge on, which rises only with the writes behind them. So 60,000 of them started
+over at each cut, and nothing ever crossed a link that stayed up for less than 8 s. Now each page of a backlog says how far
+the receipts are complete, and the receiver tells the next link. That is kept in memory: a restart costs one more pass.
+
+Pages are also stored by column and compressed. Those 60,000 increments of 100 keys took 1.9 MB, at 32 B a receipt, and
+now take 0.5 MB with their effects (one run, bytes at the relay). That is little more than the 8 B of each fingerprint.

@@ -1,0 +1,44 @@
+# `WAIT` belongs to the cell
+
+## Problem
+
+`WAIT` followed one connection's writes. redis-py gives up after 5 s and asks again on a new connection, which had none
+and was told at once that every linked cell had them. Behind a backlog `WAIT 1 30000` gave 3 with no depot holding the
+write. A pool does the same with no timeout. So it must cover all that the cell has answered, across restarts too.
+
+## What to follow
+
+| option | verdict |
+| --- | --- |
+| The cell's own entries in its knowledge, and the homes' entries in what they have reported | Needs no record, and was the first plan. But a cell raises its entry over all that it serves. A depot that had written only to a tag with four replicas would never get `WAIT 3`, since its other ranges have three. |
+| After a restart, ask every home of every range | No record either, and one dead depot among 40 then makes every `WAIT` in the cluster 0. |
+| Save each forwarded write's dot before its reply | Exact, and puts a second sync in series on every forwarded write. |
+| One entry for each writer and range, saved only as open or closed (chosen) | One sync when a range is first written after a quiet minute. A crash forgets how far the open entries went, and their writers are asked. |
+
+Only the last was built. It is the connection's old record, moved to the cell. One lock for it would be taken by every
+write, so each thread tallies apart and `WAIT` gathers the tallies. Copies that were counted are kept until the entry is
+written again or the map changes, or each `WAIT` would ask all 40 depots about every range.
+
+The hope was that `WAIT` would shrink. It lost its special cases for repeats and for ranges that had left, and its use of the
+router's ledgers, but the record costs more lines than those did.
+
+## A write that is gone
+
+A home answers, and loses its disk before any other has the write. By the rule, the fewest copies is then 0 for ever, at
+every cell that had forwarded to it.
+
+| option | verdict |
+| --- | --- |
+| Keep it for ever | Never wrong, and one replaced disk ends `WAIT` in the whole cluster. |
+| Forget it once the home is back | A client that retries for a few seconds is told that its lost write has two copies. |
+| Keep it for the connections that were open then | A pool's connections never close. |
+| Keep it while its entry is open (chosen) | That is one to two minutes after the write, and for any `WAIT` that began by then. It needs no timer of its own. |
+
+While the home is only dead, the write counts however long that takes. What stays wrong: a client that first asks more than
+a minute after its write, when the disk has been replaced meanwhile, is told of the other writes' copies.
+
+## redis-py and a long timeout
+
+`WAIT 1 30000` behind a backlog of 250 s now outlasts all of redis-py's tries, and the call raises `TimeoutError`. A resent
+`WAIT` could inherit the deadline of the one that was abandoned, and so return 0 at 30 s. That guesses which two requests are
+the same, and makes others return early. It was not built.
