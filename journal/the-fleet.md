@@ -20,8 +20,9 @@ Only the last was built. Liveness is not a fact with a timeout: each core cell t
 leads to it. What a dead depot said last is then unreachable, and so are its ships.
 
 At first every voter passed every fact to every core cell, so each heard it five times. Now a core cell takes its news from one voter. With 40
-core cells and 50 ships on one loaded machine, three depots agreed on seven killed cells after 0.5 s (measured before that change), and
-`MESH FLEET` for 280 cells took 7 ms and 59 kB.
+core cells and 50 ships on one loaded machine, three depots agreed on seven killed cells after 0.6 s, and
+`MESH FLEET` for 280 cells took 6 ms and 59 kB. While 24 ships merged, the roster took 0.9% of a core at each depot, by timers around its step.
+The change saved less than hoped: all that the depots sent in 10 s, data included, fell from 23.7 MB to between 20.6 and 22.4.
 
 ## What "known to have unsent writes" means
 

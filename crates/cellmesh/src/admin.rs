@@ -160,7 +160,8 @@ pub fn drain(arguments: &DrainArguments) -> Result<()> {
     client.call(&["MESH", "DRAIN", &arguments.cell])?;
     loop {
         let mut slots = list_slots(&mut client)?;
-        slots.retain(|slot| slot["leaving"].as_array().is_some_and(|cells| cells.contains(&arguments.cell[..].into())));
+        let has_cell = |list: &Value| list.as_array().is_some_and(|cells| cells.contains(&arguments.cell[..].into()));
+        slots.retain(|slot| has_cell(&slot["leaving"]) || has_cell(&slot["homes"]));
         if slots.is_empty() && !arguments.common.json {
             println!("{} has handed everything over, and can be stopped and retired", arguments.cell);
             return Ok(());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Now, Position};
 use cellmesh_map::Change;
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use itertools::Itertools;
@@ -14,8 +14,15 @@ const A_WHILE: Duration = Duration::from_secs(30);
 
 fn cluster() -> World {
     let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+    measure_round_trips(&mut world, TICK * 2);
     world.run_for(A_WHILE);
     world
+}
+
+fn measure_round_trips(world: &mut World, round_trip: Duration) {
+    for cell in world.running.values_mut() {
+        cell.links.keys().for_each(|peer| cell.mesh.handle_round_trip(peer, round_trip));
+    }
 }
 
 /// Starts the cell on the disk, and checks that it serves at no moment before it has all the writes.
@@ -129,6 +136,28 @@ fn an_old_disk_serves_whenever_it_is_dark_and_never_while_it_can_catch_up() {
         world.clogged.clear();
         world.settle();
         assert_eq!([cell, "c1"].map(|cell| world.known_writes(cell, KEY)), [4, 4]);
+    }
+}
+
+#[test]
+fn a_start_in_silence_waits_in_proportion_to_the_last_round_trip() {
+    let cases = [(70, false, 1500), (70, true, 1500), (400, false, 2800), (400, true, 5600), (2000, true, 8000)];
+    for (cell, (round_trip_ms, is_copy, wait_ms)) in ["ship", "c1"].into_iter().cartesian_product(cases) {
+        let mut world = cluster();
+        measure_round_trips(&mut world, Duration::from_millis(round_trip_ms));
+        world.tick();
+        world.place = u64::from(is_copy);
+        world.restart(cell);
+        // Its dials are neither answered nor refused.
+        let mut now = Now { uptime: Duration::ZERO, unix_ms: world.true_ms() };
+        loop {
+            world.cell(cell).mesh.poll(now);
+            if world.serves(cell, KEY) {
+                break;
+            }
+            now.uptime = world.cell(cell).mesh.wake_at().unwrap();
+        }
+        assert_eq!(now.uptime, Duration::from_millis(wait_ms), "{cell}, {round_trip_ms} ms, a copy: {is_copy}");
     }
 }
 
