@@ -25,7 +25,8 @@ one alarm was its own: it noticed too late that the link was up, and so missed m
 Linear was not enough. With no client on the document, reads of other keys from the replica stayed under 20 ms during the
 merge. With one client asking for its length, even `PING` waited 226 ms: that client's thread slept on the key's lock, with
 all its other connections. Cutting the merge into pieces would let a read see half of a frame's unit. So a large merge says
-which shards it holds, and a command waits for them as it does for a cold key, with its thread free.
+which shards it holds, and a command waits for them as it does for a cold key, with its thread free. Write-back does too.
+The worst wait was then 45 to 84 ms in four runs, with more load than cores. About 20 ms of that is the length's own count.
 
 ## Ranks
 

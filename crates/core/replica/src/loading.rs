@@ -40,35 +40,49 @@ pub struct Loading {
 }
 
 impl Loading {
+    pub(crate) fn new(waker: &Waker) -> Arc<Self> {
+        Arc::new(Self { left: AtomicUsize::new(0), waker: waker.clone() })
+    }
+
     /// Whether all have been read. The waker is woken when that becomes true.
     pub fn is_done(&self) -> bool {
         self.left.load(Ordering::Acquire) == 0
     }
+
+    pub(crate) fn begin_step(&self) {
+        self.left.fetch_add(1, Ordering::AcqRel);
+    }
+
+    pub(crate) fn end_step(&self) {
+        if self.left.fetch_sub(1, Ordering::AcqRel) == 1 {
+            self.waker.wake_by_ref();
+        }
+    }
 }
 
 impl Replica {
-    /// Whether [`Replica::load`] is worth calling.
+    /// Whether [`Replica::load`] is worth calling: reads go to the disk, or some keys are locked for long.
     pub fn is_disk_bound(&self) -> bool {
-        self.cache.backing.readers.is_disk_bound()
+        self.cache.backing.readers.is_disk_bound() || !self.cache.long_holds.is_empty()
     }
 
-    /// Starts to read those of the keys that a command would wait for the disk for, if there are any.
+    /// Starts to wait for those of the keys that are on the disk or locked for long, if there are any.
     pub fn load(self: &Arc<Self>, wanted: Vec<Wanted>, waker: &Waker) -> Option<Arc<Loading>> {
-        let placed = wanted.into_iter().map(|wanted| (Position::of(&wanted.key), wanted));
-        let cold: Vec<_> = placed
-            .filter(|(position, Wanted { key, units })| !self.cache.is_in_memory(*position, key, units.iter()))
-            .collect();
-        let loading =
-            (!cold.is_empty()).then(|| Arc::new(Loading { left: cold.len().into(), waker: waker.clone() }))?;
-        for (position, Wanted { key, units }) in cold {
-            let (replica, loading) = (self.clone(), loading.clone());
-            self.cache.backing.readers.spawn(Box::new(move || {
-                replica.cache.preload(position, &key, units.iter());
-                if loading.left.fetch_sub(1, Ordering::AcqRel) == 1 {
-                    loading.waker.wake_by_ref();
-                }
-            }));
+        let (cache, loading, mut must_wait) = (&self.cache, Loading::new(waker), false);
+        for Wanted { key, units } in wanted {
+            let position = Position::of(&key);
+            if cache.long_holds.hold_up(cache.index(position), &loading) {
+                must_wait = true;
+            } else if !cache.is_in_memory(position, &key, units.iter()) {
+                must_wait = true;
+                loading.begin_step();
+                let (replica, loading) = (self.clone(), loading.clone());
+                cache.backing.readers.spawn(Box::new(move || {
+                    replica.cache.preload(position, &key, units.iter());
+                    loading.end_step();
+                }));
+            }
         }
-        Some(loading)
+        must_wait.then_some(loading)
     }
 }

@@ -144,6 +144,11 @@ impl Entry {
         matches!(&self.body, Body::Split(overlay) if overlay.unit_count() >= COSTLY_UNITS)
     }
 
+    /// The number of parts in its one row, unless it is split.
+    pub fn row_part_count(&self) -> usize {
+        if let Body::Whole(units) = &self.body { units.iter().map(|unit| unit.parts.len()).sum() } else { 0 }
+    }
+
     pub fn is_split(&self) -> bool {
         matches!(self.body, Body::Split(_))
     }

@@ -9,6 +9,7 @@ pub(crate) mod entry;
 mod hot;
 mod index;
 mod likeness;
+mod long_holds;
 mod overlay;
 mod owner;
 mod packed;
@@ -30,6 +31,7 @@ use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::entry::Entry;
+use self::long_holds::{LongHold, LongHolds};
 use self::pressure::Pressure;
 use self::shard::Shard;
 use crate::scope::Layout;
@@ -51,6 +53,8 @@ const LOCK_TRIES: usize = 200;
 /// a hot key end. Waking a thread takes as long again, and the key would be idle meanwhile.
 const COMMAND_LOCK_TRIES: usize = 4000;
 const COMMAND_KEYS_USUAL: usize = 16;
+/// Merging or storing this many parts takes about a millisecond. A unit is never cut, and may have far more.
+const LONG_HOLD_PARTS: usize = 4096;
 /// How often to let go before waiting for a busy shard with the others held.
 const LOCK_RESTARTS: usize = 16;
 
@@ -71,6 +75,7 @@ pub(crate) struct Backing {
 pub(crate) struct Cache {
     pub backing: Backing,
     shards: Box<[CachePadded<Mutex<Shard>>]>,
+    pub long_holds: LongHolds,
     budget_bytes: AtomicUsize,
     report_bytes: usize,
     bytes: CachePadded<AtomicUsize>,
@@ -86,6 +91,7 @@ impl Cache {
         Self {
             backing,
             shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
+            long_holds: LongHolds::default(),
             budget_bytes: config.cache_bytes.into(),
             report_bytes: config.cache_bytes / count / 32,
             bytes: CachePadded::default(),
@@ -136,7 +142,7 @@ impl Cache {
         Pressure { second: self.second(), bytes: self.bytes(), budget_bytes: self.budget_bytes.load(Ordering::Relaxed) }
     }
 
-    fn index(&self, position: Position) -> usize {
+    pub fn index(&self, position: Position) -> usize {
         position.0 as usize & (self.shards.len() - 1)
     }
 
@@ -164,6 +170,16 @@ impl Cache {
     /// Each shard's most used key in that second of uptime.
     pub fn hot_keys(&self, second: u32) -> impl Iterator<Item = (Blob, u32)> {
         self.shards.iter().filter_map(move |shard| shard.lock().hot_key(second))
+    }
+
+    /// Says that the shards of these positions will be locked for long, if work on this many parts takes that.
+    pub fn begin_long_hold(
+        &self,
+        part_count: usize,
+        positions: impl IntoIterator<Item = Position>,
+    ) -> Option<LongHold<'_>> {
+        let shards = positions.into_iter().map(|position| self.index(position));
+        (part_count >= LONG_HOLD_PARTS).then(|| self.long_holds.begin(shards.collect()))
     }
 
     /// Locks the shards of these positions.
@@ -197,7 +213,7 @@ impl Cache {
         let mut batch = Batch::default();
         for shard in &self.shards {
             let mut holds = (0..).map(|hold| hold * KEYS_PER_HOLD..(hold + 1) * KEYS_PER_HOLD);
-            let (rows, orders) = holds.find_map(|keys| shard.lock().write_cut(&self.backing, keys)).unwrap_or_default();
+            let (rows, orders) = holds.find_map(|keys| shard.lock().write_cut(self, keys)).unwrap_or_default();
             batch.append(rows);
             orders.into_iter().for_each(|order| batch.append(order.rows(&self.backing)));
         }

@@ -249,11 +249,12 @@ impl Shard {
     }
 
     /// Encodes some of the keys that changed before the cut. Once there are none left, it returns all their rows.
-    pub fn write_cut(&mut self, backing: &Backing, keys: std::ops::Range<usize>) -> Option<(Batch, Vec<CutOrder>)> {
+    pub fn write_cut(&mut self, cache: &Cache, keys: std::ops::Range<usize>) -> Option<(Batch, Vec<CutOrder>)> {
         for index in keys.start..keys.end.min(self.ledger.cut.len()) {
             let position = self.ledger.cut[index];
             for entry in self.entries.iter_hash_mut(hash(position)).filter(|entry| entry.position == position) {
-                self.ledger.write_if_cut(entry, backing);
+                let _long_hold = cache.begin_long_hold(entry.row_part_count(), [position]);
+                self.ledger.write_if_cut(entry, &cache.backing);
                 self.ledger.passing.extend((entry.usage.recency == Recency::Passing).then_some(position));
             }
         }
