@@ -146,6 +146,7 @@ impl Replica {
     fn admit(&self, access: Access) -> Result<(), Refusal> {
         match access {
             Access::Read | Access::Browse | Access::Relay => self.health.check_readable(),
+            Access::Write if self.holds_writes() => self.health().and(Err(Refusal::Busy)),
             Access::Write | Access::Upkeep => self.check_writable(),
         }
     }

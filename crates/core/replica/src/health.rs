@@ -1,7 +1,7 @@
 //! Whether the disk can still be written and read, and the events that the replica reports to its driver.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use crate::{Lsn, Refusal, StorageError};
 
@@ -36,6 +36,7 @@ pub(crate) struct Health {
     stopped: OnceLock<StorageError>,
     /// Whether the cache may hold half a change, so that reads must stop too.
     unreadable: AtomicBool,
+    pub write_holds: AtomicUsize,
     pub observer: OnceLock<Box<dyn Fn(Event) + Send + Sync>>,
     pub frame_observer: OnceLock<FrameObserver>,
 }

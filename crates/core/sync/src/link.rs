@@ -257,6 +257,10 @@ impl Link {
             ToSender::Reject(id) => send::Event::Rejected(peer.handle_reject(id)?),
             ToSender::Need(id, need) => send::Event::Need(id, need),
             ToSender::Response(id, response) => send::Event::Response(id, response),
+            ToSender::BatchesWaiting(are_waiting) => {
+                peer.has_batches_waiting = are_waiting;
+                return Ok(None);
+            }
             ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
         }))
     }
@@ -267,6 +271,7 @@ impl Link {
         let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
         if receipts.is_holding() {
             sender.read_history(replica);
+            sender.let_writers_go();
             return receipts.resume(replica, path, now.uptime);
         }
         let events = {
@@ -346,6 +351,12 @@ impl Link {
             step.messages.insert(0, (Lane::Control, wire::encode(&Message::ReceiptsHad(had))));
         }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
+        if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core) {
+            let are_waiting = step.again.is_some_and(|again| again <= now.uptime + self.config.retry);
+            if std::mem::replace(&mut self.peer.lock().told_batches_waiting, are_waiting) != are_waiting {
+                step.send(Lane::Control, &Message::ToSender(ToSender::BatchesWaiting(are_waiting)));
+            }
+        }
         self.note_copies(replica);
         step
     }

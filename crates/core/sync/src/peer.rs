@@ -65,6 +65,11 @@ pub(crate) struct Peer {
     pub wanted: Spans,
     /// How much may be in flight.
     pub credit_bytes: usize,
+    /// The weight of all the batches that it has confirmed.
+    pub confirmed_weight: u64,
+    /// Whether it has batches that it has not yet merged, and whether it was last told that this end has.
+    pub has_batches_waiting: bool,
+    pub told_batches_waiting: bool,
     pub incoming: Backlog,
     pub outgoing: Backlog,
     pub counters: Counters,
@@ -121,6 +126,7 @@ impl Peer {
             flight.frames.iter().for_each(|frame| self.raise(&frame.span, &frame.upto, |stop| batch < stop.mine));
             self.credit_used_bytes -= flight.credit_bytes();
             self.batches_confirmed += 1;
+            self.confirmed_weight += flight.weight as u64;
         }
         self.credit_bytes = credit_bytes;
         Ok(())

@@ -13,6 +13,7 @@ mod report;
 mod resume;
 mod sweep;
 mod tail;
+mod throttle;
 mod timer;
 mod window;
 
@@ -29,6 +30,7 @@ use self::oversize::Oversize;
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
+use self::throttle::{Facts, Throttle};
 use self::timer::WindowTimer;
 use crate::budget::Share;
 use crate::peer::Peer;
@@ -75,6 +77,7 @@ pub(crate) struct Sender {
     sweep: Sweep,
     oversize: Oversize,
     timer: WindowTimer,
+    throttle: Throttle,
     outlet: Outlet,
     /// A sweep's last batch, which is packed while the next is scanned.
     unpacked: Option<Sealed>,
@@ -104,6 +107,7 @@ impl Sender {
             sweep: Sweep::default(),
             oversize: Oversize::default(),
             timer: WindowTimer::default(),
+            throttle: Throttle::default(),
             unpacked: None,
             sweep_is_next: false,
             piece_is_next: false,
@@ -137,7 +141,13 @@ impl Sender {
     pub fn read_history(&mut self, replica: &Replica) {
         for span in self.tail.read(replica, &self.config, self.share.bytes(&self.config)) {
             self.sweep.add(span);
+            self.throttle.note_outrun();
         }
+    }
+
+    /// Holds no writers until the next poll, which may be far off.
+    pub fn let_writers_go(&mut self) {
+        self.throttle.let_go();
     }
 
     /// Takes new records, and closes the window if it is time. Returns the end of history as it was before that.
@@ -161,6 +171,8 @@ impl Sender {
         mut step: Step,
     ) -> Result<Step, Error> {
         self.outlet.note_path(path);
+        // Judged before a batch leaves, which makes room.
+        let is_full = self.tail.weight() >= self.share.bytes(&self.config);
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
         let load_next = |sender: &mut Self, step: &mut Step| sender.try_to_load(replica, path, credit_bytes, now, step);
         let load = match self.unpacked.take() {
@@ -177,6 +189,9 @@ impl Sender {
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
         self.report(replica, path, now, &mut step);
+        if self.config.is_in_core {
+            self.throttle.review(&self.facts(is_full, credit_bytes, path, now), replica, now, &mut step);
+        }
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
         {
@@ -193,6 +208,19 @@ impl Sender {
             self.timer.wait(&self.tail, !self.sweep.is_done(), busy_history, &self.config, path, now, &mut step);
         }
         Ok(step)
+    }
+
+    fn facts(&self, is_full: bool, credit_bytes: usize, path: Path, now: Duration) -> Facts {
+        let peer = self.peer.lock();
+        let waits_for_idle_peer = peer.credit_used_bytes() >= credit_bytes && !peer.has_batches_waiting;
+        Facts {
+            queued_weight: self.tail.weight(),
+            cursor: self.tail.cursor().unwrap_or(u64::MAX),
+            is_full,
+            confirmed_weight: peer.confirmed_weight,
+            waits_for_link: waits_for_idle_peer || self.outlet.blocked_until(&self.config, path, now).is_some(),
+            has_backlog: self.has_backlog(),
+        }
     }
 
     fn has_backlog(&self) -> bool {

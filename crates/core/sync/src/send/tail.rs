@@ -38,6 +38,11 @@ impl Tail {
         self.window.weight() + self.queue.weight()
     }
 
+    /// The position of the next record that any span needs.
+    pub fn cursor(&self) -> Option<u64> {
+        self.cursors.iter().map(|(_, cursor)| *cursor).min()
+    }
+
     /// Follows a span from this position on. The peer must cover the state just before it.
     pub fn follow(&mut self, span: Span, position: u64) {
         self.cursors.insert(span, position);
@@ -77,7 +82,7 @@ impl Tail {
     /// Takes new records, until it holds `weight_max`. Returns the spans that it can follow no longer.
     pub fn read(&mut self, replica: &Replica, config: &Config, weight_max: usize) -> Vec<Span> {
         let (mut lost, head) = (Vec::new(), replica.published().history.end);
-        while let Some(from) = self.cursors.iter().map(|(_, cursor)| *cursor).min().filter(|from| *from < head) {
+        while let Some(from) = self.cursor().filter(|from| *from < head) {
             let Some(records) = replica.history(from, config.records_per_read) else {
                 probe!("sync: history ran out under a tail");
                 let behind = self.spans_before(from + 1);

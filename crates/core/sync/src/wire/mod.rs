@@ -142,6 +142,8 @@ pub(crate) enum ToSender {
     Reject(FrameId),
     /// All else in the first `batches` batches is on my disk, and this much more may be under way.
     Ack { batches: u64, credit_bytes: usize },
+    /// Whether batches wait here for a processor or the disk. Only core cells tell each other.
+    BatchesWaiting(bool),
     /// I need more to find the removals of this chunk.
     Need(FrameId, Need),
     /// The answer to the [`Offer`] with this id.

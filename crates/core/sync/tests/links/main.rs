@@ -12,3 +12,4 @@ mod oracle;
 mod oversize;
 mod receipts;
 mod recovery;
+mod throttle;

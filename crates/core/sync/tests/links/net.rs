@@ -58,6 +58,8 @@ pub struct Net {
     pub ships: Vec<usize>,
     /// The cells that new links may spare receipts.
     pub holders: Vec<usize>,
+    /// The cells whose receiving halves get a turn only this often.
+    pub merges_every: BTreeMap<usize, Duration>,
     pub delay: Duration,
     pub bytes_per_second: u64,
     /// The bytes that have arrived, by sender and receiver.
@@ -91,6 +93,7 @@ impl Net {
             ahead_config: AheadConfig::default(),
             ships: Vec::new(),
             holders: Vec::new(),
+            merges_every: BTreeMap::new(),
             delay: 2 * TICK,
             bytes_per_second: 1_000_000,
             carried: BTreeMap::new(),
@@ -247,7 +250,8 @@ impl Net {
         let due = wait.again.is_some_and(|again| again <= self.now)
             || (wait.on_history && history != end.history_seen)
             || wait.on_synced.is_some_and(|lsn| lsn <= replica.synced());
-        if !due {
+        let gap = self.merges_every.get(&from).filter(|_| half == Half::Receive);
+        if !due || gap.is_some_and(|gap| !self.now.as_millis().is_multiple_of(gap.as_millis())) {
             return;
         }
         let queued_bytes = (end.free_at.saturating_sub(self.now).as_secs_f64() * rate) as usize;

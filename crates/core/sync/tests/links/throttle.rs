@@ -1,0 +1,94 @@
+//! Writers are slowed for a home that cannot merge as fast, and for nothing else.
+
+use std::time::Duration;
+
+use crate::net::{Net, TICK};
+use crate::oversize::noise;
+
+const WRITES_PER_TICK: usize = 4;
+
+fn homes(history_bytes: usize) -> Net {
+    let mut net = Net::new(2, history_bytes);
+    (net.config.is_in_core, net.bytes_per_second, net.delay) = (true, 100_000_000, TICK);
+    (net.config.batch_bytes_max, net.config.share_bytes_min, net.config.share_bytes_max) = (32 << 10, 1 << 20, 1 << 20);
+    net.connect(0, 1);
+    net.run(Duration::from_secs(1));
+    net
+}
+
+/// Writes 800 kB a second unless writers are held. Returns the share of the time that they were, and the longest lag.
+fn flood(net: &mut Net, seconds: u64) -> (f64, Duration) {
+    let (ticks, mut held_ticks, mut lag_max) = (seconds * 1000 / TICK.as_millis() as u64, 0, Duration::ZERO);
+    let mut unmerged = std::collections::VecDeque::new();
+    for _ in 0..ticks {
+        if net.cells[0].replica.holds_writes() {
+            held_ticks += 1;
+        } else {
+            for index in 0..WRITES_PER_TICK {
+                let key = format!("{:?}:{index}", net.now);
+                net.set(0, &key, &noise(net.now.as_millis() as u64 * 10 + index as u64, 1000));
+                unmerged.push_back((key, net.now));
+            }
+        }
+        net.tick();
+        let has = |key: &str| net.cells[1].replica.unit(key.as_bytes(), &[0; 4]).is_ok_and(|unit| unit.is_some());
+        while unmerged.pop_front_if(|(key, _)| has(key)).is_some() {}
+        lag_max = lag_max.max(unmerged.front().map_or(Duration::ZERO, |(_, at)| net.now - *at));
+    }
+    (held_ticks as f64 / ticks as f64, lag_max)
+}
+
+#[test]
+fn writers_get_the_rate_of_a_slow_home_and_its_lag_stays_short() {
+    for history_bytes in [1 << 20, 64 << 20] {
+        let mut net = homes(history_bytes);
+        // It merges about a third of the load.
+        net.merges_every.insert(1, Duration::from_millis(100));
+        let (held_share, lag) = flood(&mut net, 30);
+        assert!((0.3..0.8).contains(&held_share) && lag < Duration::from_secs(10), "{held_share} {lag:?}");
+        net.catch_up();
+        assert!(!net.cells[0].replica.holds_writes());
+    }
+}
+
+#[test]
+fn a_thin_long_or_limited_link_holds_no_writer() {
+    let slowings: [fn(&mut Net); 3] = [
+        |net| net.bytes_per_second = 250_000,
+        |net| net.delay = Duration::from_secs(2),
+        |net| net.link(0, 1).set_rate_limit(Some(250_000)),
+    ];
+    for (index, slow_down) in slowings.into_iter().enumerate() {
+        let mut net = homes(1 << 20);
+        slow_down(&mut net);
+        let (held_share, lag) = flood(&mut net, 20);
+        assert!(held_share == 0.0 && lag > Duration::from_secs(4), "{index}: {held_share} {lag:?}");
+    }
+}
+
+#[test]
+fn a_home_that_stops_or_is_cut_off_holds_writers_no_longer() {
+    for is_cut in [false, true] {
+        let mut net = homes(1 << 20);
+        net.merges_every.insert(1, Duration::from_millis(100));
+        assert!(flood(&mut net, 8).0 > 0.0);
+        net.merges_every.insert(1, Duration::from_secs(3600));
+        is_cut.then(|| net.cut(0, 1));
+        flood(&mut net, 1);
+        net.run(Duration::from_millis(100));
+        assert_eq!(flood(&mut net, 5).0, 0.0);
+    }
+}
+
+#[test]
+fn a_home_that_returns_holds_no_writer_while_it_can_keep_up() {
+    for history_bytes in [1 << 20, 64 << 20] {
+        let mut net = homes(history_bytes);
+        net.cut(0, 1);
+        flood(&mut net, 20);
+        net.connect(0, 1);
+        net.merges_every.insert(1, 2 * TICK);
+        assert_eq!(flood(&mut net, 15).0, 0.0);
+        net.catch_up();
+    }
+}
