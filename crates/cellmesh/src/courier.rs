@@ -21,6 +21,9 @@ pub enum Arguments {
         /// On a core cell: the field cell that the file is for
         #[arg(long = "for", value_name = "CELL")]
         field_cell: Option<String>,
+        /// On a field cell: leave out what the core has confirmed. A home that lacks some of that refuses the file
+        #[arg(long, conflicts_with = "field_cell")]
+        changes: bool,
     },
     /// Merge a file into a cell. Doing so twice, late, or while the link is up does no harm
     Unpack(Common),
@@ -37,7 +40,9 @@ pub struct Common {
 
 pub fn run(arguments: &Arguments) -> Result<()> {
     match arguments {
-        Arguments::Pack { common, field_cell } => pack(common, field_cell.as_deref()),
+        Arguments::Pack { common, field_cell, changes } => {
+            pack(common, &Request::Pack { field_cell: field_cell.as_deref().map(Into::into), changes_only: *changes })
+        }
         Arguments::Unpack(common) => {
             let file = File::open(&common.file).with_context(|| format!("cannot open {}", common.file.display()))?;
             let summary = carry(common, &Request::Unpack, &file)?;
@@ -48,12 +53,12 @@ pub fn run(arguments: &Arguments) -> Result<()> {
 }
 
 /// The file gets its name only once it is whole.
-fn pack(common: &Common, field_cell: Option<&str>) -> Result<()> {
+fn pack(common: &Common, request: &Request) -> Result<()> {
     let path = path::absolute(&common.file)?;
     ensure!(!path.exists(), "{} exists already, and may not have been merged yet; choose another name", path.display());
     let drive = path.parent().unwrap_or(Path::new("/"));
     let file = NamedTempFile::new_in(drive).with_context(|| format!("cannot write in {}", drive.display()))?;
-    let summary = carry(common, &Request::Pack { field_cell: field_cell.map(Into::into) }, file.as_file())?;
+    let summary = carry(common, request, file.as_file())?;
     file.persist(&path)?;
     File::open(drive)?.sync_all()?;
     println!("packed {summary}");

@@ -27,6 +27,7 @@ mod peers;
 mod read_modes;
 mod redis_crate;
 mod releases;
+mod returns;
 mod stolen;
 mod tokens;
 mod transfer;

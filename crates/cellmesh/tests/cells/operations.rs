@@ -167,7 +167,7 @@ async fn a_courier_syncs_a_dark_ship_both_ways_and_the_link_then_sends_nothing_a
         cluster.run(cell, write).await?;
     }
 
-    courier(&cluster, "ship", &["pack", &home]).await?;
+    courier(&cluster, "ship", &["pack", &home, "--changes"]).await?;
     let whole = fs::read(&home)?;
     fs::write(&torn, &whole[..whole.len() - 1])?;
     assert!(

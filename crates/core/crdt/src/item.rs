@@ -194,6 +194,25 @@ impl KeyDelta {
         self.units.extend(pairs.map(|pair| pair.reduce(overlay)));
     }
 
+    /// Merges two sorted lists of deltas. The later list's parts win.
+    pub fn merge(earlier: Vec<Self>, later: Vec<Self>) -> Vec<Self> {
+        if earlier.is_empty() || later.is_empty() {
+            return if earlier.is_empty() { later } else { earlier };
+        }
+        let pairs = earlier.into_iter().merge_join_by(later, |left, right| left.order().cmp(&right.order()));
+        let merge = |mut left: Self, right: Self| {
+            let units =
+                std::mem::take(&mut left.units).into_iter().merge_join_by(right.units, |a, b| a.name.cmp(&b.name));
+            let list_all = |mut unit: Unit, other: Unit| {
+                unit.list_all(other.parts);
+                unit
+            };
+            left.units = units.map(|pair| pair.reduce(list_all)).collect();
+            left
+        };
+        pairs.map(|pair| pair.reduce(merge)).collect()
+    }
+
     /// The part of this delta that lies in the span, unless that is nothing.
     pub fn within(&self, span: &Span) -> Option<Self> {
         let units_before =

@@ -58,6 +58,7 @@ pub struct Replica {
     pub(crate) was_flushed: AtomicBool,
     /// The latest time of another cell's write that was near enough to this cell's clock.
     pub(crate) adopted_time_ms: AtomicU64,
+    pub(crate) swept_units: Arc<AtomicU64>,
     pub(crate) fresh_names: AtomicU64,
     pub(crate) busy: AtomicBool,
     pub(crate) damaged: Mutex<Spans>,
@@ -116,6 +117,7 @@ impl Replica {
             trimming: Mutex::default(),
             was_flushed: AtomicBool::new(false),
             adopted_time_ms: AtomicU64::new(0),
+            swept_units: Arc::default(),
             fresh_names: AtomicU64::new(0),
             busy: AtomicBool::new(false),
             damaged: Mutex::default(),
@@ -156,6 +158,11 @@ impl Replica {
     /// What the journals of changes take in the store, before compression.
     pub fn journal_bytes(&self) -> u64 {
         self.stored.lock().journals.bytes()
+    }
+
+    /// How many units have been read to find what other cells lack.
+    pub fn swept_units(&self) -> u64 {
+        self.swept_units.load(Ordering::Relaxed)
     }
 
     /// Lets the cached keys take this share of [`Config::cache_bytes`] from now on.

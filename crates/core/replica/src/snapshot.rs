@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, Vector};
 
@@ -70,6 +71,7 @@ pub struct Snapshot {
     pub(crate) codec: Arc<RowCodec>,
     history_position: u64,
     pub(crate) health: Arc<Health>,
+    pub(crate) swept_units: Arc<AtomicU64>,
 }
 
 impl Snapshot {
@@ -172,6 +174,12 @@ impl Replica {
         }
         let (stored, codec) = (self.stored.lock().clone(), self.cache.backing.codec.clone());
         self.health.check_readable()?;
-        Ok(Snapshot { history_position: stored.history_position, stored, codec, health: self.health.clone() })
+        Ok(Snapshot {
+            history_position: stored.history_position,
+            stored,
+            codec,
+            health: self.health.clone(),
+            swept_units: self.swept_units.clone(),
+        })
     }
 }

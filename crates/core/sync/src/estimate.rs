@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Border, Frame, KeyDelta, Knowledge, Part, RING, Removals, Span, Vector};
 use cellmesh_replica::{Refusal, Replica, Snapshot};
 
-use crate::spans::{merge_keys, push_unit};
+use crate::spans::push_unit;
 use crate::weight;
 use crate::wire::{Effort, FirstKnown, Packer};
 
@@ -12,9 +12,9 @@ const LIGHT_WEIGHT_MAX: usize = 1 << 10;
 /// No more than this is read of the heavy ones.
 const READ_WEIGHT_MAX: usize = 1 << 20;
 
-/// About the bytes on a link for all that a cell that knows `theirs` lacks in the span.
-pub fn backlog_bytes(replica: &Replica, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
-    Ok(sizes(replica, &replica.snapshot(span)?, span, theirs)?.iter().map(|(_, bytes)| bytes).sum())
+/// About the bytes on a link for all that a cell that knows `theirs` lacks of a snapshot, within the span.
+pub fn backlog_bytes(replica: &Replica, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
+    Ok(sizes(replica, snapshot, span, theirs)?.iter().map(|(_, bytes)| bytes).sum())
 }
 
 /// The same, shared out among some places.
@@ -71,7 +71,7 @@ fn packed_bytes(keys: Vec<KeyDelta>, removals: Removals) -> usize {
     let parts = keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
     let dots = parts.flat_map(|part| &part.versions).map(|version| version.dot);
     let upto = dots.chain(removals.named.iter().map(|removal| removal.dot)).collect();
-    let keys = merge_keys(removals.deltas(), keys);
+    let keys = KeyDelta::merge(removals.deltas(), keys);
     let frame = Frame { keys, removals, ..Frame::rise(RING.clone(), Vector::default(), upto) };
     Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Usual).len()
 }

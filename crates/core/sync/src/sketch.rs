@@ -57,19 +57,30 @@ pub(crate) enum Need {
 /// The first thing that a sender says of its set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Summary {
+    /// The size of the set.
+    pub count: usize,
     /// Empty beside a list.
     pub tallies: Vec<i8>,
     pub evidence: Evidence,
 }
 
 impl Summary {
+    /// What its sender keeps until the comparison is over.
+    pub fn kept_bytes(&self) -> usize {
+        self.count.saturating_mul(FINGERPRINT_BYTES)
+    }
+
     /// Sums up a set with this many symbols, and at least one: the first is a digest of the whole set.
     pub fn of(set: &[u64], symbols: usize) -> Self {
         let list_is_shorter = set.len() * FINGERPRINT_BYTES <= TALLIES + symbols * SYMBOL_BYTES;
         if list_is_shorter {
-            Self { tallies: Vec::new(), evidence: Evidence::of(set, &Need::List) }
+            Self { count: set.len(), tallies: Vec::new(), evidence: Evidence::of(set, &Need::List) }
         } else {
-            Self { tallies: tallies(set).into(), evidence: Evidence::of(set, &Need::Symbols(0..symbols.max(1))) }
+            Self {
+                count: set.len(),
+                tallies: tallies(set).into(),
+                evidence: Evidence::of(set, &Need::Symbols(0..symbols.max(1))),
+            }
         }
     }
 }
@@ -146,7 +157,7 @@ mod tests {
 
     /// Reconciles two sets, and returns the difference and the symbols that it took.
     fn reconcile(theirs: &[u64], mine: &[u64]) -> (Vec<u64>, usize) {
-        let Summary { tallies, evidence: Evidence::Symbols(mut symbols) } = Summary::of(theirs, 1) else {
+        let Summary { tallies, evidence: Evidence::Symbols(mut symbols), .. } = Summary::of(theirs, 1) else {
             panic!("a large set is summed up by symbols")
         };
         loop {

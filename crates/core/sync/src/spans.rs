@@ -74,21 +74,3 @@ pub(crate) fn push_unit(keys: &mut Vec<KeyDelta>, position: Position, key: &cell
         _ => keys.push(KeyDelta { position, key: key.clone(), whole: false, units: [unit].into() }),
     }
 }
-
-/// Merges two sorted lists of deltas. The later list's parts win.
-pub(crate) fn merge_keys(earlier: Vec<KeyDelta>, later: Vec<KeyDelta>) -> Vec<KeyDelta> {
-    if earlier.is_empty() || later.is_empty() {
-        return if earlier.is_empty() { later } else { earlier };
-    }
-    let pairs = earlier.into_iter().merge_join_by(later, |left, right| left.order().cmp(&right.order()));
-    let merge = |mut left: KeyDelta, right: KeyDelta| {
-        let units = std::mem::take(&mut left.units).into_iter().merge_join_by(right.units, |a, b| a.name.cmp(&b.name));
-        let list_all = |mut unit: Unit, other: Unit| {
-            unit.list_all(other.parts);
-            unit
-        };
-        left.units = units.map(|pair| pair.reduce(list_all)).collect();
-        left
-    };
-    pairs.map(|pair| pair.reduce(merge)).collect()
-}

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Closing, Position, Span, Spans, Unit, Vector, overlap};
+use cellmesh_crdt::{Blob, Border, Closing, Knowledge, Position, Removals, Span, Spans, Unit, Vector, overlap};
 use cellmesh_replica::{Refusal, Replica, Snapshot};
 use serde::{Deserialize, Serialize};
 
@@ -21,16 +21,20 @@ impl Default for Limits {
     }
 }
 
-/// All that a cell has in a span of uniform knowledge.
+/// What a cell has in a span of uniform knowledge: all of it, or what a reader that knows `base` lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     /// Where it lies.
     pub span: Span,
-    /// What the writer knew there. A version that this covers and the chunk lacks was removed.
+    /// What the writer knew there. Unless there is a `base`, a version that this covers and the chunk lacks was removed.
     pub(crate) known: Vector,
     pub(crate) entries: Vec<Entry>,
     /// The closings of collection rounds that go with that knowledge.
     closings: Vec<(Span, Closing)>,
+    /// What a reader must know already.
+    pub(crate) base: Vector,
+    /// Those between `base` and `known`. With a `base` none is forgotten.
+    pub(crate) removals: Removals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,12 @@ impl Entry {
 }
 
 impl Chunk {
+    /// Reads one of formats 1 and 2, which had no base and named no removals.
+    pub(crate) fn from_early_bytes(bytes: &[u8]) -> postcard::Result<Self> {
+        let (span, known, entries, closings) = postcard::from_bytes(bytes)?;
+        Ok(Self { removals: Removals::unknown(&known), span, known, entries, closings, base: Vector::default() })
+    }
+
     /// How many units it holds.
     pub fn units(&self) -> usize {
         self.entries.len()
@@ -73,23 +83,28 @@ impl Chunk {
                         && part.versions.iter().all(|version| self.known.has(version.dot))
                 })
         };
+        let Removals { named, forgotten } = &self.removals;
         !self.span.is_empty()
+            && (self.base.is_empty() || forgotten.is_empty())
+            && named.is_sorted()
+            && named.iter().all(|removal| removal.position == Position::of(&removal.key))
             && self.entries.is_sorted_by(|left, right| left.place() < right.place())
             && self.entries.iter().all(entry_is_sound)
             && self.closings.iter().all(|(_, closing)| self.known.has(closing.dot))
     }
 }
 
-/// The snapshot's state of the spans, in order. Stretches that it knows nothing of are left out.
+/// What a reader that knows `theirs` lacks of the snapshot within the spans, in order.
 pub fn chunks<'a>(
     replica: &'a Replica,
     snapshot: &'a Snapshot,
-    spans: &'a Spans,
+    (spans, theirs): (&Spans, &Knowledge),
     limits: Limits,
-) -> impl Iterator<Item = Result<Chunk, Refusal>> + 'a {
-    let pieces = spans.iter().flat_map(|span| snapshot.knowledge().pieces(span));
-    pieces.filter(|(_, known)| !known.is_empty()).flat_map(move |(mut rest, known)| {
-        std::iter::from_fn(move || (!rest.is_empty()).then(|| next_chunk(replica, snapshot, &mut rest, &known, limits)))
+) -> impl Iterator<Item = Result<Chunk, Refusal>> + use<'a> {
+    let mine = snapshot.knowledge().over(spans.iter());
+    let pieces = Vec::from_iter(theirs.gains(&mine).map(|(span, base, _)| (span, base.clone())));
+    pieces.into_iter().flat_map(move |(mut rest, base)| {
+        std::iter::from_fn(move || (!rest.is_empty()).then(|| next_chunk(replica, snapshot, &mut rest, &base, limits)))
     })
 }
 
@@ -98,24 +113,35 @@ fn next_chunk(
     replica: &Replica,
     snapshot: &Snapshot,
     rest: &mut Span,
-    known: &Vector,
+    base: &Vector,
     limits: Limits,
 ) -> Result<Chunk, Refusal> {
-    let (mut stored, mut content_bytes, mut end) = (Vec::new(), 0, rest.end.clone());
-    snapshot.scan(rest, |next| {
+    let mut difference = snapshot.difference(rest, base, limits.content_bytes)?;
+    // A file cannot ask its reader anything, so where removals are forgotten it holds everything.
+    if !base.is_empty() && !difference.removals.forgotten.is_empty() {
+        difference = snapshot.difference(&difference.span, &Vector::default(), limits.content_bytes)?;
+    }
+    let (mut stored, mut content_bytes, mut end) = (Vec::new(), 0, difference.span.end.clone());
+    snapshot.scan_difference(&difference, |next| {
         if stored.len() >= limits.units || content_bytes >= limits.content_bytes {
-            end = Border::at(next.position, &next.key, &next.unit.name);
+            end = next.border();
             return ControlFlow::Break(());
         }
-        content_bytes += next.key.len() + next.content_bytes();
-        stored.push(next);
+        if next.unit.parts.iter().any(|part| difference.lists(&next, part)) {
+            content_bytes += next.key.len() + next.bytes_of(|part| difference.lists(&next, part));
+            stored.push(next);
+        }
         ControlFlow::Continue(())
     })?;
     let entries = stored.into_iter().map(|stored| {
-        let unit = snapshot.load(&stored, |_| true)?;
+        let unit = snapshot.load(&stored, |part| difference.lists(&stored, part))?;
         Ok(Entry { position: stored.position, key: stored.key, unit })
     });
+    let entries = entries.collect::<Result<_, Refusal>>()?;
     let span = std::mem::replace(&mut rest.start, end.clone())..end;
-    let closings = replica.closings_between(&span, &Vector::default(), known);
-    Ok(Chunk { span, closings, known: known.clone(), entries: entries.collect::<Result<_, Refusal>>()? })
+    // The reader may know more than the writer did. It need only know what both do.
+    let (base, known) = (difference.base.meet(&difference.upto), difference.upto);
+    let (closings, removals) =
+        (replica.closings_between(&span, &base, &known), difference.removals.between(&span, &base, &known));
+    Ok(Chunk { span, known, entries, closings, base, removals })
 }

@@ -2,12 +2,12 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Border, Frame, KeyDelta, Part, Removals, Span, Unit, Vector};
-use cellmesh_replica::{Refusal, Snapshot};
+use cellmesh_crdt::{Frame, KeyDelta, Part, Span, Unit, Vector};
+use cellmesh_replica::Snapshot;
 use itertools::Itertools;
 
 use crate::chunk::Entry;
-use crate::{Chunk, Limits};
+use crate::{Chunk, Error, Limits};
 
 /// The frames that bring the snapshot's cell up to the chunk within `span`, which must lie in the chunk's.
 ///
@@ -17,7 +17,7 @@ pub fn frames<'a>(
     chunk: &'a Chunk,
     span: &Span,
     limits: Limits,
-) -> impl Iterator<Item = Result<Frame, Refusal>> + use<'a> {
+) -> impl Iterator<Item = Result<Frame, Error>> + use<'a> {
     let behind = snapshot.knowledge().pieces(span).into_iter().filter(|(_, known)| !known.covers(&chunk.known));
     behind.flat_map(move |(mut rest, known)| {
         std::iter::from_fn(move || (!rest.is_empty()).then(|| next_frame(snapshot, chunk, &mut rest, &known, limits)))
@@ -31,22 +31,33 @@ fn next_frame(
     rest: &mut Span,
     known: &Vector,
     limits: Limits,
-) -> Result<Frame, Refusal> {
+) -> Result<Frame, Error> {
+    if !known.covers(&chunk.base) {
+        rest.start = rest.end.clone();
+        return Err(Error::Behind);
+    }
     let (mut losers, mut end) = (Vec::new(), rest.end.clone());
-    snapshot.scan(rest, |mine| {
+    // Only removals that the chunk cannot name take a look at all that is here.
+    let unnamed =
+        rest.start.clone()..if known.covers(&chunk.removals.forgotten) { &rest.start } else { &rest.end }.clone();
+    snapshot.scan(&unnamed, |mine| {
         if losers.len() >= limits.units {
-            end = Border::at(mine.position, &mine.key, &mine.unit.name);
+            end = mine.border();
             return ControlFlow::Break(());
         }
         let mine = Entry { position: mine.position, key: mine.key, unit: mine.unit };
-        losers.extend(removals(chunk, mine));
+        losers.extend(losses(chunk, mine));
         ControlFlow::Continue(())
     })?;
     let span = std::mem::replace(&mut rest.start, end.clone())..end;
 
+    let removals = chunk.removals.between(&span, known, &chunk.known);
     let index_of = |border| chunk.entries.partition_point(|entry| entry.is_before(border));
     let news = chunk.entries[index_of(&span.start)..index_of(&span.end)].iter().filter_map(|theirs| {
-        let is_news = |part: &&Part| part.versions.iter().any(|version| !known.has(version.dot));
+        let is_news = |part: &&Part| {
+            part.versions.iter().any(|version| !known.has(version.dot))
+                || removals.name(theirs.position, &theirs.key, &theirs.unit.name, &part.name)
+        };
         with_parts(theirs, theirs.unit.parts.iter().filter(is_news).cloned())
     });
     let mut keys: Vec<KeyDelta> = Vec::new();
@@ -57,18 +68,12 @@ fn next_frame(
             None => keys.push(delta),
         }
     }
-    Ok(Frame {
-        span,
-        base: known.clone(),
-        upto: chunk.known.clone(),
-        swept: true,
-        keys,
-        removals: Removals::unknown(&chunk.known),
-    })
+    let keys = KeyDelta::merge(removals.deltas(), keys);
+    Ok(Frame { span, base: known.clone(), upto: chunk.known.clone(), swept: true, keys, removals })
 }
 
 /// The chunk's state of each of my parts from which its writer removed a version.
-fn removals(chunk: &Chunk, mine: Entry) -> Option<Entry> {
+fn losses(chunk: &Chunk, mine: Entry) -> Option<Entry> {
     let found = chunk.entries.binary_search_by(|theirs| theirs.place().cmp(&mine.place()));
     let touched = mine.unit.parts.iter().filter_map(|part| {
         let theirs = found.map_or(&[][..], |index| chunk.entries[index].unit.versions(&part.name));

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Chunk, Error};
 
 const MAGIC: &[u8; 16] = b"cellmesh courier";
-/// Format 1 had no receipts, and those of format 2 had no effects.
+/// Format 1 had no receipts, and those of format 2 had no effects. Neither named removals.
 pub(crate) const VERSION: u8 = 3;
 const LABEL_BYTES_MAX: u32 = 1024;
 /// Room for the largest value that a client may send.
@@ -172,7 +172,11 @@ impl<R: Read> Reader<R> {
     }
 
     fn decode(&self, plain: &[u8]) -> postcard::Result<Record> {
+        const CHUNK_TAG: u8 = 1;
         const RECEIPTS_TAG: u8 = 2;
+        if let (..=2, [CHUNK_TAG, chunk @ ..]) = (self.version, plain) {
+            return Chunk::from_early_bytes(chunk).map(Record::Chunk);
+        }
         let (2, [RECEIPTS_TAG, receipts @ ..]) = (self.version, plain) else { return postcard::from_bytes(plain) };
         let without_effects = |(dot, position, token)| Receipt { dot, position, token, effects: Vec::new() };
         Ok(Record::Receipts(postcard::from_bytes::<Vec<_>>(receipts)?.into_iter().map(without_effects).collect()))

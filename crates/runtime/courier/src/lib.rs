@@ -1,7 +1,7 @@
 //! Sync through a file on a drive, for a backlog that a link would take days to carry.
 //!
-//! A file holds its writer's whole state of some spans, as [`Chunk`]s, and assumes nothing about its reader. The reader
-//! compares each chunk with its own snapshot and makes the frames that a sweep would have sent. So a file is harmless
+//! A file holds its writer's state of some spans as [`Chunk`]s: all of it, or what the core had not confirmed. From each
+//! chunk the reader makes the frames that a sweep would have sent. So a file is harmless
 //! when it is read twice, late, in part, or beside a live link, for the same reasons that a frame is.
 
 mod chunk;
@@ -33,6 +33,11 @@ pub enum Error {
     /// A record is authentic, but no cell would have written it.
     #[error("the file holds a malformed chunk")]
     Malformed,
+    /// The file holds only changes, and this cell lacks what came before them.
+    #[error(
+        "the file holds only changes, and this home lacks what came before them; try another home, or pack it without --changes"
+    )]
+    Behind,
     /// The cell's own replica cannot go on.
     #[error(transparent)]
     Replica(#[from] cellmesh_replica::Refusal),

@@ -14,6 +14,7 @@ use crate::http::Site;
 use crate::listen::listen_if_set;
 use crate::scheduling::Work;
 use crate::status::CellHost;
+use crate::unsent::Unsent;
 use crate::workers::Workers;
 use crate::{Clock, MeshHandle, Storage, Syncer, clients, forward, notify, read_ahead};
 
@@ -77,6 +78,7 @@ impl Cell {
                 network: network.clone(),
                 mesh: mesh.clone(),
                 syncer: syncer.clone(),
+                unsent: Unsent::start(&storage, &syncer, mesh.view()),
                 ahead,
                 runtime: Handle::current(),
                 storage: storage.clone(),

@@ -20,6 +20,7 @@ mod spec;
 mod status;
 mod storage;
 mod sync;
+mod unsent;
 mod workers;
 
 pub use archive::Archive;

@@ -13,12 +13,14 @@ use cellmesh_session::{Host, Pending};
 use cellmesh_sync::Status;
 use serde_json::{Map, Value, json};
 
+use crate::unsent::Unsent;
 use crate::{Clock, MeshHandle, Storage, Syncer};
 
 pub(crate) struct CellHost {
     pub network: Network,
     pub mesh: MeshHandle,
     pub syncer: Syncer,
+    pub unsent: Unsent,
     pub ahead: Arc<ReadAhead>,
     pub runtime: tokio::runtime::Handle,
     pub storage: Storage,
@@ -27,7 +29,7 @@ pub(crate) struct CellHost {
 }
 
 impl CellHost {
-    fn describe_disk(&self) -> [(&str, Value); 8] {
+    fn describe_disk(&self) -> [(&str, Value); 10] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -39,6 +41,8 @@ impl CellHost {
             ("known_actors", json!(replica.actor_count())),
             ("knowledge_bytes", json!(replica.knowledge_bytes())),
             ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),
+            ("journal_bytes", json!(replica.journal_bytes())),
+            ("swept_units", json!(replica.swept_units())),
             ("cache_bytes", json!(replica.cache_bytes())),
         ]
     }
@@ -76,7 +80,8 @@ impl Host for CellHost {
         let caught_up = self.mesh.view().borrow().attached && syncs.values().all(|sync| sync.caught_up);
         // The writes may have stopped just now, and whoever asks may look for them elsewhere next.
         (caught_up && !is_level).then(|| self.syncer.hurry());
-        let backlog_bytes: u64 = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes).sum();
+        let of_links = syncs.values().map(|sync| sync.outgoing.bytes + sync.incoming.bytes);
+        let backlog_bytes = of_links.sum::<u64>() + self.unsent.bytes();
         let map = self.mesh.view().borrow().map.clone();
         let is_retired =
             |name: &CellId| map.as_ref().and_then(|map| map.cell(name)).is_some_and(|cell| cell.is_retired());

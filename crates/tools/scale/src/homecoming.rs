@@ -15,6 +15,8 @@ const PIPELINE: usize = 2000;
 /// Filling a home with a hundred million keys takes minutes.
 const PATIENCE: Duration = Duration::from_secs(3600);
 const LOOK_GAP: Duration = Duration::from_millis(20);
+/// How long a dark cell's `backlog_bytes` may take to show a write.
+const DARK_COUNT_LAG: Duration = Duration::from_secs(6);
 const MEGABYTE: f64 = 1e6;
 
 #[derive(clap::Args)]
@@ -79,6 +81,7 @@ impl Homecoming {
             };
             wait_for("the slot to move", PATIENCE, is_moved).await?;
         }
+        sleep(DARK_COUNT_LAG).await;
         let in_the_dark = Gauges::of(cluster, away).await?.backlog_bytes;
         for cell in cluster.names() {
             cluster.stop(&cell).await?;
@@ -111,9 +114,8 @@ impl Homecoming {
         for (cell, gauges) in [(away, at_away), (home, at_home)] {
             let [stored, journal] = [gauges.stored_bytes, gauges.journal_bytes].map(|bytes| bytes as f64 / MEGABYTE);
             println!("{cell} stores {stored:.1} MB, and its journals take {journal:.1} MB");
-            self.check_count(cluster, cell, [&of_core, &of_away]).await?;
         }
-        Ok(())
+        try_join_all([away, home].map(|cell| self.check_count(cluster, cell, [&of_core, &of_away]))).await.map(drop)
     }
 
     fn fill(&self, index: usize) -> Command {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Removal, Removals, Span, Spans, Vector, probe};
 
@@ -150,12 +151,19 @@ impl Snapshot {
     pub fn scan_difference(
         &self,
         difference: &Difference,
-        visit: impl FnMut(StoredUnit) -> ControlFlow<()>,
+        mut visit: impl FnMut(StoredUnit) -> ControlFlow<()>,
     ) -> Result<(), Refusal> {
-        match &difference.places {
+        let mut count = 0;
+        let visit = |stored| {
+            count += 1;
+            visit(stored)
+        };
+        let scanned = match &difference.places {
             Some(places) => places.scan(self, &difference.span, visit),
             None => self.scan(&difference.span, visit),
-        }
+        };
+        self.swept_units.fetch_add(count, Ordering::Relaxed);
+        scanned
     }
 
     /// The keys in the span that were written or removed by a write that `theirs` lacks, up to about `keys_max`.

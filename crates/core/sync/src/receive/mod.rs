@@ -332,6 +332,10 @@ impl Receiver {
             self.answer(ToSender::Reject(FrameId { batch: self.batches_unpacked, index: 0 }));
         }
         let held_before = self.held.len();
+        // The sender spends credit on its fingerprints too. Unless they earn more, round trips bind a comparison.
+        let summaries = parcels.iter().flatten().flat_map(|parcel| &parcel.summary);
+        let bytes =
+            summaries.fold(packed.batch.bytes.len(), |bytes, summary| bytes.saturating_add(summary.kept_bytes()));
         let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
         self.batches_unpacked += 1;
         for (index, parcel) in parcels.into_iter().flatten().enumerate() {
@@ -341,6 +345,6 @@ impl Receiver {
             self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight });
         }
         let weight = self.held.range(held_before..).map(|held| held.weight).sum();
-        self.credit.note_batch(credit_for(packed.batch.bytes.len(), weight), waited);
+        self.credit.note_batch(credit_for(bytes, weight), waited);
     }
 }

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use crate::fingerprint::Fingerprinter;
 use crate::sketch::{self, Evidence, Need, Summary, Symbol};
-use crate::spans::{border_between, merge_keys, push_unit};
+use crate::spans::{border_between, push_unit};
 
 /// How far the search for one chunk's removals has come.
 pub(super) enum Search {
@@ -28,7 +28,7 @@ pub(super) enum Search {
 impl Search {
     pub fn new(summary: Option<Summary>) -> Self {
         match summary {
-            Some(Summary { tallies, evidence: Evidence::Symbols(symbols) }) => Self::Unscanned { tallies, symbols },
+            Some(Summary { tallies, evidence: Evidence::Symbols(symbols), .. }) => Self::Unscanned { tallies, symbols },
             Some(Summary { evidence: Evidence::List(list), .. }) => Self::listed(list),
             None => Self::Done,
         }
@@ -96,7 +96,7 @@ impl Search {
             let span = overlap(&frame.span, &Border::around(position..=position)).expect("the scan passed it");
             removals.extend(scan(snapshot, frame, &span, usize::MAX, |_, fingerprint| differs(fingerprint))?.0);
         }
-        frame.keys = merge_keys(std::mem::take(&mut frame.keys), removals);
+        frame.keys = KeyDelta::merge(std::mem::take(&mut frame.keys), removals);
         *self = Self::Done;
         Ok(None)
     }
@@ -114,7 +114,7 @@ pub(super) fn by_list(
     let is_removed = |_: &StoredUnit, fingerprint: u64| list.binary_search(&fingerprint).is_err();
     let (removals, end) = scan(snapshot, frame, &frame.span, items_max, is_removed)?;
     let mut first = frame.within(&(frame.span.start.clone()..end.clone())).expect("a scan passes at least one unit");
-    first.keys = merge_keys(first.keys, removals);
+    first.keys = KeyDelta::merge(first.keys, removals);
     Ok((first, frame.within(&(end..frame.span.end.clone()))))
 }
 

@@ -5,11 +5,11 @@
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Part, Position, Span, Vector, probe};
+use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Knowledge, Part, Position, Span, Vector, probe};
 use cellmesh_replica::{Difference, Refusal, Replica, Snapshot};
 
 use crate::fingerprint::Fingerprinter;
-use crate::spans::{border_between, merge_keys, name_between, push_unit};
+use crate::spans::{border_between, name_between, push_unit};
 use crate::weight;
 
 /// What is left of a batch.
@@ -144,6 +144,6 @@ impl Chunk {
         let removed = if planted::on(Bug::RevivedRemoval) { Vec::new() } else { removals.deltas() };
         let weight = removals.memory_bytes() + removed.iter().map(weight::of_key).sum::<usize>();
         room.weight = room.weight.saturating_sub(weight);
-        *keys = merge_keys(removed, std::mem::take(keys));
+        *keys = KeyDelta::merge(removed, std::mem::take(keys));
     }
 }

@@ -10,7 +10,7 @@ use cellmesh_replica::Record;
 use itertools::Itertools;
 use rangemap::RangeMap;
 
-use crate::spans::{entries_within, is_inside_key, merge_keys, push_unit};
+use crate::spans::{entries_within, is_inside_key, push_unit};
 use crate::weight;
 
 /// The sender's knowledge at a window's two ends.
@@ -180,7 +180,7 @@ impl Window {
                 push_unit(&mut keys, position, &key, unit);
             }
         }
-        merge_keys(wholes, keys)
+        KeyDelta::merge(wholes, keys)
     }
 
     fn take_units(&mut self, span: &Span) -> impl Iterator<Item = (Border, Unit)> {

@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames};
-use cellmesh_crdt::{Actor, Frame, Now, Position, RING, Spans};
+use cellmesh_crdt::{Actor, Frame, Knowledge, Now, Position, RING, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, Replica, Source, Verdict};
+use cellmesh_replica::{Access, Config, JournalLimits, Replica, Source, Verdict};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use rand::rngs::StdRng;
@@ -24,7 +24,12 @@ struct Cell(Replica);
 
 impl Cell {
     fn new(actor: u64) -> Self {
-        let replica = MemoryDisk::default().open(Config::default(), Actor::from_random(actor << 32)).unwrap();
+        // The third cell's journals keep nothing, so its files cannot name removals.
+        let journal =
+            JournalLimits { bytes_min: if actor == 3 { 0 } else { 1 << 20 }, leaf_bytes_max: 256, pages_max: 4 };
+        let replica = MemoryDisk::default()
+            .open(Config { journal, ..Config::default() }, Actor::from_random(actor << 32))
+            .unwrap();
         replica.set_served(vec![Position(0)..=Position(u64::MAX)]);
         replica.set_accepted(whole_ring());
         Self(replica)
@@ -38,11 +43,15 @@ impl Cell {
     }
 
     fn pack(&self) -> Vec<u8> {
+        self.pack_beyond(&Knowledge::default())
+    }
+
+    fn pack_beyond(&self, theirs: &Knowledge) -> Vec<u8> {
         self.0.settle().unwrap();
         let label = Label::new("ship".into(), "ship".into(), [7; 32]);
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
         let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
-        chunks(&self.0, &snapshot, &spans, SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
+        chunks(&self.0, &snapshot, (&spans, theirs), SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
         writer.finish().unwrap()
     }
 
@@ -54,9 +63,10 @@ impl Cell {
         while let Record::Chunk(chunk) = reader.read()? {
             self.0.add_closings(&chunk.closings(&chunk.span))?;
             for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
+                let frame = frame?;
                 meanwhile();
-                assert!(matches!(self.0.accept(frame.as_ref().unwrap(), Source(1), NOW)?, Verdict::Accepted(_)));
-                merged.push(frame?);
+                assert!(matches!(self.0.accept(&frame, Source(1), NOW)?, Verdict::Accepted(_)));
+                merged.push(frame);
             }
         }
         Ok(merged)
@@ -91,6 +101,24 @@ fn files_carry_writes_and_removals_both_ways_and_list_only_the_news() {
         let replies = ["GET stock", "SCARD crew", "SISMEMBER crew bo", "GET gone"].map(|line| cell.run(line));
         assert_eq!(replies, [Reply::bulk("12"), Reply::Integer(3), Reply::Integer(0), Reply::Null]);
     }
+}
+
+#[test]
+fn a_file_of_changes_is_small_names_its_removals_and_is_refused_by_a_reader_that_is_behind() {
+    let [ship, depot, restored] = [1, 2, 3].map(Cell::new);
+    (0..200).for_each(|index| drop(ship.run(&format!("SADD crew {index}"))));
+    ship.run("SET gone soon");
+    depot.unpack(&ship.pack()).unwrap();
+    for line in ["SREM crew 7", "SADD crew ana", "DEL gone"] {
+        ship.run(line);
+    }
+    let file = ship.pack_beyond(&depot.0.latest(&RING).0);
+    assert!(file.len() < ship.pack().len() / 4);
+    assert!(matches!(restored.unpack(&file), Err(Error::Behind)));
+    let frames = depot.unpack(&file).unwrap();
+    assert!(frames.iter().all(|frame| frame.removals.forgotten.is_empty()));
+    let replies = ["SCARD crew", "SISMEMBER crew 7", "SISMEMBER crew ana", "EXISTS gone"].map(|line| depot.run(line));
+    assert_eq!(replies, [200, 0, 1, 0].map(Reply::Integer));
 }
 
 #[test]
@@ -172,9 +200,9 @@ fn a_file_of_the_first_release_is_read_and_new_files_have_a_later_format() {
     assert_eq!(depot.0.closings_of(Position::of(b"stock"), b"stock").len(), 1);
 
     let mut new = depot.pack();
-    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 2));
+    assert_eq!((old[VERSION_AT], new[VERSION_AT]), (1, 3));
     new[VERSION_AT] = 1;
     assert!(matches!(depot.unpack(&new), Err(Error::Damaged)));
-    new[VERSION_AT] = 3;
-    assert!(matches!(depot.unpack(&new), Err(Error::Version(3))));
+    new[VERSION_AT] = 4;
+    assert!(matches!(depot.unpack(&new), Err(Error::Version(4))));
 }

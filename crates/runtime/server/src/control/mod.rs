@@ -91,7 +91,7 @@ impl Control {
         let file = file.ok_or_else(|| anyhow!("the request came without a file"));
         match request {
             Request::Checkpoint => self.lend_checkpoint(channel),
-            Request::Pack { field_cell } => self.pack(field_cell, &file?, channel),
+            Request::Pack { field_cell, changes_only } => self.pack(field_cell, changes_only, &file?, channel),
             Request::Unpack => self.unpack(&file?, channel),
         }
     }

@@ -31,6 +31,8 @@ pub enum Request {
     Pack {
         /// On a core cell, the field cell that the file is for.
         field_cell: Option<CellId>,
+        /// On a field cell, whether to leave out what the core has confirmed.
+        changes_only: bool,
     },
     /// Merge the courier file that comes with the request.
     Unpack,

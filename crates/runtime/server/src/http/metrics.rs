@@ -18,15 +18,17 @@ use super::visitor::{Failure, Visitor};
 /// A metric's name, the field that it is read from, its type and its help.
 type Metric = (&'static str, &'static str, MetricType, &'static str);
 
-const OF_CELL: [Metric; 19] = [
+const OF_CELL: [Metric; 21] = [
     ("map_version", "map_version", Gauge, "The newest map that the cell has heard."),
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
-    ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways."),
+    ("backlog_bytes", "backlog_bytes", Gauge, "What has still to cross its links, both ways, or waits for a link."),
     ("moving_slots", "moving_slots", Gauge, "Slots whose new home is filling, or whose old one is handing over."),
     ("writable", "writable", Gauge, "0 while the disk is full or has failed."),
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
+    ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
+    ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
     ("disk_free_bytes", "disk_free_bytes", Gauge, "Room on the file system of the data folder."),
     ("cache_bytes", "cache_bytes", Gauge, "Memory of the key cache."),
     ("memory_bytes", "memory_bytes", Gauge, "Memory of the process, without its code."),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
-use cellmesh_crdt::{CellId, RING, Spans, Tier};
+use cellmesh_crdt::{CellId, Knowledge, RING, Spans, Tier};
 use cellmesh_map::Map;
 use cellmesh_mesh::Mesh;
 use itertools::Itertools;
@@ -18,12 +18,20 @@ pub(super) use self::intake::Intake;
 use self::intake::Share;
 pub(super) use self::passing::Passing;
 use super::{Channel, Control, Report};
+use crate::unsent;
 
 impl Control {
-    pub(super) fn pack(&self, field_cell: Option<CellId>, mut file: &File, channel: &mut Channel) -> Result<()> {
+    pub(super) fn pack(
+        &self,
+        field_cell: Option<CellId>,
+        changes_only: bool,
+        mut file: &File,
+        channel: &mut Channel,
+    ) -> Result<()> {
         let me = self.folder.settings()?.cell().clone();
         let field_cell = field_cell.or_else(|| (me.tier == Tier::Field).then(|| me.name.clone()));
         let field_cell = field_cell.context("a core cell must be told which field cell the file is for, with --for")?;
+        ensure!(!changes_only || me.tier == Tier::Field, "only a field cell can pack with --changes");
         let (map, _) = self.intake.grant(&field_cell)?;
         let (held, kept) = (map.held_by(&field_cell), map.held_by(&me.name));
         let other_homes = few_homes(&map, &held.iter().flat_map(|span| kept.gaps(span)).collect());
@@ -40,10 +48,11 @@ impl Control {
         let (snapshot, mut units) = (replica.snapshot(&RING)?, 0);
         // A full disk must not keep its writes from leaving by courier.
         _ = Mesh::note_courier_file(replica, snapshot.knowledge());
+        let theirs = if changes_only { unsent::copied(replica)?.unwrap_or_default() } else { Knowledge::default() };
         for receipts in replica.receipts_in(&snapshot.knowledge().over(spans.iter())) {
             writer.write_receipts(receipts?)?;
         }
-        for chunk in chunks(replica, &snapshot, &spans, Limits::default()) {
+        for chunk in chunks(replica, &snapshot, (&spans, &theirs), Limits::default()) {
             let chunk = chunk?;
             writer.write(&chunk)?;
             units += chunk.units() as u64;
