@@ -53,6 +53,7 @@ impl Mesh {
                 self.plan_range(&map, map.range_at(stretch.start), &mut plan);
             }
             self.plan_neighbors(&map, &mut plan);
+            plan.dials.extend(self.stock_witnesses(&map).cloned());
         }
         self.plan_way_to_voters(&mut plan.dials);
         plan.dials.extend(self.retired.hearing.iter().cloned());

@@ -24,6 +24,7 @@ mod retired;
 mod round_trip;
 mod rounds;
 mod seal;
+mod stock;
 mod view;
 
 pub use config::Config;
@@ -33,4 +34,5 @@ pub use notebook::NotebookError;
 pub use proposals::Ticket;
 pub use rounds::{RoundStatus, RoundsConfig};
 pub use seal::Proof;
+pub use stock::{Proofs, Shortage};
 pub use view::{ProposalError, View};

@@ -25,6 +25,7 @@ use crate::proposals::Proposals;
 use crate::retired::Retired;
 use crate::round_trip::RoundTrips;
 use crate::rounds::Collection;
+use crate::stock::Stock;
 use crate::{Config, NotebookError, Proof, ProposalError, Ticket, View};
 
 /// Who a cell is, from its settings.
@@ -81,6 +82,7 @@ pub struct Mesh {
     pub(crate) marks: Marks,
     pub(crate) proposals: Proposals,
     pub(crate) collection: Collection,
+    pub(crate) stock: Stock,
     /// The map ranges that list this cell.
     pub(crate) listed: Vec<Stretch>,
     pub(crate) clocks: Clocks,
@@ -105,6 +107,7 @@ impl Mesh {
         let mut mesh = Self {
             view: Arc::new(View::empty(identity.spec.name.clone())),
             collection: Collection::open(&replica)?,
+            stock: Stock::open(&replica)?,
             roster: Roster::open(&replica)?,
             round_trips: RoundTrips::open(&replica)?,
             clocks: Clocks::start(notebook.state.correction, now),
@@ -167,6 +170,7 @@ impl Mesh {
         self.balancing.forget(cell);
         self.clocks.forget(cell);
         self.collection.forget(cell);
+        self.stock.forget(cell);
         self.roster.link_down(cell);
     }
 
@@ -203,6 +207,7 @@ impl Mesh {
             Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
             Ok(Message::Fleet(message)) => self.on_fleet(from, message),
+            Ok(Message::Stock(message)) => self.on_stock(from, message),
             Ok(Message::Reports(bundles)) => bundles.into_iter().for_each(|bundle| self.on_reports(from, bundle)),
             Err(error) => self.close(from, error.to_string()),
         }
@@ -216,6 +221,7 @@ impl Mesh {
         self.review_retired();
         self.correct_clock();
         self.drop_handed_over();
+        self.doubt_stock();
         self.attach();
         self.catch_up();
         self.note_handovers();
@@ -237,6 +243,7 @@ impl Mesh {
         }
         self.balance();
         self.collect();
+        self.tend_stock();
         self.pursue_proposals();
         self.choose_source();
         self.ask_for_lost_map();
@@ -256,6 +263,7 @@ impl Mesh {
         !self.notebook.is_saved(&self.replica)
             || !self.marks.is_pending()
             || self.collection.watches_replica()
+            || self.stock.watches_replica()
             || self.catch_up.is_waiting()
             || self.peers.values().any(|peer| !peer.covers.is_empty())
     }
@@ -270,6 +278,7 @@ impl Mesh {
             attached: self.is_attached(),
             clock_origin_ms: self.clocks.corrected,
             rounds: self.collection.status.clone(),
+            stock: self.stock.proofs(),
         };
         if view != *self.view {
             self.view = Arc::new(view);

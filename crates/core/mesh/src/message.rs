@@ -76,6 +76,8 @@ pub(crate) enum Message {
     Outcome(u64, Result<Version, ProposalError>),
     /// Who is linked, and whose writes are unsent.
     Fleet(fleet::Message),
+    /// About the purses of stock keys.
+    Stock(crate::stock::Message),
     /// Answers to roll calls, on their way to the keepers. Each bundle is of one replica.
     Reports(Vec<Bundle<rounds::Report>>),
 }

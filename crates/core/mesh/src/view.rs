@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Objection, RoundStatus};
+use crate::{Objection, Proofs, RoundStatus};
 
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,13 +31,25 @@ pub struct View {
     pub clock_origin_ms: Option<i64>,
     /// The collection that is under way in the ranges that it is the keeper of.
     pub rounds: Vec<RoundStatus>,
+    /// The purses of stock that it may take from.
+    pub stock: Arc<Proofs>,
 }
 
 impl View {
     /// The view of a cell that knows nothing yet.
     pub fn empty(cell: CellId) -> Self {
         let (served, loading, linked) = Default::default();
-        Self { cell, map: None, served, loading, linked, attached: false, clock_origin_ms: None, rounds: Vec::new() }
+        Self {
+            cell,
+            map: None,
+            served,
+            loading,
+            linked,
+            attached: false,
+            clock_origin_ms: None,
+            rounds: Vec::new(),
+            stock: Arc::default(),
+        }
     }
 
     /// Whether this cell answers for the position from its own disk.

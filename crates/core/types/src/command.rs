@@ -11,9 +11,11 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use crate::arguments::{self, Args};
-use crate::commands;
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
+use crate::kind::Kind;
+use crate::stock::{self, Nowhere, Site};
+use crate::{commands, index};
 
 /// The largest reply that any cell sends.
 const GATHERED_BYTES_MAX: usize = 256 << 20;
@@ -50,6 +52,8 @@ enum Handler {
 /// Where the keys are among the arguments after a command's name.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum KeyLayout {
+    /// The first.
+    First,
     /// The first two.
     Two,
     /// All but this many at the end.
@@ -118,7 +122,7 @@ impl Command {
             at + 1..at + 1 + count.filter(|count| *count < args.len() - at).unwrap_or(0)
         };
         let (destination, rest, step): (_, Range<usize>, _) = match self.handler {
-            Handler::One(_) => (None, 1..2, 1),
+            Handler::One(_) | Handler::Many(KeyLayout::First, _) => (None, 1..2, 1),
             Handler::Many(KeyLayout::Two, _) => (None, 1..3, 1),
             Handler::Many(KeyLayout::AllBut(others), _) => (None, 1..args.len().saturating_sub(others), 1),
             Handler::Many(KeyLayout::Every(step), _) => (None, 1..args.len(), step),
@@ -132,7 +136,7 @@ impl Command {
     /// The keys that [`Self::run`] needs.
     pub fn keys<'a>(&self, args: &[&'a [u8]]) -> KeyNames<'a> {
         match self.handler {
-            Handler::One(_) => args.get(1).into_iter().copied().collect(),
+            Handler::One(_) | Handler::Many(KeyLayout::First, _) => args.get(1).into_iter().copied().collect(),
             Handler::Many(..) => {
                 let names: KeyNames = self.key_positions(args).map(|position| args[position]).collect();
                 let is_plainly_distinct =
@@ -145,17 +149,45 @@ impl Command {
     /// Runs the command on the locked keys that [`Self::keys`] names, in that order. `args` starts with the
     /// command's name. After an error reply, nothing has been written.
     pub fn run(&self, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
+        self.run_at(&Nowhere, args, keys)
+    }
+
+    /// The same at a cell that may have a part in stock.
+    pub fn run_at(&self, site: &dyn Site, args: &[&[u8]], keys: &mut [&mut dyn Key]) -> Reply {
         if let Err(reply) = self.check_arity(args.len()) {
             return reply;
         }
         let outcome = match self.handler {
-            Handler::One(handler) => Entry::with(keys[0], |entry| handler(entry, &args[2..])),
+            Handler::One(handler) => Entry::with(keys[0], |entry| {
+                if self.is_write {
+                    stock::protect(entry)?;
+                }
+                handler(entry, &args[2..])
+            }),
             Handler::Many(_, handler) => {
                 let locked = keys.iter_mut().map(|key| &mut **key as &mut dyn Key);
-                handler(&mut Keys::new(self.keys(args).into_iter().zip_eq(locked)), &args[1..])
+                let mut keys = Keys::new(self.keys(args).into_iter().zip_eq(locked), site);
+                self.check_stock(&mut keys).and_then(|()| handler(&mut keys, &args[1..]))
             }
         };
         outcome.unwrap_or_else(Reply::from)
+    }
+
+    /// Refuses a write that may not have one of its keys, before it has changed any.
+    fn check_stock(&self, keys: &mut Keys) -> Outcome<()> {
+        if !self.is_write || self.is_of_stock() {
+            return Ok(());
+        }
+        for (name, key) in &mut keys.locked {
+            if index::tags(*key).has(Kind::Stock) {
+                Entry::with(*key, |entry| match self.is_deletion() {
+                    true => stock::check_deletion(entry, name, keys.site),
+                    false => stock::protect(entry),
+                })?;
+            }
+            key.rest();
+        }
+        Ok(())
     }
 }
 
@@ -166,13 +198,20 @@ fn distinct(mut names: KeyNames) -> KeyNames {
 }
 
 /// The locked keys of a command that names several, in order of name.
-pub(crate) struct Keys<'a>(SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>);
+pub(crate) struct Keys<'a> {
+    locked: SmallVec<[(&'a [u8], &'a mut dyn Key); 4]>,
+    site: &'a dyn Site,
+}
 
 impl<'a> Keys<'a> {
-    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>) -> Self {
-        let mut keys = Self(keys.collect());
-        keys.0.sort_unstable_by_key(|(name, _)| *name);
+    fn new(keys: impl Iterator<Item = (&'a [u8], &'a mut dyn Key)>, site: &'a dyn Site) -> Self {
+        let mut keys = Self { locked: keys.collect(), site };
+        keys.locked.sort_unstable_by_key(|(name, _)| *name);
         keys
+    }
+
+    pub(crate) fn site(&self) -> &'a dyn Site {
+        self.site
     }
 
     /// One reply for each name. It gives up as soon as they are too large, since all are held in memory.
@@ -193,7 +232,7 @@ impl<'a> Keys<'a> {
 
     /// Works on the key with this name.
     pub(crate) fn with<'b, T>(&'b mut self, name: &[u8], work: impl FnOnce(&mut Entry<'b>) -> T) -> T {
-        let index = self.0.binary_search_by_key(&name, |(name, _)| name);
-        Entry::with(self.0[index.expect("a command uses only the keys that its layout names")].1, work)
+        let index = self.locked.binary_search_by_key(&name, |(name, _)| name);
+        Entry::with(self.locked[index.expect("a command uses only the keys that its layout names")].1, work)
     }
 }

@@ -62,6 +62,10 @@ impl<'a> Entry<'a> {
         self.kind().is_some()
     }
 
+    pub(crate) fn is_stock(&mut self) -> bool {
+        self.tags.has(Kind::Stock) && self.shows(Kind::Stock)
+    }
+
     /// Refuses a key that shows another type. One that does not exist passes.
     pub(crate) fn expect(&mut self, kind: Kind) -> Outcome<()> {
         self.expected = Some(kind);
@@ -148,7 +152,7 @@ impl<'a> Entry<'a> {
 
     /// When the key expires, unless it never does.
     pub(crate) fn deadline_ms(&mut self) -> Option<u64> {
-        self.tags.has_expiry().then(|| expiry::end_of_key_ms(self.shown()))?
+        (self.tags.has_expiry() && !self.is_stock()).then(|| expiry::end_of_key_ms(self.shown()))?
     }
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.

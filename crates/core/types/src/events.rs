@@ -38,6 +38,7 @@ fn names_of(kind: Kind) -> [&'static str; 3] {
         Kind::Hash => ["hset", "hincrby", "hdel"],
         Kind::Ranked => ["zadd", "zincr", "zrem"],
         Kind::Set => ["sadd", "sadd", "srem"],
+        Kind::Stock => ["stock", "stock", DELETED],
         Kind::Graph => ["edge.add", "edge.add", "edge.del"],
     }
 }

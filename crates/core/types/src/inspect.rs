@@ -43,6 +43,12 @@ pub fn conflicts(key: &mut dyn Key) -> Vec<Conflict> {
         for_each_unit(entry, b"", |unit| match Kind::of(unit) {
             None => {}
             Some(Kind::Document) => conflicts.extend(json::conflicts(unit, shown == Some(Kind::Document), &closings)),
+            Some(Kind::Stock) => {
+                let overdrafts = crate::stock::overdrafts(unit, &closings).into_iter();
+                conflicts.extend(
+                    overdrafts.map(|(cell, amount, version)| Conflict::new(Kind::Stock, cell, amount, version)),
+                );
+            }
             Some(kind) => {
                 let lost = lost_values(kind, unit, Some(kind) == shown, &closings).into_iter();
                 conflicts.extend(lost.map(|(version, value)| Conflict::new(kind, path(kind, unit), value, version)));
@@ -82,7 +88,7 @@ fn path(kind: Kind, unit: &Unit) -> String {
 
 fn describe(kind: Kind, unit: &Unit, version: &Version) -> String {
     match kind {
-        Kind::String | Kind::Hash | Kind::Document => readable(&version.payload),
+        Kind::String | Kind::Hash | Kind::Document | Kind::Stock => readable(&version.payload),
         Kind::Set => readable(&member_of(unit)),
         Kind::Ranked => value::decode_score(&version.payload).map(format_double).unwrap_or_default(),
         Kind::Graph => Edge::decode(version).map_or_else(String::new, |Edge { weight, json }| match json {

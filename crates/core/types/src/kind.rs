@@ -27,10 +27,13 @@ pub enum Kind {
     Set = 5,
     /// Weighted edges.
     Graph = 6,
+    /// Stock, which shows before any other.
+    Stock = 7,
 }
 
 impl Kind {
-    pub(crate) const ALL: [Self; 6] = [Self::String, Self::Document, Self::Hash, Self::Ranked, Self::Set, Self::Graph];
+    pub(crate) const ALL: [Self; 7] =
+        [Self::String, Self::Document, Self::Hash, Self::Ranked, Self::Set, Self::Graph, Self::Stock];
 
     /// What `TYPE` replies.
     pub fn name(self) -> &'static str {
@@ -41,6 +44,7 @@ impl Kind {
             Self::Ranked => "zset",
             Self::Set => "set",
             Self::Graph => "graph",
+            Self::Stock => "stock",
         }
     }
 
@@ -59,7 +63,7 @@ impl Kind {
 
     /// Whether it has a unit for each member, not one for the whole value.
     pub(crate) fn is_collection(self) -> bool {
-        !matches!(self, Self::String | Self::Document)
+        !matches!(self, Self::String | Self::Document | Self::Stock)
     }
 
     /// Whether its units can hold increments.
@@ -143,10 +147,12 @@ impl Tags {
     }
 
     pub(crate) fn has_collection(self) -> bool {
-        self.0 >= 1 << Kind::Hash.tag()
+        self.0 & !(1 << Kind::Stock.tag()) >= 1 << Kind::Hash.tag()
     }
 
+    /// In the order in which they show.
     pub(crate) fn kinds(self) -> impl Iterator<Item = Kind> {
-        Kind::ALL.into_iter().filter(move |kind| self.has(*kind))
+        let [others @ .., stock] = Kind::ALL;
+        [stock].into_iter().chain(others).filter(move |kind| self.has(*kind))
     }
 }

@@ -24,6 +24,7 @@ mod number;
 mod once;
 mod payload;
 mod removal;
+pub mod stock;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod value;

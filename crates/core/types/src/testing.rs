@@ -1,12 +1,14 @@
 //! Cells that live in memory and exchange whole states, for tests of how writes merge.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use cellmesh_crdt::{Actor, Blob, Closings, Dot, Frame, Key, RING, Reach, Unit, Vector};
 use cellmesh_resp::{Reply, format_double};
 use itertools::Itertools;
 
 use crate::memory_key::{MemoryKey, Surroundings};
+use crate::stock::{Nowhere, Site};
 use crate::{Command, EXPIRY_UNIT};
 
 /// Where every cell's clock starts.
@@ -22,6 +24,8 @@ pub struct Cell {
     pub known: Vector,
     /// The closed rounds.
     pub closings: Closings,
+    /// Its part in stock.
+    pub site: Rc<dyn Site>,
     /// What it has heard of the keys' deadlines alone.
     known_ahead: Vector,
     hybrid_time_ms: u64,
@@ -46,7 +50,17 @@ impl Cell {
     /// An empty cell.
     pub fn new(actor: Actor) -> Self {
         let (known, known_ahead, closings, keys) = Default::default();
-        Self { actor, clock_ms: START_MS, known, known_ahead, closings, hybrid_time_ms: 0, names_made: 0, keys }
+        Self {
+            actor,
+            site: Rc::new(Nowhere),
+            clock_ms: START_MS,
+            known,
+            known_ahead,
+            closings,
+            hybrid_time_ms: 0,
+            names_made: 0,
+            keys,
+        }
     }
 
     /// Runs a command whose words are split at spaces, and gives the reply as [`show`] spells it.
@@ -57,7 +71,8 @@ impl Cell {
     /// Runs one command.
     pub fn call(&mut self, args: &[&[u8]]) -> Reply {
         let command = Command::find(args[0]).expect("a data command");
-        self.write(&command.keys(args), |keys| command.run(args, keys))
+        let site = self.site.clone();
+        self.write(&command.keys(args), |keys| command.run_at(&*site, args, keys))
     }
 
     /// Works on one key as a single write.

@@ -31,6 +31,7 @@ pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
     match Kind::of(unit) {
         None => false,
         Some(Kind::Document) => crate::json::is_visible(unit, closings),
+        Some(Kind::Stock) => crate::stock::is_visible(unit, closings),
         Some(_) => {
             unit.parts.first().is_some_and(|part| !number::is_number_part(part))
                 || number::sum(unit, WHOLE_UNIT, closings).is_some()

@@ -7,5 +7,6 @@ mod disks;
 mod moves;
 mod random;
 mod routes;
+mod stock;
 mod trust;
 mod world;

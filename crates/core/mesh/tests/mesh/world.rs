@@ -1,10 +1,11 @@
 //! A cluster in one thread. Consensus is one shared map, and links move knowledge without the data.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Border, CellId, Dot, Frame, Now, Position, Spans, Tier, Vector};
+use cellmesh_crdt::{Actor, Border, CellId, Dot, Frame, KeyDelta, Now, Position, Spans, Tier, Vector};
 use cellmesh_map::{CellSpec, Change, ClusterId, Map, Version, first_voters};
 use cellmesh_mesh::{Config, Effect, Identity, Mesh, Proof, ProposalError, Ticket, View};
 use cellmesh_replica::memory::MemoryDisk;
@@ -48,12 +49,28 @@ pub struct World {
     pub time: Duration,
     /// That of the next cell to start.
     pub place: u64,
+    /// Those of the cells that have their own.
+    pub places: BTreeMap<CellId, u64>,
+    /// The one key whose data links move too.
+    pub carried: Option<&'static str>,
     in_flight: VecDeque<(CellId, CellId, Vec<u8>)>,
     starts: u64,
 }
 
 pub fn field(name: &str, holds: &[&str]) -> CellSpec {
     CellSpec { holds: holds.iter().map(|what| what.parse().unwrap()).collect(), ..CellSpec::new(name, Tier::Field) }
+}
+
+fn whole_key(replica: &Replica, key: &str) -> Option<KeyDelta> {
+    let mut delta =
+        KeyDelta { position: Position::of(key.as_bytes()), key: key.into(), whole: true, ..KeyDelta::default() };
+    let read = replica.execute(&[key.as_bytes()], Access::Relay, Now::default(), |keys, _| {
+        keys[0].scan(b"", &mut |unit| {
+            delta.units.push(unit.clone());
+            ControlFlow::Continue(())
+        });
+    });
+    read.ok().map(|_| delta)
 }
 
 impl World {
@@ -78,6 +95,8 @@ impl World {
             message_count: 0,
             time: Duration::ZERO,
             place: 0,
+            places: BTreeMap::new(),
+            carried: None,
             in_flight: VecDeque::new(),
             starts: 0,
         };
@@ -123,7 +142,8 @@ impl World {
         let replica = Arc::new(disk.open(config, Actor(self.starts)).unwrap());
         let seeds = self.specs.values().filter(|spec| spec.tier == Tier::Core).map(|spec| spec.name.clone()).collect();
         let (spec, proof) = (self.specs[&name.into()].clone(), self.proofs[&name.into()].clone());
-        let identity = Identity { spec, seeds, proof, place: self.place, entropy: self.starts };
+        let place = self.places.get(&spec.name).copied().unwrap_or(self.place);
+        let identity = Identity { spec, seeds, proof, place, entropy: self.starts };
         let now = Now { uptime: Duration::ZERO, unix_ms: self.clock_ms(&name.into()) };
         let mesh = Mesh::open(Config::default(), identity, replica.clone(), now).unwrap();
         let (dials, links, outcomes) = Default::default();
@@ -337,7 +357,8 @@ impl World {
             let ranges = cell.mesh.map().into_iter().flat_map(|map| map.ranges_over(&lacking));
             let spans = ranges.flat_map(|range| &Spans::from_iter([range.span()]) & &lacking);
             for (span, upto) in spans.flat_map(|span| theirs.pieces(&span)) {
-                let frame = Frame::rise(span, Vector::default(), upto);
+                let keys = self.carried.and_then(|key| whole_key(&self.running[peer].replica, key)?.within(&span));
+                let frame = Frame { keys: keys.into_iter().collect(), ..Frame::rise(span, Vector::default(), upto) };
                 cell.replica.accept(&frame, Source(0), Now::default()).ok();
             }
         }

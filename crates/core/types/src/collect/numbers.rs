@@ -7,7 +7,7 @@ use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 use super::{Plan, Setting, Stable};
 use crate::expiry::Expiry;
 use crate::number::{self, Amount, Cut, Fold, Increment, Item, Number, Role, Run};
-use crate::payload;
+use crate::{Kind, payload};
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
 fn undoubted<'a>(unit: &'a Unit, closings: &'a [Closing]) -> impl Iterator<Item = (&'a [u8], Number<'a>)> {
@@ -74,6 +74,8 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             let worths = old_runs(&number, stable.round).filter_map(|run| number.worth(run));
             // Runs that were cut to the end show nothing, while a fold of zero would.
             let total = worths.chain(kept_folds.drain(..).map(|fold| fold.total.clone())).reduce(add);
+            // An empty purse is as good as none.
+            let total = total.filter(|total| Kind::of(unit) != Some(Kind::Stock) || total.to_i128() != Some(0));
             kept_anchors = total.iter().map(|_| anchor).collect();
             let name = Role::Fold.part_of_round(place, stable.round);
             plan.puts.extend(total.map(|total| (name, Fold::payload(anchor, &total))));

@@ -67,7 +67,7 @@ impl Contents {
             Kind::String | Kind::Hash => value::text(unit, closings),
             Kind::Document => crate::json::text_of(unit, closings),
             Kind::Ranked => value::score(unit, closings).map(value::encode_score),
-            Kind::Set | Kind::Graph => value::assigned(unit).cloned(),
+            Kind::Set | Kind::Graph | Kind::Stock => value::assigned(unit).cloned(),
         };
         Some(Self { kind, members: entry.members(kind, payload), deadline_ms: entry.deadline_ms() })
     }

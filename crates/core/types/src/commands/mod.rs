@@ -28,4 +28,6 @@ pub(crate) const FAMILIES: &[(&str, &[Command])] = &[
     ("sortedset", ranked::members::COMMANDS),
     ("sortedset", ranked::ranges::COMMANDS),
     ("graph", graphs::COMMANDS),
+    ("stock", crate::stock::COMMANDS),
+    ("admin", crate::stock::OPERATORS_COMMANDS),
 ];

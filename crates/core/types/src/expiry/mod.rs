@@ -284,7 +284,7 @@ fn has_all_ended(key: &mut dyn Key, expiry: &Expiry, clock_ms: u64) -> bool {
 
 fn may_survive(unit: &Unit, expiry: &Expiry, clock_ms: u64) -> bool {
     let mut versions = unit.parts.iter().flat_map(|part| &part.versions);
-    Kind::of(unit).is_some() && versions.any(|version| !expiry.has_ended(version.dot, clock_ms))
+    Kind::of(unit).is_some_and(|kind| kind == Kind::Stock || versions.any(|it| !expiry.has_ended(it.dot, clock_ms)))
 }
 
 fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u64) {
@@ -298,8 +298,11 @@ fn expire_unit(key: &mut dyn Key, unit_name: &[u8], expiry: &Expiry, clock_ms: u
     key.retain(EXPIRY_UNIT, DEADLINES, &|deadline| expiry.has_deadline(deadline.dot));
 }
 
-/// Deletes what has expired at and under one place of a unit.
+/// Deletes what has expired at and under one place of a unit. A deadline that was set for another type takes no stock.
 pub(crate) fn expire_place(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: &Expiry, clock_ms: u64) {
+    if unit_name == [Kind::Stock.tag()] {
+        return;
+    }
     removal::remove_plain_versions(key, unit_name, place, |dot| expiry.has_ended(dot, clock_ms));
     number::expire(key, unit_name, place, expiry, clock_ms);
 }

@@ -174,7 +174,7 @@ pub(crate) fn for_each_numbered(key: &mut dyn Key, tags: Tags, mut visit: impl F
     /// One lookup costs about as much as stepping over this many members.
     const STEPS_PER_LOOKUP: usize = 16;
     let kinds = || tags.kinds().filter(|kind| kind.has_numbers());
-    let units = key.index().map(|index| kinds().map(|kind| index.tally(kind.tag().into())).sum::<usize>());
+    let units = key.index().map(|index| kinds().map(|kind| index.tally(stored::tally_of(kind))).sum::<usize>());
     let few = units.filter(|units| *units > 0).and_then(|units| stored::numbered(key, units / STEPS_PER_LOOKUP));
     if let Some(names) = few {
         return names.iter().for_each(|name| key.unit(name).into_iter().for_each(&mut visit));

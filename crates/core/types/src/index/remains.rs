@@ -38,7 +38,7 @@ impl Occupied {
 /// The names of the units that hold a value, in order, if the key is large and they are few of its units.
 pub(crate) fn few_occupied(key: &mut dyn Key) -> Option<Vec<Blob>> {
     let index = key.index()?;
-    let units: usize = Kind::ALL.iter().map(|kind| index.tally(kind.tag().into())).sum();
+    let units: usize = Kind::ALL.iter().map(|kind| index.tally(stored::tally_of(*kind))).sum();
     let members: usize = Kind::ALL.iter().map(|kind| stored::count(index, *kind)).sum();
     if members * UNITS_PER_MEMBER_MAX > units || members > NAMES_MAX / 2 {
         return None;

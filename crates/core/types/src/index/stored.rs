@@ -14,11 +14,17 @@ use crate::number::{self, Item, Role, WHOLE_UNIT};
 use crate::payload::{self, Buffer};
 use crate::value;
 
-/// The tallies below this one count the units with each tag.
+/// The tallies below this one count the units with each tag. Stock has its [`tally_of`] further up.
 const NEGATIVE_ZEROS: usize = 7;
 const FOLDED_UNITS: usize = 8;
 /// Plus a tag, it counts the members of that type that show.
 const SHOWN: usize = 8;
+
+/// The tally of a type's units.
+pub(super) fn tally_of(kind: Kind) -> usize {
+    // A string has no members to count there.
+    if kind == Kind::Stock { SHOWN + usize::from(Kind::String.tag()) } else { kind.tag().into() }
+}
 
 /// The first bytes of entries. The scores come first, so that an entry's rank is its member's.
 const SCORED: u8 = 0;
@@ -36,7 +42,7 @@ pub fn derive(unit: &Unit) -> Derived {
         return derived;
     };
     let shows = kind.is_collection() && value::is_visible(unit, &[]);
-    derived.tallies = 1 << kind.tag() | u16::from(shows) << (SHOWN + usize::from(kind.tag()));
+    derived.tallies = 1 << tally_of(kind) | u16::from(shows) << (SHOWN + usize::from(kind.tag()));
     if let Some(score) = (kind == Kind::Ranked).then(|| value::score(unit, &[])).flatten() {
         derived.tallies |= u16::from(score.to_bits() == SIGN_BIT) << NEGATIVE_ZEROS;
         derived.entries.push(Blob::new(&scored_entry(score, false, &unit.name[1..])));
@@ -76,12 +82,13 @@ pub(super) fn trusted(key: &mut dyn Key) -> Option<&mut dyn Index> {
 
 pub(super) fn tags(index: &dyn Index) -> Tags {
     let mut tags = Tags::default();
-    (0..NEGATIVE_ZEROS).filter(|tag| index.tally(*tag) > 0).for_each(|tag| tags.add(&[tag as u8]));
+    let tallies = Kind::ALL.into_iter().map(|kind| (kind.tag(), tally_of(kind))).chain([(0, 0)]);
+    tallies.filter(|(_, tally)| index.tally(*tally) > 0).for_each(|(tag, _)| tags.add(&[tag]));
     tags
 }
 
 pub(super) fn count(index: &dyn Index, kind: Kind) -> usize {
-    index.tally(SHOWN + usize::from(kind.tag()))
+    if kind.is_collection() { index.tally(SHOWN + usize::from(kind.tag())) } else { 0 }
 }
 
 /// An entry that sorts as [`Scored`] does or, with `is_after`, after every member with that score.

@@ -150,6 +150,12 @@ impl Amount {
     }
 }
 
+impl Amount {
+    pub(crate) fn whole(digits: i128) -> Self {
+        Self::narrow(digits, 0)
+    }
+}
+
 impl Default for Amount {
     fn default() -> Self {
         Self::ZERO

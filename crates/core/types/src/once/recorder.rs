@@ -75,7 +75,8 @@ impl<'a> Recorder<'a> {
 impl Key for Recorder<'_> {
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
         self.note_change(unit);
-        if is_run_name(part) {
+        // Stock that was added or given twice may have been issued since, so it is reported and not made void.
+        if is_run_name(part) && unit != [Kind::Stock.tag()] {
             self.has_added = true;
             let before = || Run::named(self.key.unit(unit)?, part).map(|run| (run.first, run.total));
             self.runs.entry((unit.into(), part.into())).or_insert_with(before);

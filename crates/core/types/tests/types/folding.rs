@@ -10,7 +10,6 @@ use proptest::test_runner::RngSeed;
 
 use crate::script::play;
 
-const STRING_UNIT: &[u8] = &[1];
 pub const STEPS: usize = 5;
 
 /// A round that the first cell keeps. Every cell reports before each step, and may write between them.
@@ -24,22 +23,23 @@ pub struct Round {
 impl Round {
     pub fn step(&mut self, cells: &mut [Cell; 3]) {
         let keeper = &mut cells[0];
+        let unit = &*keeper.units("k").pop().unwrap_or_default().name;
         match self.steps_taken % STEPS {
             0 => {
                 self.number += 1;
                 keeper.known = keeper.known.with(Dot { actor: Actor::ROUND, sequence: self.number });
             }
             1 => {
-                keeper.with_key("k", |key| collect::anchor(key, STRING_UNIT, self.number));
+                keeper.with_key("k", |key| collect::anchor(key, unit, self.number));
                 self.stable = keeper.known.clone();
             }
-            2 => keeper.with_key("k", |key| collect::review(key, STRING_UNIT, self.number)),
+            2 => keeper.with_key("k", |key| collect::review(key, unit, self.number)),
             3 => {
                 let dot = Dot { actor: keeper.actor, sequence: keeper.known.get(keeper.actor) };
                 let closing = Closing { round: self.number, dot, known: keeper.known.clone() };
                 keeper.closings = keeper.closings.iter().cloned().chain([closing]).collect();
             }
-            _ => keeper.with_key("k", |key| collect::collect(key, STRING_UNIT, self.number, &self.stable)),
+            _ => keeper.with_key("k", |key| collect::collect(key, unit, self.number, &self.stable)),
         }
         self.steps_taken += 1;
     }
@@ -50,15 +50,19 @@ impl Round {
     }
 }
 
+pub fn run_round(cells: &mut [Cell; 3]) {
+    let mut round = Round::default();
+    for _ in 0..STEPS {
+        merge_all(cells);
+        round.step(cells);
+    }
+    merge_all(cells);
+}
+
 #[test]
 fn a_counter_with_a_deadline_is_folded_and_still_ends() {
     let mut cells = play("a: INCR k; b: INCR k; merge; b: EXPIRE k 100; merge; c: INCR k; a: INCR k");
-    let mut round = Round::default();
-    for _ in 0..STEPS {
-        merge_all(&mut cells);
-        round.step(&mut cells);
-    }
-    merge_all(&mut cells);
+    run_round(&mut cells);
     for cell in &mut cells {
         let left = cell.with_key("k", census);
         assert_eq!((left.runs, left.cuts, left.folds), (0, 0, 1));

@@ -13,4 +13,5 @@ mod merges;
 mod peer;
 mod repeats;
 mod script;
+mod stock;
 mod valkey;

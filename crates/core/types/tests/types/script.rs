@@ -1,6 +1,10 @@
 //! Histories of three cells, written as text.
 
+use std::rc::Rc;
+
 use cellmesh_types::testing::{Cell, cells, merge_all};
+
+use crate::stock::Ship;
 
 /// Plays steps that are split at `;`. Each command is 10 ms after the last, and cells hear nothing unless told to.
 ///
@@ -12,6 +16,7 @@ use cellmesh_types::testing::{Cell, cells, merge_all};
 #[track_caller]
 pub fn play(script: &str) -> [Cell; 3] {
     let mut cells = cells();
+    cells.iter_mut().zip(["a", "b", "c"]).for_each(|(cell, name)| cell.site = Rc::new(Ship(name.into())));
     let index = |name: &str| ["a", "b", "c"].iter().position(|cell| *cell == name).unwrap();
     for step in script.split(';').map(str::trim) {
         if let Some((who, command)) = step.split_once(": ") {

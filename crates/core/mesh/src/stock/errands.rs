@@ -1,0 +1,222 @@
+//! Fetches stock from the cells in reach, for a cell whose purse is short.
+//!
+//! An *errand* walks the key's linked replicas depth first, and each notes what it could spare. Once that is enough,
+//! the errand goes back the way it came, and each hands its part over. So an errand that fails moves nothing. Only the
+//! writes that hand stock over change any purse, so an errand may be lost at any point.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId, Dot, Key, Position, Vector, probe};
+use cellmesh_map::{Map, Member, Range};
+use cellmesh_replica::{Access, Executed};
+use cellmesh_types::stock::{self, Holder, Need, Site, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::Message;
+use super::site::{heir, holder};
+use crate::Mesh;
+
+/// A client's wait for stock.
+#[derive(Clone, Debug)]
+pub struct Shortage {
+    /// The key.
+    pub key: Blob,
+    /// What the cell must have.
+    pub need: Need,
+    /// The uptime at which to give up.
+    pub until: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Errand {
+    id: u64,
+    key: Blob,
+    recipient: Holder,
+    wanted: u64,
+    /// Each cell that it has come to, in order, with that cell's offer. The first is the one that is short.
+    way: Vec<(CellId, u64)>,
+    /// The writes that have handed stock over.
+    grants: Vec<Dot>,
+}
+
+enum Stage {
+    /// It is to be looked at again at this uptime.
+    Due(Duration),
+    /// Its errand has left for this cell.
+    Out(CellId),
+}
+
+#[derive(Default)]
+pub(super) struct Shortages {
+    open: BTreeMap<u64, (Shortage, Stage)>,
+    last_id: u64,
+    pub ended: Vec<(u64, Option<Vector>)>,
+    /// Whether a client waits for writes that were made here, or that pass through.
+    pub is_urgent: bool,
+}
+
+impl Shortages {
+    pub fn add(&mut self, shortage: Shortage) -> u64 {
+        self.last_id += 1;
+        self.open.insert(self.last_id, (shortage, Stage::Due(Duration::ZERO)));
+        self.last_id
+    }
+
+    pub fn forget(&mut self, cell: &CellId) {
+        let lost = self.open.values_mut().filter(|(_, stage)| matches!(stage, Stage::Out(first) if first == cell));
+        lost.for_each(|(_, stage)| *stage = Stage::Due(Duration::ZERO));
+    }
+
+    fn end(&mut self, id: u64, grants: Option<Vector>) {
+        self.ended.extend(self.open.remove(&id).map(|_| (id, grants)));
+    }
+}
+
+impl Errand {
+    fn has_been_at(&self, cell: &CellId) -> bool {
+        self.way.iter().any(|(visited, _)| visited == cell)
+    }
+
+    fn lacking(&self) -> u64 {
+        self.way.iter().fold(self.wanted, |lacking, (_, offer)| lacking.saturating_sub(*offer))
+    }
+}
+
+impl Mesh {
+    fn with_stock<T>(&self, key: &[u8], access: Access, work: impl FnOnce(&mut dyn Key) -> T) -> Option<Executed<T>> {
+        self.replica.execute(&[key], access, self.now, |keys, _| work(keys[0])).ok()
+    }
+
+    fn standing(&self, key: &[u8], need: Need) -> Standing {
+        let read = self.with_stock(key, Access::Browse, |locked| stock::standing(locked, key, &**self.view(), need));
+        read.map(|read| read.value).unwrap_or_default()
+    }
+
+    pub(super) fn tend_shortages(&mut self, map: &Map) {
+        for id in Vec::from_iter(self.stock.shortages.open.keys().copied()) {
+            let (shortage, stage) = &self.stock.shortages.open[&id];
+            let Shortage { key, need, until } = shortage.clone();
+            if let Stage::Due(at) = *stage
+                && self.has_passed(at)
+            {
+                self.send_errand(map, id, key, need);
+            }
+            if self.stock.shortages.open.contains_key(&id) && self.has_passed(until) {
+                self.stock.shortages.end(id, None);
+            }
+        }
+    }
+
+    fn send_errand(&mut self, map: &Map, id: u64, key: Blob, need: Need) {
+        let (wanted, view) = (self.standing(&key, need).lacking, self.view().clone());
+        match view.holder(&key) {
+            _ if wanted == 0 => self.stock.shortages.end(id, Some(Vector::default())),
+            Ok(recipient) if view.check_memory(&key).is_ok() => {
+                self.seek(map, Errand { id, key, recipient, wanted, way: Vec::new(), grants: Vec::new() });
+            }
+            _ => self.try_later(id, self.stock.prover.proofs.awaited.iter().all(|cell| self.peers.contains_key(cell))),
+        }
+    }
+
+    fn try_later(&mut self, id: u64, may_help: bool) {
+        let at = self.now.uptime + self.config.retry_pause;
+        match self.stock.shortages.open.get_mut(&id).filter(|_| may_help) {
+            Some((_, stage)) => {
+                *stage = Stage::Due(at);
+                self.wake_by(at);
+            }
+            None => self.stock.shortages.end(id, None),
+        }
+    }
+
+    /// Adds this cell's offer, and sends the errand on.
+    pub(super) fn seek(&mut self, map: &Map, mut errand: Errand) {
+        let (range, name) = (map.range_at(Position::of(&errand.key)), self.name().clone());
+        let standing = self.standing(&errand.key, Need::Amount(0));
+        let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
+        errand.way.push((name.clone(), if is_new { standing.spendable.min(errand.lacking()) } else { 0 }));
+        if errand.lacking() == 0 {
+            return self.bring_back(errand);
+        }
+        let came_from = errand.way.iter().map(|(cell, _)| cell).take_while(|cell| **cell != name).last();
+        // A walk passes each link twice at most, so a longer one is malformed.
+        let next = self.next_stop(map, range, &errand, &standing).or(came_from.cloned());
+        match next.filter(|cell| self.peers.contains_key(cell) && errand.way.len() <= 2 * range.members().len()) {
+            Some(next) => {
+                if let Some((_, stage)) = self.own_shortage(&errand) {
+                    *stage = Stage::Out(next.clone());
+                }
+                self.send_stock(&next, Message::Seek(errand));
+            }
+            None if self.own_shortage(&errand).is_some() => {
+                // Stock may be on its way between two cells, or wait for its heir.
+                let is_home = |cell: &CellId| range.member(cell).is_some_and(|member| member.home);
+                let has_met_home = errand.way.iter().any(|(cell, _)| is_home(cell));
+                let is_in_reach = |of: &Option<Holder>| match owner(range, of) {
+                    Some(owner) => errand.has_been_at(&owner.cell),
+                    None => has_met_home && !matches!(of, Some(Holder::Field(_))),
+                };
+                let in_reach = standing.others.iter().filter(|(of, _)| is_in_reach(of)).map(|(_, amount)| *amount);
+                self.try_later(errand.id, in_reach.fold(0, u64::saturating_add) >= errand.wanted);
+            }
+            None => {}
+        }
+    }
+
+    fn own_shortage(&mut self, errand: &Errand) -> Option<&mut (Shortage, Stage)> {
+        let is_own = errand.recipient.cell() == self.name();
+        self.stock.shortages.open.get_mut(&errand.id).filter(|(shortage, _)| is_own && shortage.key == errand.key)
+    }
+
+    /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some.
+    fn next_stop(&self, map: &Map, range: &Range, errand: &Errand, standing: &Standing) -> Option<CellId> {
+        let mut amounts = BTreeMap::<&CellId, u64>::new();
+        for (of, amount) in standing.others.iter().filter(|(_, amount)| *amount > 0) {
+            let is_estate = !matches!(of, Some(Holder::Field(_)));
+            let owner = owner(range, of).or_else(|| heir(range).filter(|_| is_estate));
+            amounts.extend(owner.filter(|it| !errand.has_been_at(&it.cell)).map(|owner| (&owner.cell, *amount)));
+        }
+        let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
+        let may_lead = |it: &Member| {
+            it.home || !self.is_core() || amounts.keys().any(|cell| dials(cell, &it.cell) || dials(&it.cell, cell))
+        };
+        let stops = range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && self.is_trusted(map, &it.cell));
+        let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
+        let best = stops.max_by_key(|it| (amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
+        best.map(|member| member.cell.clone())
+    }
+
+    /// Hands over what this cell offered, and sends the errand back.
+    pub(super) fn bring_back(&mut self, mut errand: Errand) {
+        let Some((_, offer)) = errand.way.pop().filter(|(cell, _)| cell == self.name()) else { return };
+        if offer > 0 {
+            probe!("stock: handed some over");
+            // Homes halve their purses, so that they seldom have to ask. No client sees that.
+            let is_among_homes = self.is_core() && matches!(errand.recipient, Holder::Home(..));
+            let half = if is_among_homes { self.standing(&errand.key, Need::Amount(0)).spendable / 2 } else { 0 };
+            let (key, site, amount) = (&errand.key, &**self.view(), offer.max(half));
+            let hand_over = |locked: &mut dyn Key| stock::hand_over(locked, key, site, &errand.recipient, amount);
+            let grant = self.with_stock(key, Access::Upkeep, hand_over).and_then(|written| written.dot);
+            errand.grants.extend(grant);
+        }
+        self.stock.shortages.is_urgent = true;
+        match errand.way.last().map(|(cell, _)| cell.clone()) {
+            Some(next) if self.peers.contains_key(&next) => self.send_stock(&next, Message::Bring(errand)),
+            None if self.own_shortage(&errand).is_some() => {
+                self.stock.shortages.end(errand.id, Some(errand.grants.into()))
+            }
+            _ => {}
+        }
+    }
+
+    /// Only a replica of the key may ask for its stock. It could write to the key anyway.
+    pub(super) fn may_run_errand(&self, map: &Map, from: &CellId, errand: &Errand) -> bool {
+        self.is_trusted(map, from) && map.range_at(Position::of(&errand.key)).member(from).is_some()
+    }
+}
+
+/// The listed replica whose own purse this is.
+fn owner<'a>(range: &'a Range, of: &Option<Holder>) -> Option<&'a Member> {
+    of.as_ref().and_then(|of| range.member(of.cell()).filter(|member| holder(member) == *of))
+}

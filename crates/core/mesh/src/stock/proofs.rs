@@ -1,0 +1,203 @@
+//! Makes sure that a cell has every withdrawal from a purse before it takes from it.
+//!
+//! A cell that wrote them itself has them, unless its disk is a copy or new. An heir did not write them. Both ask each
+//! replica that may have some what it knows, and wait until they know as much. That is stricter than serving a range,
+//! for which one replica's word is enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cellmesh_crdt::{CellId, Knowledge, Position, RING, Spans, probe};
+use cellmesh_map::{Claim, Map, Member, Range, Version};
+use cellmesh_replica::{Note, Replica};
+use cellmesh_types::stock::Holder;
+
+use super::Message;
+use super::site::{heir, holder};
+use crate::message::Bundle;
+use crate::notebook::{decode, encode};
+use crate::{Mesh, NotebookError};
+
+const UNPROVEN: &str = "mesh/stock-unproven";
+
+/// What a cell has made sure of.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Proofs {
+    /// Where it may have forgotten its own withdrawals, and the cells that it waits for there.
+    pub(super) unproven: Spans,
+    pub(super) awaited: BTreeSet<CellId>,
+    /// The ranges in which it is the heir, by their first position.
+    pub(super) inherited: BTreeMap<Position, Homes>,
+}
+
+/// A range's homes under one map. The heir has every withdrawal of all earlier ones.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Homes {
+    pub version: Version,
+    pub homes: Vec<Holder>,
+}
+
+enum Answer {
+    Asked,
+    Known(Knowledge),
+    Covered,
+}
+
+struct Inquiry {
+    claim: Claim,
+    answers: BTreeMap<CellId, Answer>,
+}
+
+pub(super) struct Prover {
+    pub proofs: Arc<Proofs>,
+    saved: Spans,
+    was_in_doubt: bool,
+    /// By the first position of their range.
+    inquiries: BTreeMap<Position, Inquiry>,
+}
+
+impl Prover {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        let saved: Spans =
+            replica.note(UNPROVEN.as_bytes())?.map(|note| decode(&note, UNPROVEN)).transpose()?.unwrap_or_default();
+        let proofs = Arc::new(Proofs { unproven: saved.clone(), ..Proofs::default() });
+        Ok(Self { proofs, saved, was_in_doubt: false, inquiries: BTreeMap::new() })
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.inquiries.values().flat_map(|it| it.answers.values()).any(|answer| matches!(answer, Answer::Known(_)))
+    }
+
+    /// The cell may have lost in a crash what it told of.
+    pub fn forget(&mut self, cell: &CellId) {
+        for inquiry in self.inquiries.values_mut() {
+            inquiry.answers.retain(|asked, answer| asked != cell || matches!(answer, Answer::Covered));
+        }
+    }
+
+    pub fn hear(&mut self, from: &CellId, Bundle { items, known }: Bundle<Claim>) {
+        for claim in items {
+            let inquiry = self.inquiries.get_mut(&claim.stretch.start).filter(|inquiry| inquiry.claim == claim);
+            if let Some(answer @ Answer::Asked) = inquiry.and_then(|inquiry| inquiry.answers.get_mut(from)) {
+                *answer = Answer::Known(known.within(&claim.stretch.span()));
+            }
+        }
+    }
+
+    fn save(&mut self, replica: &Replica) {
+        let note = || Note { name: UNPROVEN.into(), value: Some(encode(&self.proofs.unproven).into()) };
+        if self.saved != self.proofs.unproven && replica.put_notes(vec![note()]).is_ok() {
+            self.saved = self.proofs.unproven.clone();
+        }
+    }
+}
+
+/// The replicas that may have withdrawals of this one's that no other has.
+fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterator<Item = &'a CellId> {
+    let others = || range.members().iter().filter(|it| it.cell != own.cell);
+    let has_other_home = others().any(|member| member.home);
+    let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
+    let is_neighbor = move |cell: &CellId| dials(&own.cell, cell) || dials(cell, &own.cell);
+    let has_started = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.announced > 0);
+    let is_witness = move |it: &&Member| {
+        (it.home || is_neighbor(&it.cell) || (own.home && !has_other_home)) && has_started(&it.cell)
+    };
+    others().filter(is_witness).map(|member| &member.cell)
+}
+
+impl Mesh {
+    /// Notes where the disk may lack its own writes. It must be logged before whatever ends the doubt of serving.
+    pub(crate) fn doubt_stock(&mut self) {
+        let entry = self.map().and_then(|map| map.cell(self.name()));
+        // A home on a new disk is listed anew, and so has a new purse.
+        let had_other_disk = entry.is_some_and(|it| it.announced > 0 && it.disk != Some(self.notebook.state.disk));
+        let is_in_doubt = self.is_suspect() || (had_other_disk && !self.is_core());
+        let prover = &mut self.stock.prover;
+        let is_news = !std::mem::replace(&mut prover.was_in_doubt, is_in_doubt) && is_in_doubt;
+        for span in if is_news { Spans::from_iter([RING.clone()]) } else { self.replica.damaged() } {
+            let proofs = Arc::make_mut(&mut prover.proofs);
+            proofs.unproven.insert(span);
+            proofs.inherited.clear();
+            prover.inquiries.clear();
+        }
+        prover.save(&self.replica);
+    }
+
+    /// The core cells that this one must reach before it issues again.
+    pub(crate) fn stock_witnesses<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = &'a CellId> {
+        self.stock.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()))
+    }
+
+    pub(super) fn prove(&mut self, map: &Map) {
+        let (before, known) = (self.stock.prover.proofs.clone(), self.replica.published().knowledge);
+        let mut earlier = std::mem::take(&mut self.stock.prover.inquiries);
+        let (mut proofs, mut asks) = (Proofs::default(), BTreeMap::<_, Vec<_>>::new());
+        if self.is_suspect() {
+            // Its map may be as old as its data.
+            proofs.unproven = before.unproven.clone();
+        }
+        for (range, own) in self.staying(map) {
+            proofs.unproven.remove(range.span());
+            let (start, version) = (range.stretch.start, range.list_version.max(range.wiped));
+            let (is_unproven, is_heir) = (before.unproven.overlaps(&range.span()), heir(range) == Some(own));
+            // Its listing is older than any that the proof leaves out, so the proof still holds for those.
+            let mut inherited =
+                before.inherited.get(&start).filter(|homes| is_heir && homes.homes.contains(&holder(own))).cloned();
+            if is_unproven || (is_heir && inherited.as_ref().is_none_or(|homes| homes.version < version)) {
+                let claim = Claim { stretch: range.stretch, version };
+                let inquiry = earlier.remove(&start).filter(|inquiry| inquiry.claim == claim);
+                let mut inquiry = inquiry.unwrap_or(Inquiry { claim, answers: BTreeMap::new() });
+                let is_needed = |cell: &&CellId| is_unproven || range.member(cell).is_some_and(|member| member.home);
+                let mut awaited = Vec::from_iter(witnesses(map, range, own).filter(is_needed));
+                awaited.retain(|cell| match inquiry.answers.get_mut(*cell) {
+                    Some(Answer::Covered) => false,
+                    Some(answer) if matches!(&*answer, Answer::Known(goal) if known.covers_all(goal)) => {
+                        *answer = Answer::Covered;
+                        false
+                    }
+                    Some(_) => true,
+                    None => {
+                        if self.is_trusted(map, cell) && self.peers[*cell].version() >= version {
+                            inquiry.answers.insert((*cell).clone(), Answer::Asked);
+                            asks.entry((*cell).clone()).or_default().push(claim);
+                        }
+                        true
+                    }
+                });
+                if awaited.is_empty() && self.catch_up.serves(range.stretch) {
+                    probe!("stock: a cell made sure of its purses");
+                    let homes = range.members().iter().filter(|member| member.home).map(holder).collect();
+                    inherited = is_heir.then_some(Homes { version, homes });
+                } else {
+                    self.stock.prover.inquiries.insert(start, inquiry);
+                    if is_unproven {
+                        proofs.unproven.insert(range.span());
+                        proofs.awaited.extend(awaited.into_iter().cloned());
+                    }
+                }
+            }
+            proofs.inherited.extend(inherited.map(|homes| (start, homes)));
+        }
+        if proofs != *before {
+            // The next step dials the cells that are awaited.
+            self.wake_by(self.now.uptime);
+            self.stock.prover.proofs = Arc::new(proofs);
+            self.stock.prover.save(&self.replica);
+        }
+        for (cell, claims) in asks {
+            self.send_stock(&cell, Message::Ask(claims));
+        }
+    }
+
+    pub(super) fn tell_known(&mut self, map: &Map, from: &CellId, claims: Vec<Claim>) {
+        let mut answer = Bundle::default();
+        for claim in claims {
+            let is_granted =
+                map.cell(from).is_some_and(|it| it.is_core() || it.granted.overlaps(&claim.stretch.span()));
+            if is_granted {
+                answer.add(claim, &self.replica.latest(&claim.stretch.span()).0);
+            }
+        }
+        self.send_stock(from, Message::Known(answer));
+    }
+}

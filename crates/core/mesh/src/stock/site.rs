@@ -1,0 +1,68 @@
+//! Whose purse is whose, by the map.
+
+use cellmesh_crdt::{Border, CellId, Position};
+use cellmesh_map::{Map, Member, Range, Status};
+use cellmesh_types::stock::{Holder, Nowhere, Site};
+use itertools::Itertools;
+
+use crate::View;
+use crate::view::ranked_homes;
+
+pub(super) fn holder(member: &Member) -> Holder {
+    if member.home { Holder::Home(member.cell.clone(), member.since) } else { Holder::Field(member.cell.clone()) }
+}
+
+/// The home that has been listed longest. Another takes its place only once its listing has ended.
+pub(super) fn heir(range: &Range) -> Option<&Member> {
+    range.members().iter().filter(|member| member.home).min_by_key(|member| member.since)
+}
+
+impl View {
+    fn range_of(&self, key: &[u8]) -> Option<(&Map, &Range)> {
+        self.map.as_deref().map(|map| (map, map.range_at(Position::of(key))))
+    }
+}
+
+impl Site for View {
+    fn holder(&self, key: &[u8]) -> Result<Holder, String> {
+        let member = self.range_of(key).and_then(|(_, range)| range.member(&self.cell));
+        member.map_or_else(|| Nowhere.holder(key), |member| Ok(holder(member)))
+    }
+
+    fn check_memory(&self, key: &[u8]) -> Result<(), String> {
+        let proofs = &self.stock;
+        if proofs.unproven.is_empty() || !proofs.unproven.contains(&Border::before(Position::of(key))) {
+            return Ok(());
+        }
+        let awaited = proofs.awaited.iter().join(", ");
+        Err(format!(
+            "SHORT this cell's disk is a copy or new, and issues nothing until it has caught up with: {awaited}"
+        ))
+    }
+
+    fn inherits(&self, key: &[u8], former: &Holder) -> bool {
+        let Some((_, range)) = self.range_of(key) else { return false };
+        let Some(proven) = self.stock.inherited.get(&range.stretch.start) else { return false };
+        match former {
+            Holder::Home(_, since) => *since <= proven.version && !proven.homes.contains(former),
+            Holder::Field(_) => true,
+        }
+    }
+
+    fn recipient(&self, key: &[u8], cell: &CellId) -> Result<Holder, String> {
+        let Some((map, range)) = self.range_of(key) else { return Nowhere.holder(key) };
+        let staying = |cell: &CellId| range.member(cell).filter(|member| member.status != Status::Leaving);
+        let is_core = map.cell(cell).ok_or_else(|| format!("ERR there is no cell named {cell}"))?.is_core();
+        let any_home = || ranked_homes(map, range, &self.cell).first().and_then(staying).filter(|_| is_core);
+        staying(cell).or_else(any_home).map(holder).ok_or_else(|| format!("ERR {cell} does not hold this key"))
+    }
+
+    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<(), String> {
+        let Some((map, range)) = self.range_of(key) else { return Nowhere.check_gone(key, cell) };
+        map.cell(cell).ok_or_else(|| format!("ERR there is no cell named {cell}"))?;
+        match range.member(cell) {
+            None => Ok(()),
+            Some(_) => Err(format!("ERR {cell} may still be issuing; retire it first if it is lost")),
+        }
+    }
+}

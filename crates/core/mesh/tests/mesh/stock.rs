@@ -1,0 +1,193 @@
+//! A seeded model of stock: real meshes, replicas and commands under crashes, cuts, moves, restores and lost disks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, CellId, Position, Vector};
+use cellmesh_map::{CellSpec, Change, Range};
+use cellmesh_mesh::Shortage;
+use cellmesh_replica::Access;
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_types::stock::Need;
+use cellmesh_types::testing::show;
+use cellmesh_types::{Command, conflicts};
+use itertools::Itertools;
+use rand::prelude::*;
+
+use crate::world::{World, field};
+
+const KEY: &str = "{east}blankets";
+const CORES: [&str; 4] = ["c0", "c1", "c2", "c3"];
+const FIELDS: [&str; 3] = ["ship", "truck", "camp"];
+
+fn cluster(copies: usize) -> World {
+    let camp = CellSpec { neighbors: vec!["truck".into()], ..field("camp", &["{east}"]) };
+    let truck = CellSpec { peer: Some("truck:1".into()), ..field("truck", &["*"]) };
+    let mut world = World::new(CORES.len(), copies, &[field("ship", &["{east}"]), truck, camp]);
+    world.carried = Some(KEY);
+    world
+}
+
+impl World {
+    /// The reply to a command with `K` for the key, if the cell serves that.
+    fn run(&mut self, cell: &str, line: &str) -> Option<String> {
+        let line = line.replace(" K", &format!(" {KEY}"));
+        let args = line.split(' ').map(str::as_bytes).collect_vec();
+        let (command, now, running) = (Command::find(args[0]).unwrap(), self.now(&cell.into()), self.cell(cell));
+        let site = &**running.mesh.view();
+        let ran =
+            running.replica.execute(&[KEY.as_bytes()], Access::Write, now, |keys, _| command.run_at(site, &args, keys));
+        running.replica.settle().unwrap();
+        ran.ok().map(|ran| show(&ran.value))
+    }
+
+    fn ask(&mut self, cell: &str, amount: u64) {
+        let until = self.now(&cell.into()).uptime + Duration::from_secs(2);
+        self.cell(cell).mesh.handle_shortage(Shortage { key: KEY.into(), need: Need::Amount(amount), until });
+    }
+
+    /// Takes as a client does: it asks for what the cell lacks.
+    fn take(&mut self, cell: &str, amount: u64) -> String {
+        self.ask(cell, amount);
+        self.run_for(Duration::from_secs(3));
+        self.run(cell, &format!("STOCK.TAKE K {amount}")).unwrap()
+    }
+
+    fn overdrafts(&self, cell: &str) -> Vec<String> {
+        let (replica, now) = (&self.running[&cell.into()].replica, self.now(&cell.into()));
+        let found = replica.execute(&[KEY.as_bytes()], Access::Relay, now, |keys, _| conflicts(keys[0])).unwrap();
+        found.value.iter().map(|conflict| format!("{}={}", conflict.path, conflict.value)).collect()
+    }
+
+    fn known(&self, cell: &str) -> Vector {
+        self.running[&cell.into()].replica.published().knowledge.at(&Border::before(Position::of(KEY.as_bytes())))
+    }
+
+    /// Starts a cell on a copy of a disk, which it can tell for one.
+    fn restore(&mut self, cell: &str, disk: MemoryDisk) {
+        self.places.insert(cell.into(), self.time.as_millis() as u64 + 1);
+        self.start_on(cell, disk);
+    }
+
+    /// Whether the other homes have all that this one has passed to field cells. Nobody could tell that they had not.
+    fn has_backing(&self, core: &str) -> bool {
+        let range = self.map.range_at(Position::of(KEY.as_bytes()));
+        let others = range.active_homes().filter(|home| home.as_str() != core && self.serves(home.as_str(), KEY));
+        let backed = others.map(|home| self.known(home.as_str())).reduce(|all, known| all.join(&known));
+        let has_other_copy = |range: &Range| {
+            range
+                .active_homes()
+                .any(|home| home.as_str() != core && self.view(home.as_str()).serves(range.stretch.start))
+        };
+        self.map.ranges().all(has_other_copy)
+            && backed
+                .is_some_and(|backed| FIELDS.iter().all(|it| backed.covers(&self.known(it).meet(&self.known(core)))))
+    }
+
+    fn heal(&mut self) {
+        (self.dark, self.cut, self.clogged) = Default::default();
+        self.settle();
+        self.run_for(Duration::from_secs(5));
+    }
+}
+
+/// Returns what was added less what was taken, unless a disk was lost.
+fn play(world: &mut World, random: &mut StdRng, loses_disks: bool) -> Option<i64> {
+    let (cells, mut backups, mut total) = ([&CORES[..], &FIELDS[..]].concat(), BTreeMap::new(), Some(0));
+    for _ in 0..500 {
+        let [cell, other] = [(); 2].map(|()| *cells.choose(random).unwrap());
+        let (amount, slot) = (random.random_range(1..30_i64), world.map.slot_at(Position::of(KEY.as_bytes())).clone());
+        let mut run = |line: String| world.run(cell, &line).is_some_and(|reply| reply.parse::<i64>().is_ok());
+        let may_lose = |world: &World| loses_disks && (FIELDS.contains(&cell) || world.has_backing(cell));
+        match random.random_range(0..100) {
+            0..6 if run(format!("STOCK.ADD K {amount}")) => total = total.map(|total| total + amount),
+            6..40 if run(format!("STOCK.TAKE K {}", amount / 3)) => total = total.map(|total| total - amount / 3),
+            40..46 => _ = run(format!("STOCK.GIVE K {other} {}", amount / 3)),
+            46..56 => world.ask(cell, amount.unsigned_abs() / 2),
+            56..60 => {
+                let from = slot.homes.choose(random).unwrap().clone();
+                _ = world.map.apply(&Change::Move { slot: slot.id, from, to: cell.into() });
+            }
+            60 => _ = world.map.apply(&Change::Split { slot: slot.id, at: Position::of(KEY.as_bytes()) }),
+            61..63 => world.restart(cell),
+            63..66 => _ = world.dark.insert(cell.into()),
+            66..69 => _ = world.cut.insert((cell.into(), other.into())),
+            69..71 => _ = world.clogged.insert(cell.into()),
+            71..85 => {
+                let name = CellId::from(cell);
+                _ = (world.dark.remove(&name), world.clogged.remove(&name));
+                world.cut.retain(|(one, another)| *one != name && *another != name);
+            }
+            85..89 => _ = backups.insert(cell, world.backup(cell)),
+            89..91 if backups.contains_key(cell) && may_lose(world) => {
+                world.restore(cell, backups[cell].copy());
+                total = None;
+            }
+            91 if may_lose(world) => {
+                world.start_on(cell, MemoryDisk::default());
+                total = None;
+            }
+            _ => {}
+        }
+        world.tick();
+        for cell in &cells {
+            assert_eq!(world.overdrafts(cell), [""; 0], "at {cell}, {:?}", world.time);
+        }
+    }
+    total
+}
+
+#[test]
+fn no_purse_is_ever_overdrawn_and_all_that_is_left_can_be_taken_anywhere() {
+    let seeds = std::env::var("SEEDS").ok().and_then(|count| count.parse().ok()).unwrap_or(18);
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut world = cluster(1 + seed as usize % 3);
+        let total = play(&mut world, random, seed % 2 == 1);
+        world.heal();
+        let takers = world.homes(KEY).into_iter().chain(FIELDS.map(String::from)).collect_vec();
+        let taker = takers.choose(random).unwrap();
+        let seen = world.run(taker, "STOCK.GET K").unwrap();
+        let left: u64 = seen[1..].split(',').next().unwrap().parse().unwrap();
+        assert!(total.is_none_or(|total| total == left.cast_signed()), "{total:?} should be left, not {left}");
+        assert!(world.take(taker, left + 1).starts_with("SHORT"));
+        assert_eq!(world.run(taker, "STOCK.GET K").unwrap(), seen, "a take that fails moves nothing");
+        assert_eq!(world.take(taker, left), "0", "at {taker}");
+    }
+}
+
+#[test]
+fn a_restored_ship_waits_for_the_neighbor_that_has_its_last_take() {
+    let mut world = cluster(3);
+    world.run("camp", "STOCK.ADD K 50");
+    world.heal();
+    let backup = world.backup("camp");
+    world.dark.extend(["camp", "truck"].map(CellId::from));
+    world.run("camp", "STOCK.TAKE K 40");
+    world.run_for(Duration::from_secs(10));
+    world.dark.remove(&"camp".into());
+    world.restore("camp", backup);
+    for _ in 0..2 {
+        world.run_until(|world| world.serves("camp", KEY));
+        assert!(world.take("camp", 40).ends_with("caught up with: truck"));
+        world.restart("camp");
+    }
+    world.heal();
+    assert_eq!(world.run("camp", "STOCK.TAKE K 10").unwrap(), "0");
+}
+
+#[test]
+fn a_snapshot_that_starts_in_the_dark_shows_its_overdraft() {
+    let mut world = cluster(3);
+    world.run("ship", "STOCK.ADD K 50");
+    let snapshot = world.backup("ship");
+    world.run("ship", "STOCK.TAKE K 50");
+    world.heal();
+    world.dark.insert("ship".into());
+    world.start_on("ship", snapshot);
+    world.run_until(|world| world.serves("ship", KEY));
+    assert_eq!(world.run("ship", "STOCK.TAKE K 50").unwrap(), "0");
+    world.heal();
+    assert_eq!(world.overdrafts("truck"), ["ship=-50"]);
+}

@@ -1,0 +1,142 @@
+//! The `STOCK` commands, and what other commands may do to a stock key.
+
+use cellmesh_crdt::CellId;
+use cellmesh_resp::Reply;
+
+use super::ledger::Till;
+use super::{Need, Site};
+use crate::arguments::{Args, integer, keyword};
+use crate::command::{Command, KeyLayout, Keys};
+use crate::entry::Entry;
+use crate::failure::{Failure, Outcome};
+
+pub(crate) const COMMANDS: &[Command] = &[
+    Command::write_many("stock.add", -3, KeyLayout::First, add),
+    Command::write_many("stock.take", 3, KeyLayout::First, take),
+    Command::write_many("stock.give", 4, KeyLayout::First, give),
+    Command::read_many("stock.get", 2, KeyLayout::First, get),
+    Command::read_many("stock.shares", 2, KeyLayout::First, shares),
+];
+
+pub(crate) const OPERATORS_COMMANDS: &[Command] = &[Command::write_many("stock.reclaim", 3, KeyLayout::First, reclaim)];
+
+/// What `STOCK.SHARES` calls the core. No cell can have this name.
+const CORE: &str = "*";
+
+fn with_till<T>(keys: &mut Keys, name: &[u8], work: impl FnOnce(&mut Till) -> Outcome<T>) -> Outcome<T> {
+    let site = keys.site();
+    keys.with(name, |entry| work(&mut Till::open(entry, name, site)?))
+}
+
+fn amount(text: &[u8]) -> Outcome<u64> {
+    u64::try_from(integer(text)?).map_err(|_| Failure::new("ERR an amount of stock cannot be negative"))
+}
+
+fn cell(name: &[u8]) -> CellId {
+    String::from_utf8_lossy(name).as_ref().into()
+}
+
+/// A sum passes 64 bits only by merging.
+fn reply(amount: i128) -> Reply {
+    i64::try_from(amount).map_or_else(|_| Reply::BigInteger(amount.to_string()), Reply::Integer)
+}
+
+fn add(keys: &mut Keys, args: Args) -> Outcome {
+    let (amount, only_if_new) = match args {
+        [_, text] => (amount(text)?, false),
+        [_, text, option] if *keyword(option) == *b"nx" => (amount(text)?, true),
+        _ => return Err(Failure::SYNTAX),
+    };
+    with_till(keys, args[0], |till| {
+        if only_if_new && till.exists() {
+            return Ok(Reply::Null);
+        }
+        if till.total() + i128::from(amount) > i64::MAX.into() {
+            return Err(Failure::new("ERR increment or decrement would overflow"));
+        }
+        till.add(amount);
+        Ok(reply(till.share()))
+    })
+}
+
+fn take(keys: &mut Keys, args: Args) -> Outcome {
+    let amount = amount(args[1])?;
+    with_till(keys, args[0], |till| till.take(amount).map(reply))
+}
+
+fn give(keys: &mut Keys, args: Args) -> Outcome {
+    let (amount, recipient) = (amount(args[2])?, keys.site().recipient(args[0], &cell(args[1]))?);
+    with_till(keys, args[0], |till| till.give(&recipient, amount).map(|()| reply(till.share())))
+}
+
+fn reclaim(keys: &mut Keys, args: Args) -> Outcome {
+    keys.site().check_gone(args[0], &cell(args[1]))?;
+    with_till(keys, args[0], |till| Ok(reply(till.reclaim(&cell(args[1])))))
+}
+
+fn get(keys: &mut Keys, args: Args) -> Outcome {
+    with_till(keys, args[0], |till| Ok(Reply::Array(vec![reply(till.total()), reply(till.share())])))
+}
+
+fn shares(keys: &mut Keys, args: Args) -> Outcome {
+    let (core, fields) = with_till(keys, args[0], |till| Ok(till.shares()))?;
+    let all = [(CORE.into(), core)].into_iter().chain(fields);
+    Ok(Reply::Map(all.map(|(cell, share)| (Reply::bulk(cell.as_str().as_bytes()), reply(share))).collect()))
+}
+
+/// Refuses a stock key to a write of another family. It could make stock appear, or take it from under a dark cell.
+pub(crate) fn protect(entry: &mut Entry) -> Outcome<()> {
+    match entry.is_stock() {
+        true => Err(Failure::new("WRONGTYPE a stock key is changed only by the STOCK commands and DEL")),
+        false => Ok(()),
+    }
+}
+
+/// Refuses to delete a stock key from which another cell may be issuing.
+pub(crate) fn check_deletion(entry: &mut Entry, name: &[u8], site: &dyn Site) -> Outcome<()> {
+    match !entry.is_stock() || Till::open(entry, name, site)?.has_everything()? {
+        true => Ok(()),
+        false => {
+            Err(Failure::new("ERR a stock key is deleted only where all of its stock is, and other cells have some"))
+        }
+    }
+}
+
+impl Command {
+    /// Whether it needs to know the cell that it runs at, if one of its keys is stock.
+    pub fn may_concern_stock(&self) -> bool {
+        self.is_of_stock() || self.is_deletion()
+    }
+
+    /// Whether it is one of the `STOCK` commands.
+    pub fn is_of_stock(&self) -> bool {
+        self.name.starts_with("stock.")
+    }
+
+    pub(crate) fn is_deletion(&self) -> bool {
+        matches!(self.name, "del" | "unlink")
+    }
+
+    /// What the cell must have of each stock key before it runs these commands, in this order.
+    pub fn stock_needs<'a>(calls: impl IntoIterator<Item = (&'a Self, &'a [&'a [u8]])>) -> Vec<(&'a [u8], Need)> {
+        // For each key: the most that has been drawn at any point, and how much is drawn now.
+        let (mut drawn, mut needs) = (std::collections::BTreeMap::<_, (i64, i64)>::new(), Vec::new());
+        for (command, args) in calls {
+            let (key, step) = match (command.name, args) {
+                ("stock.take", [_, key, text]) | ("stock.give", [_, key, _, text]) => (key, integer(text)),
+                ("stock.add", [_, key, text]) => (key, integer(text).map(|amount| -amount.max(0))),
+                _ => {
+                    needs.extend(
+                        args.iter().skip(1).filter(|_| command.is_deletion()).map(|key| (*key, Need::WholeShare)),
+                    );
+                    continue;
+                }
+            };
+            let (most, now) = drawn.entry(*key).or_default();
+            *now = now.saturating_add(step.unwrap_or(0));
+            *most = (*most).max(*now);
+        }
+        let drawn = drawn.into_iter().filter(|(_, (most, _))| *most > 0);
+        drawn.map(|(key, (most, _))| (key, Need::Amount(most.unsigned_abs()))).chain(needs).collect()
+    }
+}

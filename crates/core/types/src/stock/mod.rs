@@ -1,0 +1,124 @@
+//! Stock that cannot be issued twice: a counter that is divided into *purses*.
+//!
+//! Anyone may add to a purse, but only one cell takes from it, and never more than it sees there. All purses are
+//! numbers of one unit, and a frame is never cut inside a unit. So whoever sees a withdrawal sees what paid for it, and
+//! no purse is below zero at any replica.
+//!
+//! A field cell has one purse. The core's share is the sum of many: each home has its own for as long as it is listed,
+//! so homes that are cut from each other never issue the same stock. The purses of former homes and the reclaimed ones
+//! of field cells are *estates*, which one home at a time inherits. A [`Site`] says who is who.
+
+mod commands;
+mod ledger;
+
+use cellmesh_crdt::{CellId, Key};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::commands::{COMMANDS, OPERATORS_COMMANDS, check_deletion, protect};
+use self::ledger::Till;
+pub(crate) use self::ledger::{is_visible, overdrafts};
+use crate::entry::Entry;
+use crate::kind::Kind;
+
+const UNIT: &[u8] = &[Kind::Stock.tag()];
+
+/// Who has a purse. It is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holder {
+    /// A home, with the version of the map that listed it for the key.
+    Home(CellId, u64),
+    /// A field cell.
+    Field(CellId),
+}
+
+impl Holder {
+    /// Its name.
+    pub fn cell(&self) -> &CellId {
+        let (Self::Home(cell, _) | Self::Field(cell)) = self;
+        cell
+    }
+}
+
+/// What stock needs to know of the cell that runs a command. An error is the text of a reply.
+pub trait Site {
+    /// This cell, as a replica of the key.
+    fn holder(&self, key: &[u8]) -> Result<Holder, String>;
+
+    /// Refuses while this cell may have forgotten what it took.
+    fn check_memory(&self, key: &[u8]) -> Result<(), String>;
+
+    /// Whether this cell, and no other, may take from the former holder's purse.
+    fn inherits(&self, key: &[u8], former: &Holder) -> bool;
+
+    /// Who gets what is given to the cell with this name.
+    fn recipient(&self, key: &[u8], cell: &CellId) -> Result<Holder, String>;
+
+    /// Refuses a cell that may still be issuing from its share.
+    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<(), String>;
+}
+
+/// A cell that knows no map, and so has no part in any stock.
+pub struct Nowhere;
+
+impl Nowhere {
+    fn refuse<T>() -> Result<T, String> {
+        Err("NOTREADY this cell does not know its part in this stock yet".into())
+    }
+}
+
+impl Site for Nowhere {
+    fn holder(&self, _: &[u8]) -> Result<Holder, String> {
+        Self::refuse()
+    }
+
+    fn check_memory(&self, _: &[u8]) -> Result<(), String> {
+        Self::refuse()
+    }
+
+    fn inherits(&self, _: &[u8], _: &Holder) -> bool {
+        false
+    }
+
+    fn recipient(&self, _: &[u8], _: &CellId) -> Result<Holder, String> {
+        Self::refuse()
+    }
+
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<(), String> {
+        Self::refuse()
+    }
+}
+
+/// What a cell must have in its own purse for some commands on a key to succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// This much.
+    Amount(u64),
+    /// All of the core's share, as `DEL` needs at a home.
+    WholeShare,
+}
+
+/// A stock key as one cell sees it.
+#[derive(Debug, Default)]
+pub struct Standing {
+    /// What this cell may issue now.
+    pub spendable: u64,
+    /// How much more it needs.
+    pub lacking: u64,
+    /// What each other purse holds, if anything. A reclaimed one has no holder.
+    pub others: Vec<(Option<Holder>, u64)>,
+}
+
+/// Reads a key for a cell that has this need. A key of another type lacks nothing, because no stock would help.
+pub fn standing(key: &mut dyn Key, name: &[u8], site: &dyn Site, need: Need) -> Standing {
+    Entry::with(key, |entry| Till::open(entry, name, site).map(|mut till| till.standing(need)).unwrap_or_default())
+}
+
+/// Moves as much as it can of an amount from this cell's purse to another's, and returns how much that was.
+pub fn hand_over(key: &mut dyn Key, name: &[u8], site: &dyn Site, recipient: &Holder, amount: u64) -> u64 {
+    Entry::with(key, |entry| {
+        let mut till = Till::open(entry, name, site).ok()?;
+        let amount = amount.min(till.standing(Need::Amount(0)).spendable);
+        (amount > 0).then(|| till.give(recipient, amount).ok())?.map(|()| amount)
+    })
+    .unwrap_or(0)
+}

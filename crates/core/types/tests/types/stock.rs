@@ -1,0 +1,92 @@
+//! Stock at field cells that exchange whole states. The mesh's tests have the homes, and the faults.
+
+use cellmesh_crdt::CellId;
+use cellmesh_types::collect::census;
+use cellmesh_types::stock::{Holder, Site};
+
+use crate::folding::run_round;
+use crate::script::play;
+
+/// A field cell by the name that scripts give it. Any cell's share may be reclaimed, and none inherits it.
+pub struct Ship(pub CellId);
+
+impl Site for Ship {
+    fn holder(&self, _: &[u8]) -> Result<Holder, String> {
+        Ok(Holder::Field(self.0.clone()))
+    }
+
+    fn check_memory(&self, _: &[u8]) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn inherits(&self, _: &[u8], _: &Holder) -> bool {
+        false
+    }
+
+    fn recipient(&self, _: &[u8], cell: &CellId) -> Result<Holder, String> {
+        Ok(Holder::Field(cell.clone()))
+    }
+
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+const SHORT: &str = "SHORT this cell's share is too small, and no cell in reach gave it enough";
+const SHARED: &str = "a: STOCK.ADD k 100 = 100; a: STOCK.GIVE k b 40 = 60; merge";
+
+#[test]
+fn each_cell_issues_only_its_own_share() {
+    play(&format!(
+        "{SHARED}; a: STOCK.TAKE k 80 = {SHORT}; b: STOCK.TAKE k 41 = {SHORT}; a: STOCK.TAKE k 60 = 0; \
+         b: STOCK.TAKE k 30 = 10; b: STOCK.GIVE k c 11 = {SHORT}; b: STOCK.GET k = [70, 10]; \
+         all: STOCK.SHARES k = [*, 0, b, 10]; c: STOCK.GET k = [10, 0]; all: TYPE k = stock; all: CONFLICTS k = []"
+    ));
+    play("a: STOCK.GET k = [0, 0]; a: STOCK.ADD k 5 NX = 5; a: STOCK.TAKE k 5 = 0; a: STOCK.ADD k 5 NX = nil");
+    play("a: STOCK.TAKE k -1 = ERR an amount of stock cannot be negative; a: STOCK.TAKE k 0 = 0; a: EXISTS k = 0");
+}
+
+#[test]
+fn no_other_write_changes_stock() {
+    let writes = ["SET k 1", "MSET j 1 k 1", "EXPIRE k 1", "RENAME k j", "RENAME o k", "COPY k j", "SUNIONSTORE k j"];
+    for write in writes {
+        let [mut a, ..] = play(&format!("{SHARED}; a: SET o 1"));
+        assert!(a.run(write).starts_with("WRONGTYPE"), "{write}");
+        assert_eq!([a.run("STOCK.GET k"), a.run("EXISTS j")], ["[100, 60]", "0"]);
+    }
+}
+
+#[test]
+fn stock_outlives_a_concurrent_value_of_another_type_and_its_deadline() {
+    play(
+        "a: STOCK.ADD k 9; b: SET k x EX 5; merge; a: STOCK.TAKE k 4; all: CONFLICTS k = [=x]; all: TTL k = -1; \
+         wait 6; a: STOCK.TAKE k 1 = 4; all: CONFLICTS k = []; a: STOCK.GET k = [4, 4]",
+    );
+}
+
+#[test]
+fn a_key_is_deleted_only_where_all_its_stock_is() {
+    let [mut a, ..] = play(&format!("{SHARED}; a: SET j 1"));
+    assert!(a.run("DEL j k").starts_with("ERR a stock key"));
+    assert_eq!(a.run("EXISTS j k"), "2");
+    let emptied = format!("{SHARED}; b: STOCK.TAKE k 40; merge; a: DEL k = 1");
+    play(&format!("{emptied}; all: EXISTS k = 0; b: SET k x; all: GET k = x"));
+    play(&format!("{emptied}; b: STOCK.ADD k 7; b: STOCK.GIVE k a 2; all: STOCK.SHARES k = [*, 0, a, 2, b, 5]"));
+}
+
+#[test]
+fn a_share_that_two_cells_reclaim_moves_once_and_later_takes_come_out_of_it() {
+    play(&format!(
+        "{SHARED}; a: STOCK.RECLAIM k b = 40; c: STOCK.RECLAIM k b = 40; a: STOCK.RECLAIM k b = 0; b: STOCK.TAKE k 15; \
+         all: STOCK.SHARES k = [*, 25, a, 60]; b: STOCK.TAKE k 1 = {SHORT}; b: STOCK.ADD k 3 = 3"
+    ));
+}
+
+#[test]
+fn a_round_keeps_each_share_and_forgets_the_empty_ones() {
+    let mut cells = play(&format!("{SHARED}; a: STOCK.GIVE k c 10; merge; b: STOCK.TAKE k 40; c: STOCK.TAKE k 1"));
+    run_round(&mut cells);
+    let left = cells[1].with_key("k", census);
+    assert_eq!((left.runs, left.folds), (1, 1));
+    assert_eq!(cells[1].run("STOCK.SHARES k"), "[*, 0, a, 50, c, 9]");
+}
