@@ -12,6 +12,7 @@ mod deadlines;
 mod disks;
 mod documents;
 mod fleet;
+mod forwarding;
 mod growth;
 mod http;
 mod large_values;

@@ -11,7 +11,7 @@ use cellmesh_map::{CellSpec, Map};
 use cellmesh_mesh::{Identity, Mesh, Proof};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
-use cellmesh_session::Service;
+use cellmesh_session::{OwnHome, Service};
 use cellmesh_sync::Budget;
 use rand::RngExt;
 
@@ -72,6 +72,7 @@ pub struct Process {
     pub fetch_messages: Vec<(u64, Bytes)>,
     pub ahead_awaits_log: bool,
     pub service: Arc<Service>,
+    pub own_home: OwnHome,
     pub surroundings: Arc<Surroundings>,
     pub sessions: BTreeMap<usize, Session>,
     /// What each session's client has sent since the session's last poll.
@@ -164,8 +165,10 @@ impl World {
         let (wake, woken) = mpsc::channel();
         let surroundings = Surroundings::new(wake);
         let ahead = ReadAhead::new(self.limits.ahead, replica.clone());
+        let service = surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session);
         cell.process = Some(Process {
-            service: surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session),
+            own_home: OwnHome::new(service.clone()),
+            service,
             ahead,
             fetch_messages: Vec::new(),
             ahead_awaits_log: false,
@@ -191,7 +194,9 @@ impl World {
             self.cells[index].spec.name,
             self.awake(index).map(|process| process.replica.actor())
         ));
-        for task in [Task::Mesh, Task::Route, Task::Ahead, Task::PrepareLog, Task::WriteLog, Task::WriteBack] {
+        for task in
+            [Task::Mesh, Task::Route, Task::OwnHome, Task::Ahead, Task::PrepareLog, Task::WriteLog, Task::WriteBack]
+        {
             self.run_soon(index, task);
         }
         self.wake_voter(index);

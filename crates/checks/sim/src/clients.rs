@@ -235,6 +235,11 @@ impl World {
                 self.clients.check(cell, &mut session.seen, request, &reply);
             }
         }
+        if session.connection.is_finished() {
+            assert!(self.clients.had_faults, "a session was ended though every cell was in reach");
+            assert!(session.waiting.is_empty(), "a connection closed on requests that it had been given");
+            return;
+        }
         self.process(cell).sessions.insert(index, session);
         self.run_again(cell, Task::Session(index), again);
     }

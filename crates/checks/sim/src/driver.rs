@@ -31,6 +31,7 @@ pub enum Task {
     Route,
     Ahead,
     Home(usize),
+    OwnHome,
     Session(usize),
 }
 
@@ -91,6 +92,7 @@ impl World {
             Task::Ahead => self.poll_ahead(cell),
             Task::Route => self.poll_router(cell),
             Task::Home(peer) => self.poll_home(cell, peer),
+            Task::OwnHome => self.poll_own_home(cell),
             Task::Session(session) => self.poll_session(cell, session),
         }
         if outcome == Err(Refusal::DiskFull) {
@@ -139,6 +141,7 @@ impl World {
         let mut tasks = Vec::from_iter(process.mesh.watches_replica().then_some(Task::Mesh));
         let sessions = process.sessions.iter().filter(|(_, session)| session.awaits_sync());
         tasks.extend(process.ahead_awaits_log.then_some(Task::Ahead));
+        tasks.extend(process.own_home.awaited_lsn().map(|_| Task::OwnHome));
         tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
         for (&peer, end) in &process.ends {
             tasks.extend(end.home.awaited_lsn().map(|_| Task::Home(peer)));

@@ -59,7 +59,7 @@ impl Limits {
             sync.receipts_at_once = 0;
         }
         let mut session = cellmesh_session::Config { tick: Duration::from_millis(20), ..Default::default() };
-        shrink(&mut session.recent_keys_max, 1..=2);
+        shrink(&mut session.commands_per_poll_max, 1..=2);
         shrink(&mut session.awaited_replies_max, 1..=4);
         sync.batch_bytes_min = sync.batch_bytes_min.min(sync.batch_bytes_max);
         sync.share_bytes_min = sync.share_bytes_min.min(sync.share_bytes_max);

@@ -60,7 +60,8 @@ impl Host for Surroundings {
     }
 
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
-        unreachable!("simulated clients send no commands that change the map, such as {change:?}")
+        assert!(matches!(change, Change::Join(_)), "simulated clients do not ask for {change:?}");
+        Box::pin(async { Err(ProposalError::NoMajority) })
     }
 
     fn restore_voters(&self) -> Pending<Result<Vec<CellId>, &'static str>> {
@@ -152,12 +153,19 @@ impl World {
         self.run_again(cell, Task::Home(peer), again);
     }
 
+    pub fn poll_own_home(&mut self, cell: usize) {
+        let now = self.cells[cell].now(self.now);
+        let process = self.process(cell);
+        let again = process.own_home.poll(&process.surroundings.waker(Task::OwnHome), now);
+        self.run_again(cell, Task::OwnHome, again);
+    }
+
     pub fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {
             Direction::Answers => process.service.handle_answers(&name, message, now),
-            Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message),
+            Direction::Asks(_) => process.ends.get_mut(&peer).expect("the end is open").home.handle_asks(message, now),
         });
         handled.unwrap_or_else(|error| panic!("cell {cell} refused a forwarded message from cell {peer}: {error}"));
     }

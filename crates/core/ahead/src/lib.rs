@@ -134,11 +134,6 @@ impl ReadAhead {
         ahead
     }
 
-    /// The longest that a read waits.
-    pub fn wait_max(&self) -> Duration {
-        self.config.deadline
-    }
-
     /// Whether any read may have to wait, or may show a fetched key.
     #[inline]
     pub fn is_active(&self) -> bool {

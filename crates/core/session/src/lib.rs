@@ -5,6 +5,7 @@
 //! | [`Service`] | one per cell | feeds it views, link events and answers; sends what [`Service::poll`] returns |
 //! | [`Connection`] | one per client | feeds it the client's bytes; sends its [`Connection::output`] |
 //! | [`Home`] | one per link, or per stream of it | feeds it the peer's requests; sends its [`Home::poll_transmit`] |
+//! | [`OwnHome`] | one per cell | polls it on a thread that runs commands |
 //!
 //! Each `poll` takes a waker, which is woken when another call has made work for it. A driver that polls everything
 //! after every event may pass one that does nothing. Output is held back until the log is synced, so a driver also
@@ -16,15 +17,17 @@ mod config;
 mod connection;
 mod directory;
 mod forward;
+mod home;
 mod host;
 mod notify;
 mod service;
 mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
+pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError};
 pub use config::Config;
 pub use connection::Connection;
-pub use forward::{Direction, Home, LinkFacts, STREAMS, Transmits, WireError};
+pub use home::{Home, OwnHome};
 pub use host::{Host, Pending};
 pub use notify::{Notifier, NotifierOutput};
 pub use service::{Service, Setup};

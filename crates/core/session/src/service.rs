@@ -6,15 +6,16 @@ use std::task::Waker;
 
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_forward::Forwarder;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Refusal, Replica};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
 
+use crate::connection::Joins;
 use crate::directory::Directory;
-use crate::forward::{Answers, Letter, LockedRouter, Queue, Router};
 use crate::notify::Notifier;
-use crate::work::Executor;
+use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
 
 /// What a [`Service`] is made from.
@@ -39,8 +40,8 @@ pub struct Setup {
 pub struct Service {
     pub(crate) config: Config,
     pub(crate) executor: Arc<Executor>,
-    router: Mutex<Router>,
-    pub(crate) letters: Queue<Letter>,
+    pub(crate) forwarder: Forwarder<Work>,
+    pub(crate) joins: Joins,
     notifier: Mutex<Notifier>,
     pub(crate) counts: Counts,
     pub(crate) directory: Arc<Directory>,
@@ -61,61 +62,58 @@ impl Service {
     pub fn new(setup: Setup) -> Result<Arc<Self>, Refusal> {
         let config = setup.config;
         let executor = Arc::new(Executor::new(setup)?);
-        let router = Mutex::new(Router::new(config, executor.clone()));
+        let own = executor.clone();
+        let forwarder = Forwarder::new(cellmesh_forward::Setup {
+            cell: executor.cell.clone(),
+            tier: executor.tier,
+            config: config.forward,
+            table: executor.table.clone(),
+            own_knowledge: Box::new(move |span| own.knowledge_shown(span)),
+            earlier_writes: executor.answered.forwarded(&executor.cell),
+        });
         Ok(Arc::new(Self {
             config,
             notifier: Mutex::new(Notifier::new(executor.clone())),
             executor,
-            router,
-            letters: Queue::default(),
+            forwarder,
+            joins: Joins::default(),
             counts: Counts::default(),
             directory: Arc::default(),
         }))
     }
 
-    pub(crate) fn router(&self) -> LockedRouter<'_> {
-        LockedRouter::new(&self.router)
-    }
-
     /// Follows a new map, or a change in what the replica serves.
     pub fn handle_view(&self, view: Arc<View>, now: Now) {
-        let mut router = self.router();
         let old = self.executor.view.swap(view.clone());
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
-            router.handle_view(&view, now);
+            self.forwarder.handle_view(&view, now);
         }
     }
 
     /// A link came up.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
-        self.router().handle_link_up(link, now);
+        self.forwarder.handle_link_up(link, now);
     }
 
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
-        self.router().handle_link_down(peer, now);
+        self.forwarder.handle_link_down(peer, now);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
-        self.router().handle_link_stall(peer, is_stalled, now);
+        self.forwarder.handle_link_stall(peer, is_stalled, now);
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
     pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
-        let mut answers = Answers::decode(message)?;
-        // The guard goes first, so the answered requests are freed outside the lock.
-        let result = self.router().handle_answers(peer, &mut answers, now);
-        drop(answers);
-        result
+        self.forwarder.handle_answers(peer, message, now)
     }
 
     /// Routes the connections' requests, runs the timers of forwarding, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        let mut router = self.router();
-        router.handle_letters(self.letters.collect(waker), now);
-        router.poll(waker, now)
+        self.forwarder.poll(waker, now)
     }
 
     /// Its keyspace notifications.

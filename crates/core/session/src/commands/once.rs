@@ -4,10 +4,8 @@
 //! when the first says, from the same disk, that it never ran the write.
 
 use std::collections::BTreeSet;
-use std::task::Waker;
-use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Now, probe};
+use cellmesh_crdt::{Blob, Now, probe};
 use cellmesh_replica::{Executed, Lsn};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -120,13 +118,17 @@ impl Batch {
 
     pub async fn forward(self, port: Port) -> Result<Ending, Failure> {
         while !port.service.executor.tokens.claim(&self.tokens) {
+            if port.now().uptime >= port.deadline() {
+                // Another try is still under way.
+                let reply = encode_reply(&Failure::Uncertain.into(), port.protocol);
+                return Ok(Ending::Encoded(reply.repeat(self.writes.len()).into(), Lsn::default()));
+            }
             port.sleep(port.service.config.tick).await;
         }
         let _claim = Claim(&port, &self.tokens);
         let (mut outcomes, mut lsn) = (Vec::new(), Lsn::default());
-        let mut time_left = port.service.config.route_wait;
         for (attempt, job) in &self.writes {
-            let earlier = earlier_reply(&port, attempt, job, &mut time_left).await;
+            let earlier = earlier_reply(&port, attempt, job).await;
             lsn = lsn.max(earlier.as_ref().map_or(lsn, |(_, lsn)| *lsn));
             outcomes.push(earlier.map(|(reply, _)| reply).transpose());
         }
@@ -139,12 +141,7 @@ impl Batch {
 }
 
 /// The reply of an earlier try, if there was one that ran, and the place in the log that it waits for.
-async fn earlier_reply(
-    port: &Port,
-    attempt: &Attempt,
-    job: &Job,
-    time_left: &mut Duration,
-) -> Result<(Option<Blob>, Lsn), Failure> {
+async fn earlier_reply(port: &Port, attempt: &Attempt, job: &Job) -> Result<(Option<Blob>, Lsn), Failure> {
     let executor = &port.service.executor;
     let Executed { value, lsn, dot } =
         executor.tokens.recall(&executor.cell, attempt, &job.positions, port.protocol, &executor.view.load())?;
@@ -153,7 +150,7 @@ async fn earlier_reply(
         return Ok((Some(reply), lsn.max(noted.unwrap_or_default())));
     }
     if let Some(binding) = executor.tokens.binding(attempt)? {
-        if let Some(reply) = recall(port, attempt, job, binding.map_err(str::to_owned)?, time_left).await? {
+        if let Some(reply) = recall(port, attempt, job, binding.map_err(str::to_owned)?).await? {
             return Ok((Some(reply), Lsn::default()));
         }
         executor.tokens.unbind(&attempt.token)?;
@@ -195,39 +192,15 @@ async fn send(port: &Port, writes: Vec<&(Attempt, Job)>) -> Vec<Result<Blob, Fai
 }
 
 /// What the cell that a token was bound to replied, or none if the write surely did not run.
-async fn recall(
-    port: &Port,
-    attempt: &Attempt,
-    job: &Job,
-    binding: Binding,
-    time_left: &mut Duration,
-) -> Result<Option<Blob>, Failure> {
+async fn recall(port: &Port, attempt: &Attempt, job: &Job, binding: Binding) -> Result<Option<Blob>, Failure> {
     if binding.cell == port.service.executor.cell {
         return Ok(None);
     }
     probe!("session: a token is recalled from another cell");
     let work = Work::Recall { attempt: attempt.clone().into(), positions: job.positions.to_vec() };
     match port.fetch(Job { positions: job.positions.clone(), ..Job::ask(work, binding.cell.clone()) }).await {
-        Ok(Recalled::Reply(reply)) => await_write(port, job, &binding.cell, time_left).await.map(|()| Some(reply)),
+        Ok(Recalled::Reply(reply)) => Ok(Some(reply)),
         Ok(Recalled::Missing(disk)) if disk.is_some() && disk == binding.disk => Ok(None),
         Ok(Recalled::Missing(_)) | Err(_) => Err(Failure::Uncertain),
     }
-}
-
-/// Waits until a field cell has a write that `home` ran on keys that it holds by now, or the client could not read it.
-async fn await_write(port: &Port, job: &Job, home: &CellId, time_left: &mut Duration) -> Result<(), Failure> {
-    let (executor, keys) = (&port.service.executor, job.work.keys());
-    let reported = port.service.router().reported_of_held(home, &job.positions);
-    while !reported.iter().all(|(span, known)| executor.knowledge_shown(span).covers(span, known)) {
-        probe!("session: a repeat waits for its write");
-        let now = port.now();
-        // Behind a backlog, only a fetch can bring it in time.
-        for key in &keys {
-            let written = reported.least(&cellmesh_crdt::Border::around_key(cellmesh_crdt::Position::of(key), key));
-            let _ = executor.ahead.poll_cover(key, &written, 0, Waker::noop(), now);
-        }
-        port.sleep(port.service.config.tick).await;
-        *time_left = time_left.checked_sub(port.now().uptime - now.uptime).ok_or(Failure::Uncertain)?;
-    }
-    Ok(())
 }

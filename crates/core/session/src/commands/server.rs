@@ -30,7 +30,7 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
     );
     let stats = format!(
         "total_connections_received:{} total_commands_processed:{}",
-        executor.last_session.load(Ordering::Relaxed),
+        session.service.forwarder.session_count(),
         counts.commands.load(Ordering::Relaxed)
     );
     let sections = [

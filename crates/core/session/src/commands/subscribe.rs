@@ -61,7 +61,7 @@ pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool
     session.subscriptions.is_confirming = true;
     let id = session.id;
     Ok(session.task(async move |port| {
-        let mut timeout = pin!(port.sleep(port.service.config.route_wait));
+        let mut timeout = pin!(port.sleep(port.deadline().saturating_sub(port.now().uptime)));
         poll_fn(|context| {
             let (is_late, mut notifier) = (timeout.as_mut().poll(context).is_ready(), port.service.notifier());
             awaited.retain(|key| !notifier.confirm(id, key, is_late, context.waker()));

@@ -39,8 +39,14 @@ impl Reads {
     }
 
     /// Fetches the keys where a backlog may hold something newer.
-    pub fn poll(&self, executor: &Executor, since: Duration, waker: &Waker, now: Now) -> Poll<Freshness> {
-        executor.ahead.poll_current(&self.names(), Read { mode: self.mode, since, reader: 0, waker }, now)
+    pub fn poll(
+        &self,
+        executor: &Executor,
+        (reader, since): (u64, Duration),
+        waker: &Waker,
+        now: Now,
+    ) -> Poll<Freshness> {
+        executor.ahead.poll_current(&self.names(), Read { mode: self.mode, since, reader, waker }, now)
     }
 }
 
@@ -68,7 +74,7 @@ impl Ahead {
     }
 
     /// Since when the next command has waited, by itself or behind others.
-    pub(super) fn waits_since(&mut self) -> Option<Duration> {
+    fn waits_since(&mut self) -> Option<Duration> {
         while self.started.pop_front_if(|(end, _)| *end <= self.command_start).is_some() {}
         self.started.front().map(|(_, since)| *since)
     }

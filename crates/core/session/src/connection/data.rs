@@ -78,7 +78,7 @@ impl Session {
 
     /// Whether the job would run here, without the router.
     pub fn is_local(&self, positions: &[Position]) -> bool {
-        positions.iter().all(|position| !self.is_diverted && self.table.is_local(*position))
+        positions.iter().all(|position| !self.is_diverted && !self.has_ended && self.table.is_local(*position))
     }
 
     /// Whether a job on these positions may be started now.

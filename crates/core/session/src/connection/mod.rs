@@ -1,10 +1,11 @@
 //! One client connection: bytes in, bytes out.
 
 mod ahead;
-mod arrivals;
 mod cold;
 mod data;
 mod deadline;
+mod farewell;
+mod joins;
 mod replies;
 mod session;
 mod split;
@@ -17,11 +18,12 @@ use std::task::Waker;
 use std::time::Duration;
 
 pub(crate) use ahead::{BEHIND_A_BACKLOG, ReadMode, Reads};
-use arrivals::Arrivals;
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Refusal};
 use cellmesh_resp::{Reply, RequestParser};
 use cold::Cold;
+use farewell::Farewell;
+pub(crate) use joins::Joins;
 use replies::Replies;
 pub(crate) use session::{Next, Session};
 pub(crate) use task::{Ending, Port};
@@ -37,7 +39,7 @@ pub struct Connection {
     session: Session,
     parser: RequestParser,
     cold: Cold,
-    arrivals: Arrivals,
+    farewell: Option<Farewell>,
     /// Requests that have not run yet, from `input_start` on.
     input: Vec<u8>,
     input_start: usize,
@@ -60,12 +62,12 @@ impl Connection {
         if is_over_limit {
             session.close_with(&Reply::error("ERR max number of clients reached"));
         }
-        let (parser, cold, arrivals, input) = Default::default();
+        let (parser, cold, farewell, input) = Default::default();
         Self {
             session,
             parser,
             cold,
-            arrivals,
+            farewell,
             input,
             input_start: 0,
             needs_input: true,
@@ -80,8 +82,16 @@ impl Connection {
     /// Call it again when `waker` is woken, when the returned uptime has come, and when [`Self::sent`] says so.
     pub fn poll(&mut self, bytes: &[u8], waker: &Waker, now: Now) -> Option<Duration> {
         self.session.begin_turn(self.input.len() - self.input_start + bytes.len(), waker, now);
-        let used;
-        if self.input.is_empty() {
+        // A turn with no bytes shows that the socket is empty only if there was room to read.
+        let is_dry = self.session.has_ended && bytes.is_empty() && (self.has_ended || self.wants_input());
+        self.farewell.take_if(|_| !self.session.has_ended);
+        let farewell = self.session.has_ended.then(|| self.farewell.get_or_insert(Farewell::new(now.uptime)));
+        let resumes_at = farewell.and_then(|farewell| farewell.wait(!bytes.is_empty(), now.uptime));
+        let mut used = 0;
+        if resumes_at.is_some() {
+            self.input.extend_from_slice(bytes);
+            self.needs_input &= bytes.is_empty();
+        } else if self.input.is_empty() {
             used = self.run(bytes, waker, now);
             self.input.extend_from_slice(&bytes[used..]);
         } else {
@@ -97,8 +107,14 @@ impl Connection {
                 self.input = input;
             }
         }
-        let received_at = self.arrivals.end_turn(bytes.len(), used, now.uptime);
-        let wake_at = self.session.end_turn(received_at, waker, now);
+        if self.session.has_ended
+            && !self.session.is_closing()
+            && resumes_at.is_none()
+            && self.input.len() == self.input_start
+        {
+            if is_dry { self.session.close() } else { waker.wake_by_ref() }
+        }
+        let wake_at = self.session.end_turn(waker, now).into_iter().chain(resumes_at).min();
         self.charge();
         let has_input = !self.needs_input && self.input.len() > self.input_start;
         wake_at.into_iter().chain(self.session.keep_time(used, has_input, now)).min()

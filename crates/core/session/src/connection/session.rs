@@ -23,9 +23,7 @@ use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
 use crate::directory::Listing;
-use crate::forward::{
-    Arrival, Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written,
-};
+use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -77,9 +75,9 @@ pub(crate) struct Session {
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
-    outbox: Vec<(Ticket, Job)>,
-    /// Since when the last of them was held up by a fetch, if it was.
-    held_since: Option<Duration>,
+    outbox: Vec<(Ticket, Job, bool)>,
+    /// Whether it may have seen something that is out of reach now, so that only the router can say what it may run.
+    pub(super) has_ended: bool,
     /// It exists once the router knows the session.
     mailbox: Option<Arc<Mailbox>>,
     outstanding_count: usize,
@@ -88,7 +86,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn new(service: Arc<Service>, address: String) -> Self {
-        let id = service.executor.last_session.fetch_add(1, Ordering::Relaxed) + 1;
+        let id = service.forwarder.start_session();
         Self {
             id,
             listing: service.directory.add(id, address.clone()),
@@ -105,7 +103,7 @@ impl Session {
             is_table_stale: false,
             is_diverted: false,
             streak: Streak::default(),
-            deadline: Deadline::new(service.config.wait_max),
+            deadline: Deadline::new(service.config.forward.wait_max),
             input_bytes: 0,
             command_offset: 0,
             is_task_overdue: false,
@@ -114,7 +112,7 @@ impl Session {
             task: None,
             task_step: 0,
             outbox: Vec::new(),
-            held_since: None,
+            has_ended: false,
             mailbox: None,
             outstanding_count: 0,
             is_closing: false,
@@ -134,9 +132,14 @@ impl Session {
         if self.user.is_some() { self.service.config.request } else { self.service.config.anonymous_request }
     }
 
-    pub fn close_with(&mut self, reply: &Reply) {
+    /// Takes no more commands.
+    pub(super) fn close(&mut self) {
         (self.is_closing, self.transaction) = (true, None);
         self.drop_subscriptions();
+    }
+
+    pub fn close_with(&mut self, reply: &Reply) {
+        self.close();
         self.replies.push(reply, self.protocol);
         self.replies.end_batch();
     }
@@ -163,7 +166,9 @@ impl Session {
     #[inline]
     pub(super) fn can_take_command(&self) -> bool {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
-        !(self.is_closing || self.task.is_some() || self.is_table_stale || is_full)
+        // A session that went on following a diverted command might never come back.
+        let follows_diverted = self.is_diverted && !self.is_settled();
+        !(self.is_closing || self.task.is_some() || self.is_table_stale || follows_diverted || is_full)
     }
 
     fn due_at(&self, now: Now) -> Duration {
@@ -194,14 +199,13 @@ impl Session {
         self.deadline.note_run_out(self.input_bytes);
         self.is_task_overdue = head.is_none();
         self.task.take_if(|task| head.is_none() && !task.has_deadline());
-        let made_by = now.uptime.saturating_sub(self.service.config.wait_max / 2);
-        self.service.letters.deliver(vec![Letter::Expire { session: self.id, head, made_by }]);
+        self.service.forwarder.post(Letter::Expire { session: self.id, head });
     }
 
     /// The client has given up and may send everything again elsewhere, so what has not started never does.
     fn abandon(&mut self) {
         (self.is_abandoned, self.is_closing) = (true, true);
-        self.service.letters.deliver(vec![Letter::Withdraw(self.id)]);
+        self.service.forwarder.post(Letter::Withdraw(self.id));
     }
 
     /// Runs the connection's clock at the end of a turn, and returns when it needs the next.
@@ -228,6 +232,7 @@ impl Session {
         self.expire(now);
         let latest = self.service.executor.table.load();
         self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
+        self.has_ended = self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
         if self.is_settled() {
             self.is_diverted = false;
             if std::mem::take(&mut self.is_table_stale) {
@@ -239,13 +244,13 @@ impl Session {
         }
     }
 
-    pub(super) fn end_turn(&mut self, received_at: Duration, waker: &Waker, now: Now) -> Option<Duration> {
+    pub(super) fn end_turn(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         if !self.once_batch.is_empty() {
             self.start_once_batch(waker, now);
         }
         self.collect_messages(waker);
         if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
-            self.service.router().handle_late_answers(&self.table, now);
+            self.service.forwarder.handle_late_answers(&self.table, now);
         }
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
             let mailbox = self.mailbox.get_or_insert_default();
@@ -256,9 +261,8 @@ impl Session {
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
-            let arrival = Arrival { received_at, held_since: self.held_since };
-            let submission = Submission { session, user, protocol, mailbox, jobs, arrival };
-            self.service.letters.deliver(vec![Letter::Jobs(submission)]);
+            let submission = Submission { session, user, protocol, mailbox, jobs, made_at: now.uptime };
+            self.service.forwarder.post(Letter::Jobs(submission));
         }
         self.replies.end_batch();
         self.wake_at
@@ -287,9 +291,6 @@ impl Session {
             Next::Reply(reply) => self.replies.push(&reply, self.protocol),
             Next::Queued => {}
             Next::Task(task) => {
-                if name.eq_ignore_ascii_case(b"wait") {
-                    task.lift_deadline();
-                }
                 self.task = Some(task);
                 self.poll_task(waker, now);
             }
@@ -371,7 +372,7 @@ impl Session {
         self.ahead.is_seen = true;
         match &job.goal {
             _ if (self.is_abandoned && job.is_write) || (self.is_task_overdue && !is_local) => {
-                return self.deliver(ticket, Outcome::Failed(Failure::late()));
+                return self.deliver(ticket, Outcome::Failed(Failure::Behind));
             }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
             Goal::Run if is_local => match executor.run_own(&job, self.protocol, now) {
@@ -380,9 +381,13 @@ impl Session {
             },
             _ => {}
         }
+        if let Some(join) = self.service.joins.for_job(&job, executor, now) {
+            // No step of a task has this number, so nothing waits for the outcome.
+            self.outstanding_count += 1;
+            self.outbox.push((Ticket::Task(u64::MAX, 0), join, true));
+        }
         self.outstanding_count += 1;
-        self.held_since = self.ahead.waits_since();
-        self.outbox.push((ticket, job));
+        self.outbox.push((ticket, job, self.deadline.may_wait(self.command_offset)));
     }
 
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
@@ -404,7 +409,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.drop_subscriptions();
         if self.mailbox.is_some() {
-            self.service.letters.deliver(vec![Letter::Close(self.id)]);
+            self.service.forwarder.post(Letter::Close(self.id));
         }
     }
 }

@@ -88,10 +88,6 @@ impl Task {
         }
     }
 
-    pub(super) fn lift_deadline(&self) {
-        self.exchange.lock().is_lifted = true;
-    }
-
     pub(super) fn has_deadline(&self) -> bool {
         !self.exchange.lock().is_lifted
     }

@@ -73,6 +73,10 @@ impl Entry {
         Self { writer, sequence, is_unknown: false, opened: None, is_busy: false, copies: 0 }
     }
 
+    fn last(&self, actor: Actor) -> Dot {
+        Dot { actor, sequence: if self.is_unknown { UNKNOWN } else { self.sequence } }
+    }
+
     fn raise(&mut self, sequence: u64) {
         (self.sequence, self.is_busy, self.copies) = (sequence.max(self.sequence), true, 0);
     }
@@ -101,6 +105,13 @@ impl Answered {
             drop(replica.put_notes(notes.chain([Note { name: BEGUN.into(), value: Some(b"".into()) }]).collect()));
         }
         Ok(Self { replica, state: Mutex::new(state), tallies: Default::default() })
+    }
+
+    /// The last write of each entry whose writer is another cell.
+    pub fn forwarded(&self, cell: &CellId) -> Vec<(CellId, Stretch, Dot)> {
+        let state = self.gather();
+        let entries = state.entries.iter().filter(|(_, entry)| entry.writer != *cell);
+        entries.map(|(&(stretch, actor), entry)| (entry.writer.clone(), stretch, entry.last(actor))).collect()
     }
 
     /// Notes a write. Its reply may leave once the returned place in the log is synced.
@@ -149,7 +160,7 @@ impl Answered {
         let writes = lacking.map(|(&(stretch, actor), entry)| Writes {
             writer: entry.writer.clone(),
             stretch,
-            last: Dot { actor, sequence: if entry.is_unknown { UNKNOWN } else { entry.sequence } },
+            last: entry.last(actor),
             is_open: entry.opened.is_some(),
         });
         (writes.collect(), state.entries.values().map(|entry| entry.copies).filter(|copies| *copies >= wanted).min())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::atomic::AtomicU64;
+use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Knowledge, Now, Position, Span, Tier, Vector, hash_tag};
@@ -28,9 +28,7 @@ pub(crate) struct Executor {
     pub tokens: Tokens,
     pub answered: Answered,
     pub view: ArcSwap<View>,
-    pub table: ArcSwap<Table>,
-    /// The id of the newest session.
-    pub last_session: AtomicU64,
+    pub table: Arc<ArcSwap<Table>>,
 }
 
 impl Deref for Executor {
@@ -129,8 +127,7 @@ impl Executor {
             setup,
             tokens,
             view,
-            table: ArcSwap::from_pointee(Table::empty()),
-            last_session: AtomicU64::new(0),
+            table: Arc::new(ArcSwap::from_pointee(Table::empty())),
         })
     }
 
@@ -214,7 +211,7 @@ impl Executor {
                     pieces.iter().map(|&(at, last)| self.holding(at, last)).unzip();
                 Ok(Ran::value(&holdings, lsns.into_iter().max().unwrap_or_default(), &[]))
             }
-            Work::Change(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
+            Work::Change(_) | Work::Join(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
         }
     }
 
@@ -250,6 +247,10 @@ impl Executor {
         };
         if positions.is_some_and(|mut positions| (&mut positions).all(holds)) {
             return Ok(());
+        }
+        if self.is_field() {
+            // Field cells get stolen, so none is sent a password.
+            return Err("NOREPLICA only a field cell in reach holds the key, and it cannot check the password".into());
         }
         Err(format!("NOPERM {} does not hold this, and the core did not accept the client's password", caller.cell))
     }

@@ -45,6 +45,8 @@ pub(crate) enum Work {
     Holdings(Vec<(Stretch, Dot)>),
     /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
     Change(Vec<Blob>),
+    /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
+    Join(Blob),
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.
@@ -74,10 +76,6 @@ pub(crate) fn encode_request(args: &[&[u8]]) -> Blob {
 }
 
 impl Work {
-    pub fn has_token(&self) -> bool {
-        matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.attempt.is_some())
-    }
-
     /// The keys that it names.
     pub fn keys(&self) -> Vec<Blob> {
         match self {

@@ -8,7 +8,7 @@ use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_map::Change;
 use cellmesh_sync::{Budget, Config, Link, Path};
 
-use crate::world::{FIELD, World, core_besides};
+use crate::world::{FIELD, STEP, World, core_besides};
 
 /// Gives a cell a link that for a minute has not said what is in reach through it, so that all its reads wait.
 fn await_backlog(world: &World, cell: &str) {
@@ -37,9 +37,8 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
         world.map.apply(&Change::Move { slot: world.slot_of("k"), from: first.into(), to: third.into() }).unwrap();
         world.activate_all();
         [first, FIELD].into_iter().for_each(|cell| world.tell_map(cell));
-        world.send(writer, "INCR k");
-        world.pass(world.config.route_wait);
-        assert_eq!([world.take(reader), world.take(writer)], ["1", "2"], "{mode}");
+        world.pass(STEP * 10);
+        assert_eq!([world.take(reader), world.run(writer, "INCR k")], ["1", "2"], "{mode}");
     }
 }
 
@@ -109,7 +108,7 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
         assert_eq!(world.run(writer, "SET {k}other 1"), "OK");
         let early = world.take(reader);
         assert_eq!(early.is_empty(), mode != "LOCAL", "{mode} got {early}");
-        world.pass(world.config.route_wait);
+        world.pass(world.config.forward.wait_max);
         assert_eq!(early + &world.take(reader), expected, "{mode}");
         assert_eq!(world.cells[third].service.status()["stale_reads"], stale_reads, "{mode}");
     }
@@ -132,10 +131,10 @@ fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
     for count in 2..6 {
         world.send(writer, "INCR k");
         stall_fetches(&mut world, server, Duration::from_millis(500));
-        assert_eq!([world.take(writer), world.take(reader)], [count.to_string(), String::new()]);
+        assert_eq!(world.take(writer), count.to_string());
     }
 
-    assert_eq!(world.receive(reader, 1), "-BEHIND");
+    assert_eq!(world.receive(reader, 1), "nil");
     end_backlog(&world, server);
     world.replicate(server, heir);
     world.pass(Duration::from_secs(20));

@@ -67,24 +67,54 @@ fn a_dark_cell_serves_what_it_holds_and_refuses_the_rest() {
 }
 
 #[test]
-fn only_a_session_that_saw_a_lost_homes_last_write_must_wait() {
+fn only_the_sessions_that_saw_a_lost_homes_last_write_are_ended() {
     let mut world = World::new();
     let [first, second] = world.homes("k");
-    let neighbour = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
-    let (earlier, writer, reader) = (world.connect(FIELD), world.connect(FIELD), world.connect(FIELD));
+    let [earlier, writer, reader, idle] = [(); 4].map(|()| world.connect(FIELD));
     assert_eq!(world.run(earlier, "SET k old"), "OK");
     world.replicate(first, second);
-    world.pass(Duration::from_millis(100));
     assert_eq!([world.run(writer, "SET k new"), world.run(reader, "GET k")], ["OK", "new"]);
+    assert_eq!(world.run(idle, "GET k"), "new");
 
     world.isolate(first);
-    assert_eq!(world.run(writer, &format!("GET k; INCR k; GET {neighbour}")), "-BEHIND; -BEHIND; nil");
-    assert_eq!(world.run(reader, "GET k"), "-BEHIND");
+    world.send(reader, "GET k");
+    assert_eq!(world.run(writer, "GET k; INCR k; INCR {own}k"), "-BEHIND; -BEHIND; 1");
     assert_eq!([world.run(earlier, "GET k"), world.run_at(FIELD, "GET k; GET k")], ["old", "old; old"]);
-    assert_eq!(world.run(reader, "RESET; GET k"), "RESET; old");
+    world.pass(Duration::from_millis(200));
+    assert_eq!(world.take(reader), "-BEHIND");
+    assert_eq!([earlier, writer, reader, idle].map(|client| world.is_closed(client)), [false, true, true, true]);
+}
 
-    world.replicate(first, second);
-    assert_eq!(world.run(writer, "GET k"), "new");
+#[test]
+fn an_ended_session_answers_all_of_a_pipeline_that_is_still_arriving() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET k 1"), "OK");
+    world.isolate(world.homes("k")[0]);
+    for _ in 0..10 {
+        world.send(client, "INCR {own}k");
+        world.pass(Duration::from_millis(50));
+    }
+    assert_eq!(world.receive(client, 10), "1; 2; 3; 4; 5; 6; 7; 8; 9; 10");
+    world.pass(STEP * 4);
+    assert!(world.is_closed(client));
+}
+
+#[test]
+fn a_cell_that_restarts_asks_the_home_that_ran_its_writes() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
+    world.rejoin(first);
+    world.restart(FIELD);
+    assert_eq!([world.run_at(FIELD, "GET k"), world.run_at(first, "GET k")], ["1", "nil"]);
+
+    world.restart(FIELD);
+    world.isolate(second);
+    assert_eq!(world.run_at(FIELD, "GET k"), "nil");
+    world.rejoin(second);
+    assert_eq!(world.run_at(FIELD, "GET k"), "1");
 }
 
 #[test]
@@ -137,6 +167,7 @@ fn a_new_connection_sees_an_answered_write_as_soon_as_its_cell_is_in_reach_again
     assert_eq!(world.run_at(FIELD, "INCRBY k 10"), "10");
     world.rejoin(first);
     assert_eq!(world.run_at(FIELD, "GET k"), "-BEHIND", "each home lacks a write that the other answered");
+    assert_eq!(world.run_at(FIELD, "INCR {k}other"), "1", "that holds up no other key");
     world.replicate(first, second);
     assert_eq!(world.run_at(FIELD, "GET k"), "11");
 }
@@ -167,7 +198,7 @@ fn a_stalled_home_is_given_up_and_its_late_answer_is_ignored() {
     let started = world.now.uptime;
     assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
-    assert!(world.now.uptime - started < world.config.stall_wait + STEP * 10);
+    assert!(world.now.uptime - started < world.config.forward.stall_wait + STEP * 10);
     stall(&mut world, false);
     world.pass(STEP * 10);
     assert_eq!(world.run(client, "GET k"), "10");
@@ -200,9 +231,9 @@ fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
     for [stalled, heard] in [homes, [homes[1], homes[0]]].repeat(3) {
         world.cells[FIELD].service.handle_link_stall(&heard.into(), false, world.now);
         world.cells[FIELD].service.handle_link_stall(&stalled.into(), true, world.now);
-        world.pass(world.config.stall_wait + STEP * 4);
+        world.pass(world.config.forward.stall_wait + STEP * 4);
     }
-    assert_eq!(world.take(client), "-BEHIND");
+    assert_eq!(world.receive(client, 1), "-BEHIND");
 }
 
 #[test]
@@ -211,7 +242,7 @@ fn a_home_gives_up_on_a_disk_that_takes_nothing() {
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
     world.cells.get_mut(first).unwrap().is_disk_stuck = true;
     assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
-    world.pass(world.config.disk_wait);
+    world.pass(world.config.forward.disk_wait);
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
 }
 
@@ -225,7 +256,7 @@ fn a_write_that_waited_for_its_homes_disk_until_the_deadline_never_starts() {
     while world.cells[home].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
-    assert_eq!(world.run_at(FIELD, "INCR k"), "-UNCERTAIN");
+    assert_eq!(world.run_at(FIELD, "INCR k"), "-BEHIND");
     world.pass(STEP * 2);
     world.cells.get_mut(home).unwrap().is_disk_stuck = false;
     world.cells[home].replica.write_back().unwrap();
@@ -233,7 +264,7 @@ fn a_write_that_waited_for_its_homes_disk_until_the_deadline_never_starts() {
 }
 
 #[test]
-fn what_a_restored_home_has_lost_holds_up_only_the_session_that_saw_it() {
+fn what_a_restored_home_has_lost_ends_only_the_session_that_saw_it() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
     let backup = world.cells[first].disk.copy();
@@ -356,7 +387,7 @@ fn a_field_cell_answers_for_the_core_only_while_no_home_can() {
 }
 
 #[test]
-fn a_transaction_moves_its_ranges_to_the_one_cell_that_holds_both() {
+fn a_transaction_goes_to_the_one_cell_that_holds_both() {
     let mut world = World::new();
     let [first, second] = world.homes("k");
     let other = world.key_where(|key| world.homes(key).contains(&second) && !world.homes(key).contains(&first));

@@ -46,7 +46,7 @@ proptest! {
         for (_, asks) in world.cells[FIELD].service.poll(Waker::noop(), now).messages {
             for asks in [spoil(asks.clone()), asks] {
                 let mut home = Home::new(world.cells["a"].service.clone(), FIELD.into(), Tier::Field);
-                drop(home.handle_asks(&asks));
+                drop(home.handle_asks(&asks, now));
                 home.poll(Waker::noop(), now);
                 world.cells["a"].replica.settle().unwrap();
                 while let Some(answers) = home.poll_transmit() {

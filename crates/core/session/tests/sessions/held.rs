@@ -26,27 +26,27 @@ fn run_at_once(world: &mut World, client: Client, commands: &str) -> String {
 }
 
 #[test]
-fn a_recalled_token_holds_up_only_its_own_reply() {
+fn a_recalled_token_holds_up_only_its_own_key() {
     let mut world = World::new();
     let [home, _] = world.homes("{new}k");
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
     world.restart(FIELD);
     hold(&mut world, "{new}");
     let (repeater, other) = (world.connect(FIELD), world.connect(FIELD));
-    assert_eq!(world.run(repeater, "MESH ONCE t INCR {new}k"), "-UNCERTAIN", "the cell lacks the write");
-    world.send(repeater, "MESH ONCE t INCR {new}k; GET {new}k");
-    world.pass(STEP * 20);
-    assert_eq!(run_at_once(&mut world, other, "INCR {new}j; INCRBY {new}k 10"), "1; 10");
+    assert_eq!(world.run(repeater, "MESH ONCE t INCR {new}k"), "1");
+    world.send(repeater, "GET {new}k");
+    world.pass(STEP * 100);
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "1");
     split_between(&mut world, ["{new}j", "{new}k"]);
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
 
     assert_eq!(world.take(repeater), "");
     world.replicate(home, FIELD);
-    assert_eq!(world.receive(repeater, 2), "1; 11");
+    assert_eq!(world.receive(repeater, 1), "1");
 }
 
 #[test]
-fn a_home_that_returns_with_a_sessions_write_holds_up_only_that_session() {
+fn a_home_that_returns_with_an_answered_write_holds_up_only_that_key() {
     let mut world = World::new();
     let [home, _] = world.homes("{new}k");
     let (writer, other) = (world.connect(FIELD), world.connect(FIELD));
@@ -56,13 +56,15 @@ fn a_home_that_returns_with_a_sessions_write_holds_up_only_that_session() {
     assert_eq!(world.run(other, "INCR {new}j"), "1");
 
     world.rejoin(home);
-    world.send(writer, "INCR {new}k");
-    world.pass(world.config.route_wait / 2);
+    let later = world.connect(FIELD);
+    world.send(later, "INCR {new}k");
+    world.pass(world.config.forward.wait_max / 2);
+    assert!(world.is_closed(writer));
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
     split_between(&mut world, ["{new}j", "{new}k"]);
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "3");
     world.replicate(home, FIELD);
-    assert_eq!(world.receive(writer, 1), "2");
+    assert_eq!(world.receive(later, 1), "2");
 }
 
 #[test]
@@ -90,7 +92,7 @@ fn a_held_range_stays_open_when_the_map_forgets_a_border() {
     hold(&mut world, "{new}");
     let whole = world.map.clone();
     split_between(&mut world, ["{new}j", "{new}k"]);
-    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "-UNCERTAIN");
+    assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
     world.map = whole;
     world.tell_map(FIELD);
     let client = world.connect(FIELD);
@@ -108,7 +110,7 @@ fn a_transaction_outwaits_a_disk_that_is_behind() {
         world.send_bytes(filler, request.as_bytes());
     }
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
-    world.pass(world.config.route_wait * 3);
+    world.pass(world.config.forward.wait_max * 3);
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
     assert_eq!(world.receive(writer, 4), "OK; QUEUED; [1]; 2");
 }

@@ -129,7 +129,7 @@ fn a_client_that_closes_during_an_endless_wait_is_let_go() {
     let mut connection = world.connection(FIELD);
     connection.poll(b"SET {own}k 1\nWAIT 9 0\n", Waker::noop(), world.now);
     connection.handle_end();
-    for (time, is_finished) in [(world.config.wait_max / 2, false), (world.config.wait_max / 2, true)] {
+    for (time, is_finished) in [(world.config.forward.wait_max / 2, false), (world.config.forward.wait_max / 2, true)] {
         world.pass(time);
         connection.poll(&[], Waker::noop(), world.now);
         let length = connection.output().len();

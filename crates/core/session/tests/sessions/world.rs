@@ -13,8 +13,8 @@ use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Replica, Source};
 use cellmesh_resp::{Reply, parse_reply};
 use cellmesh_session::{
-    Account, Config, Connection, Direction, Home, Host, LinkFacts, Passwords, Pending, RulesError, Service, Setup,
-    Users,
+    Account, Config, Connection, Direction, Home, Host, LinkFacts, OwnHome, Passwords, Pending, RulesError, Service,
+    Setup, Users,
 };
 use itertools::Itertools;
 
@@ -87,6 +87,7 @@ pub struct Cell {
     pub is_disk_stuck: bool,
     view: Arc<View>,
     homes: BTreeMap<&'static str, Home>,
+    own_home: OwnHome,
 }
 
 #[derive(Clone, Copy)]
@@ -153,7 +154,9 @@ impl World {
             host: Arc::new(NoHost),
         };
         let service = Service::new(setup).unwrap();
+        let own_home = OwnHome::new(service.clone());
         let cell = Cell {
+            own_home,
             disk,
             replica,
             ahead,
@@ -262,6 +265,7 @@ impl World {
                 messages.push((name, self.links[&id].into_iter().find(|end| *end != name).unwrap(), message));
             }
             cell.homes.values_mut().for_each(|home| _ = home.poll(waker, now));
+            cell.own_home.poll(waker, now);
             if !cell.is_disk_stuck {
                 cell.replica.settle().unwrap();
             }
@@ -282,7 +286,7 @@ impl World {
         for (from, to, message) in messages.into_iter().filter(|(from, ..)| !self.muted.contains(from)) {
             let cell = self.cells.get_mut(to).unwrap();
             match Direction::of(&message).unwrap() {
-                Direction::Asks(_) => cell.homes.get_mut(from).unwrap().handle_asks(&message).unwrap(),
+                Direction::Asks(_) => cell.homes.get_mut(from).unwrap().handle_asks(&message, now).unwrap(),
                 Direction::Answers => cell.service.handle_answers(&from.into(), &message, now).unwrap(),
             }
         }

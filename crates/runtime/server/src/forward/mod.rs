@@ -15,7 +15,7 @@ use cellmesh_mesh::View;
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_session::{Direction, LinkFacts, Service};
 use parking_lot::RwLock;
-use stream::Streams;
+use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, sleep_until};
@@ -41,6 +41,7 @@ pub(crate) fn start(
     mesh: &MeshHandle,
     clock: Clock,
 ) {
+    workers.adopt(Box::new(OwnStream::new(service.clone()))).expect("a cell that starts can start one thread");
     let forwarding = Arc::new(Forwarding { service: service.clone(), workers, clock, links: RwLock::default() });
     network.add_handler(&[Lane::Forward], forwarding.clone());
     // There, handing a message to its link wakes no other thread.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_crdt::Now;
 use cellmesh_net::{Lane, Link};
-use cellmesh_session::{Home, STREAMS, Service};
+use cellmesh_session::{Home, OwnHome, STREAMS, Service};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -100,7 +100,7 @@ impl Duty for Stream {
             }
             if self.home.wants_input() {
                 let messages = std::mem::take(&mut *self.inbox.messages.lock());
-                let taken = messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message));
+                let taken = messages.iter().try_for_each(|(message, _)| self.home.handle_asks(message, now));
                 taken.inspect_err(|error| self.link.close(error)).map_err(io::Error::other)?;
             }
             self.wake_at = self.home.poll(waker, now);
@@ -122,6 +122,30 @@ impl Duty for Stream {
         self.transmit();
         let synced = self.home.awaited_lsn().filter(|_| self.has_room());
         self.link.is_open().then_some(Wait { turn_at: self.wake_at, synced })
+    }
+}
+
+/// The requests that wait for this cell's own replica.
+pub(super) struct OwnStream {
+    home: OwnHome,
+    wake_at: Option<Duration>,
+}
+
+impl OwnStream {
+    pub fn new(service: Arc<Service>) -> Self {
+        Self { home: OwnHome::new(service), wake_at: None }
+    }
+}
+
+impl Duty for OwnStream {
+    fn take_turn(&mut self, _: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
+        self.wake_at = self.home.poll(waker, now);
+        Ok(())
+    }
+
+    fn send(&mut self, now: Now) -> Option<Wait> {
+        let turn_at = self.home.answer(now).then_some(now.uptime).or(self.wake_at);
+        Some(Wait { turn_at, synced: self.home.awaited_lsn() })
     }
 }
 

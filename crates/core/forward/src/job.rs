@@ -3,61 +3,87 @@
 use cellmesh_crdt::{Blob, CellId, Dot, Position};
 use cellmesh_replica::{Lsn, Refusal};
 use cellmesh_resp::Reply;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
-use crate::work::{Stop, Work};
+/// What a replica is asked to do.
+pub trait Work: Serialize + DeserializeOwned {
+    /// The work of a job that is not to run.
+    fn nothing() -> Self;
+
+    /// Whether it runs under a token or asks about one. All such work for one cell stays in order.
+    fn has_token(&self) -> bool;
+
+    /// Whether these bytes can be its reply.
+    fn fits(&self, reply: &[u8]) -> bool;
+}
+
+/// A user, as a field cell shows one to the core.
+pub trait Login: Send + Sync {
+    /// Tells it from the cell's other users.
+    fn index(&self) -> u16;
+
+    /// What proves it.
+    fn credentials(&self) -> Blob;
+}
 
 /// Says which of a connection's jobs an outcome belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ticket {
+pub enum Ticket {
     /// A place in the queue of replies, and a part of that reply.
     Reply(u64, usize),
     /// A step of a task, and one of that step's jobs.
     Task(u64, usize),
 }
 
+impl Ticket {
+    pub(crate) fn reply(self) -> Option<u64> {
+        if let Self::Reply(number, _) = self { Some(number) } else { None }
+    }
+}
+
 /// Work, with what the router needs to know of it.
 #[derive(Clone, Debug)]
-pub(crate) struct Job {
-    pub work: Work,
+pub struct Job<W> {
+    /// What to do.
+    pub work: W,
     /// Where its keys lie. Only a job for a named cell may have none.
     pub positions: SmallVec<[Position; 2]>,
     /// Whether running it twice could differ from running it once.
     pub is_write: bool,
+    /// Where it may run.
     pub goal: Goal,
 }
 
 /// Where a job may run.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Goal {
+pub enum Goal {
     /// At the replica that answers for its keys.
     Run,
     /// Nowhere. The outcome names the replica that would have run it.
     Choose,
     /// At this cell if it answers for the keys. Otherwise the outcome names the one that does.
     RunAt(CellId),
-    /// At this other cell, whatever it serves.
+    /// At this other cell, whatever it serves. Later requests on the job's positions show what its answer did.
     Ask(CellId),
 }
 
-impl Job {
-    pub fn read(work: Work, position: Position) -> Self {
+impl<W: Work> Job<W> {
+    /// A job that reads at one position.
+    pub fn read(work: W, position: Position) -> Self {
         Self { work, positions: SmallVec::from_elem(position, 1), is_write: false, goal: Goal::Run }
     }
 
-    pub fn ask(work: Work, cell: CellId) -> Self {
+    /// A question for a named cell.
+    pub fn ask(work: W, cell: CellId) -> Self {
         Self { work, positions: SmallVec::new(), is_write: false, goal: Goal::Ask(cell) }
     }
 
     /// A job that only finds the replica for this one's keys.
+    #[must_use]
     pub fn choice(&self) -> Self {
-        Self {
-            work: Work::Command(Blob::default()),
-            positions: self.positions.clone(),
-            is_write: false,
-            goal: Goal::Choose,
-        }
+        Self { work: W::nothing(), positions: self.positions.clone(), is_write: false, goal: Goal::Choose }
     }
 
     /// What to remember for `WAIT`, if the job wrote.
@@ -68,34 +94,42 @@ impl Job {
 
 /// A saved write.
 #[derive(Clone, Debug)]
-pub(crate) struct Written {
+pub struct Written {
+    /// The cell that saved it.
     pub writer: CellId,
+    /// Its name.
     pub dot: Dot,
+    /// Where its keys lie.
     pub positions: SmallVec<[Position; 2]>,
 }
 
 /// How a job ended.
 #[derive(Clone, Debug)]
-pub(crate) enum Outcome {
-    /// It ran. The reply may leave once this cell's log is synced up to `lsn`.
+pub enum Outcome {
+    /// It ran.
     Done {
+        /// What it gave.
         reply: Blob,
+        /// The reply may leave once this cell's log is synced up to here.
         lsn: Lsn,
+        /// What it wrote.
         written: Option<Written>,
     },
     /// It did not run, and this cell answers for its keys.
     Chosen(CellId),
+    /// It has no reply.
     Failed(Failure),
 }
 
 /// Why a job has no reply of its own. Only after [`Failure::Uncertain`] may it have run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Failure {
+#[expect(missing_docs, reason = "each message says what its variant means")]
+pub enum Failure {
     #[error("NOREPLICA this cell does not hold the key and reaches no cell that does")]
     NoReplica,
-    #[error("BEHIND no cell in reach is current enough for this session yet")]
+    #[error("BEHIND what this request needs from another cell did not come in time")]
     Behind,
-    #[error("BEHIND no cell in reach has all that this session has seen; a new connection need not wait for it")]
+    #[error("BEHIND no cell in reach has all that this session has seen, so its connection is about to close")]
     OutOfReach,
     #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,
@@ -118,9 +152,9 @@ impl From<Failure> for Reply {
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        match Stop::from(refusal) {
-            Stop::Failed(reason) => Self::Refused(reason),
-            Stop::NotServed | Stop::Busy => Self::Loading,
+        match refusal {
+            Refusal::NotServed | Refusal::NotAccepted | Refusal::Busy => Self::Loading,
+            Refusal::DiskFull | Refusal::Stopped(_) => Self::Refused(format!("MISCONF {refusal}")),
         }
     }
 }
@@ -148,6 +182,6 @@ impl Outcome {
 }
 
 /// The value that a reply encodes, for work whose reply is not RESP.
-pub(crate) fn decode_value<T: DeserializeOwned>(reply: &[u8]) -> Result<T, Failure> {
+pub fn decode_value<T: DeserializeOwned>(reply: &[u8]) -> Result<T, Failure> {
     postcard::from_bytes(reply).map_err(|error| format!("ERR another cell's answer is malformed: {error}").into())
 }

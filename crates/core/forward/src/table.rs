@@ -3,12 +3,12 @@
 use cellmesh_crdt::Position;
 use cellmesh_map::Stretch;
 
-/// One immutable edition. The router publishes a new one whenever a range starts or stops running here.
+/// One immutable edition. A new one is published whenever a range starts or stops running here.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Table {
+pub struct Table {
     /// The first position of each range, in order. The first is 0.
     pub starts: Vec<Position>,
-    /// For each range, whether this cell serves it and has all that its clients were ever answered there.
+    /// For each range, whether this cell answers for it and owes its clients nothing there.
     pub local: Vec<bool>,
 }
 
@@ -18,14 +18,19 @@ impl Table {
         Self { starts: vec![Position(0)], local: vec![false] }
     }
 
+    /// The range that a position lies in.
+    #[inline]
     pub fn index_of(&self, position: Position) -> usize {
         self.starts.partition_point(|start| *start <= position) - 1
     }
 
+    /// Whether a connection may run commands on the position itself.
+    #[inline]
     pub fn is_local(&self, position: Position) -> bool {
         self.local[self.index_of(position)]
     }
 
+    /// The positions of a range.
     pub fn stretch(&self, index: usize) -> Stretch {
         let end = self.starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);
         Stretch { start: self.starts[index], end: Position(end) }

@@ -1,13 +1,15 @@
 //! Has a home read the keys of its next asks together, so that its thread goes on with other clients meanwhile.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::Waker;
 
+use cellmesh_forward::Ask;
 use cellmesh_replica::Loading;
 
-use super::wire::Ask;
-use crate::work::Executor;
+use crate::work::{Executor, Work};
+
+/// How many asks have their keys read at once.
+const ASKS_MAX: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Preload {
@@ -18,10 +20,15 @@ pub(super) struct Preload {
 
 impl Preload {
     /// Whether the next ask waits for the disk.
-    pub fn must_wait(&mut self, asks: &VecDeque<Ask>, executor: &Executor, waker: &Waker) -> bool {
+    pub fn must_wait<'a>(
+        &mut self,
+        asks: impl ExactSizeIterator<Item = &'a Ask<Work>>,
+        executor: &Executor,
+        waker: &Waker,
+    ) -> bool {
         if self.count == 0 {
-            let next = asks.iter().take(executor.config.answers_per_message_max);
-            let keys = |ask: &Ask| if let Ask::Run { work, .. } = ask { work.wanted() } else { Vec::new() };
+            let next = asks.take(ASKS_MAX);
+            let keys = |ask: &Ask<Work>| if let Ask::Run(run) = ask { run.work.wanted() } else { Vec::new() };
             self.count = next.len();
             self.loading = executor.replica.load(next.flat_map(keys).collect(), waker);
         }

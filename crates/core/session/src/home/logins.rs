@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use cellmesh_crdt::CellId;
+use cellmesh_forward::Ask;
 
-use super::wire::Ask;
 use crate::Users;
 use crate::access::{Checks, User};
+use crate::work::Work;
 
 #[derive(Default)]
 pub(super) struct Logins {
@@ -18,9 +19,10 @@ pub(super) struct Logins {
 
 impl Logins {
     /// Whether the next ask may be taken. A login waits for its password to be checked.
-    pub fn is_ready_for(&mut self, next: Option<&Ask>, users: &Users, peer: &CellId, waker: &Waker) -> bool {
-        let Some(Ask::Login { login, credentials }) = next else { return true };
-        let Poll::Ready(user) = self.checks.poll(users, peer, credentials, waker) else { return false };
+    pub fn is_ready_for(&mut self, next: Option<&Ask<Work>>, users: &Users, peer: &CellId, waker: &Waker) -> bool {
+        let Some(Ask::Login(login, credentials)) = next else { return true };
+        let Ok(credentials) = postcard::from_bytes(credentials) else { return true };
+        let Poll::Ready(user) = self.checks.poll(users, peer, &credentials, waker) else { return false };
         self.users.insert(*login, user);
         true
     }

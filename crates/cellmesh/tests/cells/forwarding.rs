@@ -1,0 +1,175 @@
+//! Sessions at a cell that forwards, while the homes of their keys die, part and move.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command, render};
+use futures_util::future::try_join_all;
+use tokio::time::sleep;
+
+use crate::data::{Crates, placement, run_all, start_unbalanced};
+use crate::plan;
+
+/// Cuts the homes of `{k}` off from each other, writes `{k}:a` through a cell that is none, and returns that cell, the
+/// home that has the write, and the writer's connection.
+async fn with_a_write_at_one_home(cluster: &Cluster) -> Result<(String, String, Client)> {
+    let (_, homes, others) = placement(cluster, "{k}").await?;
+    cluster.run(&others[0], "SET {k}:a old").await?;
+    cluster.wait_until_caught_up().await?;
+    for (index, home) in homes.iter().enumerate() {
+        homes[..index].iter().for_each(|other| cluster.relay.separate(home, other, Cut::Reset));
+    }
+    let mut writer = cluster.connect(&others[0]).await?;
+    writer.run("SET {k}:a new").await?;
+    for home in homes {
+        if cluster.connect_local(&home).await?.show("GET {k}:a").await? == "new" {
+            return Ok((others[0].clone(), home, writer));
+        }
+    }
+    bail!("no home has the write")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_home_that_dies_silently_ends_only_the_sessions_that_saw_its_last_write() -> Result<()> {
+    let cluster = start_unbalanced(4, 0, 3).await?;
+    let forwarder = placement(&cluster, "{k}").await?.2.remove(0);
+    let mut earlier = cluster.connect(&forwarder).await?;
+    earlier.run("GET {k}:a").await?;
+    let (_, home, writer) = with_a_write_at_one_home(&cluster).await?;
+    cluster.pause(&home)?;
+    assert_eq!(earlier.show("GET {k}:a").await?, "old");
+    let (_requests, mut replies) = writer.split();
+    ensure!(replies.next().await.is_err(), "the idle writer is closed without asking");
+
+    cluster.resume(&home)?;
+    cluster.relay.heal();
+    cluster.wait_for_reply(&forwarder, "GET {k}:a", "new").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_restarts_still_shows_the_writes_that_it_forwarded() -> Result<()> {
+    let cluster = start_unbalanced(4, 0, 3).await?;
+    let (_, homes, others) = placement(&cluster, "{k}").await?;
+    // The write goes to another home than the one that the cell prefers.
+    let (_, preferred, _) = with_a_write_at_one_home(&cluster).await?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.separate(&others[0], &preferred, Cut::Reset);
+    let (forwarder, home, _) = with_a_write_at_one_home(&cluster).await?;
+    ensure!(home != preferred && homes.contains(&home));
+    cluster.kill(&forwarder).await?;
+    cluster.relay.reunite(&forwarder, &preferred);
+    cluster.serve(&forwarder).await?;
+    for _ in 0..10 {
+        assert_eq!(cluster.run(&forwarder, "GET {k}:a").await?, "new");
+        sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
+}
+
+/// Increments a key until told to stop, connecting anew as a pool does. Returns how many were answered, how many may
+/// have run besides, and how many were answered since the last error.
+async fn keep_counting(cluster: &Cluster, cell: &str, key: String, stop: &AtomicBool) -> Result<[i64; 3]> {
+    let [mut answered, mut unsure, mut lately] = [0; 3];
+    while !stop.load(Ordering::Relaxed) {
+        let (mut client, mut seen) = (cluster.connect(cell).await?, 0);
+        while !stop.load(Ordering::Relaxed) {
+            let Ok(reply) = client.call(command!["INCR", key]).await else { break };
+            if let Some(count) = reply.as_integer() {
+                ensure!(count > seen, "{key} went back from {seen} to {count} in one session");
+                (seen, answered, lately) = (count, answered + 1, lately + 1);
+            } else {
+                (unsure, lately) = (unsure + i64::from(reply.error_code() == Some("UNCERTAIN")), 0);
+            }
+        }
+    }
+    Ok([answered, unsure, lately])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pools_outlive_a_home_and_nothing_runs_that_was_not_answered() -> Result<()> {
+    let cluster = start_unbalanced(5, 0, 3).await?;
+    let (stop, keys) = (AtomicBool::new(false), Vec::from_iter((0..32).map(|index| format!("count:{index}"))));
+    let pool = try_join_all(keys.iter().map(|key| keep_counting(&cluster, "core-1", key.clone(), &stop)));
+    let outage = async {
+        sleep(Duration::from_secs(1)).await;
+        cluster.relay.isolate("core-5", Cut::BlackHole);
+        sleep(Duration::from_secs(5)).await;
+        stop.store(true, Ordering::Relaxed);
+        Ok(())
+    };
+    let (counts, ()) = tokio::try_join!(pool, outage)?;
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    for (key, [answered, unsure, lately]) in keys.iter().zip(counts) {
+        ensure!(lately > 0, "{key} was still refused at the end");
+        let is_exact = || async {
+            let count: i64 = cluster.run("core-1", command!["GET", key]).await?.parse()?;
+            ensure!((answered..=answered + unsure).contains(&count), "{key} is {count}, after {answered} answers");
+            Ok(())
+        };
+        cluster.wait_for("every answered increment to count once", is_exact).await?;
+    }
+    Ok(())
+}
+
+/// Reads the next of a returning cell's keys and writes a fresh one, until told to stop.
+async fn keep_reading(cluster: &Cluster, cell: &str, stop: &AtomicBool) -> Result<()> {
+    let (mut client, mut shown) = (cluster.connect(cell).await?, Vec::new());
+    for turn in (0..).take_while(|_| !stop.load(Ordering::Relaxed)) {
+        let key = Crates::key(turn % 20);
+        let is_there = client.run(command!["STRLEN", key]).await?.as_integer() > Some(0);
+        ensure!(is_there || !shown.contains(&key), "{key} has gone again at {cell}");
+        shown.extend(is_there.then_some(key));
+        let count = client.run(command!["INCR", format!("{{crates}}:fresh:{cell}")]).await?.as_integer();
+        ensure!(count == Some(turn as i64 + 1), "increment {turn} at {cell} gave {count:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_behind_a_backlog_refuses_nothing() -> Result<()> {
+    let cluster = start_unbalanced(5, 1, 2).await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    Crates { count: 20_000, size_bytes: 2000 }.write(&cluster, "field-1").await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(125e3), round_trip: Duration::from_millis(50) });
+    cluster.relay.heal();
+    let (slot, stop) = (placement(&cluster, "{crates}").await?.0, AtomicBool::new(false));
+    let cores = cluster.names_in(cellmesh_harness::Tier::Core);
+    let readers = try_join_all(cores.iter().map(|cell| keep_reading(&cluster, cell, &stop)));
+    let moves = async {
+        for _ in 0..2 {
+            sleep(Duration::from_secs(3)).await;
+            cluster.move_to_other_homes("core-1", slot).await?;
+        }
+        sleep(Duration::from_secs(3)).await;
+        stop.store(true, Ordering::Relaxed);
+        Ok(())
+    };
+    tokio::try_join!(readers, moves).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_on_one_tag_runs_after_the_tag_was_split_and_moved() -> Result<()> {
+    let cluster =
+        Cluster::start(ClusterPlan { copies: Some(1), ..plan(3, 0).with(CellPlan::field("ship", ["{own}"])) });
+    let cluster = cluster.await?;
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    let keys = Vec::from_iter((0..20).map(|index| format!("{{stock}}:{index}")));
+    run_all(&cluster, "core-1", keys.iter().map(|key| command!["SET", key, 0])).await?;
+    let mut positions = Vec::from_iter(cluster.connect("core-1").await?.locate_all(&keys).await?);
+    positions.sort_by(|left, right| left.position.cmp(&right.position));
+    for (round, cell) in (1..).zip(["ship", "core-1"]) {
+        let (slot, homes, others) = placement(&cluster, &keys[0]).await?;
+        cluster.change_map("core-1", command!["MESH", "SPLIT", slot, positions[10].position]).await?;
+        cluster.move_slot("core-1", slot, &homes[0], &others[0]).await?;
+        let steps = keys.iter().map(|key| command!["INCR", key]);
+        let transaction = Vec::from_iter([Command::from("MULTI")].into_iter().chain(steps).chain(["EXEC".into()]));
+        let reply = cluster.connect(cell).await?.pipeline(&transaction).await?.pop().context("no reply")?;
+        assert_eq!(render(&reply), format!("{:?}", [round; 20]));
+        cluster.wait_until_caught_up().await?;
+    }
+    Ok(())
+}

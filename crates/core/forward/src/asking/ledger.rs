@@ -1,0 +1,151 @@
+//! What was shown when, and what was written where. Both are read only when something is lost.
+//!
+//! Both forget by rounding up. A session may then be ended that saw nothing lost, but never the other way round.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use cellmesh_crdt::{Actor, Border, CellId, Dot, Knowledge, Position, Vector};
+
+/// Counts the reports of all peers, from 1.
+pub(super) type Stamp = u64;
+
+const REPORTS_MAX: usize = 256;
+const WRITES_MAX: usize = 16_384;
+
+/// Something that clients may have been shown, and that no cell in reach has.
+#[derive(Debug)]
+pub(super) struct Loss {
+    /// The entries that are out of reach.
+    pub lost: Knowledge,
+    /// All that is in reach there.
+    pub kept: Knowledge,
+}
+
+impl Loss {
+    /// Takes what is lost out of the knowledge, and returns whether it had any.
+    pub fn cut(&self, knowledge: &mut Knowledge) -> bool {
+        let pieces = self.lost.iter().flat_map(|(span, lost)| {
+            let overlapping = knowledge.stretches_over(span.clone()).next().map(|_| self.kept.pieces(span));
+            overlapping.into_iter().flatten().map(move |(span, kept)| (span, lost, kept))
+        });
+        let mut has_any = false;
+        for (span, lost, kept) in Vec::from_iter(pieces) {
+            for (piece, known) in knowledge.pieces(&span) {
+                let lowered = lost.dots().map(|dot| Dot { sequence: kept.get(dot.actor), ..dot });
+                let lowered = Vec::from_iter(lowered.filter(|dot| dot.sequence < known.get(dot.actor)));
+                if !lowered.is_empty() {
+                    knowledge.set(piece, known.changed(lowered));
+                    has_any = true;
+                }
+            }
+        }
+        has_any
+    }
+}
+
+/// One peer's reports, on all its links.
+#[derive(Debug, Default)]
+pub(super) struct Reports {
+    /// Oldest first.
+    recent: VecDeque<(Stamp, Knowledge)>,
+    /// The join of the others.
+    older: Knowledge,
+}
+
+impl Reports {
+    pub fn push(&mut self, stamp: Stamp, report: Knowledge) {
+        self.recent.push_back((stamp, report));
+        if self.recent.len() > REPORTS_MAX
+            && let Some((_, oldest)) = self.recent.pop_front()
+        {
+            self.older.join(&oldest);
+        }
+    }
+
+    /// Forgets what is lost, and returns the stamp from which on answers may have shown it.
+    pub fn cut(&mut self, loss: &Loss) -> Option<Stamp> {
+        let older = loss.cut(&mut self.older).then_some(1);
+        self.recent.iter_mut().filter_map(|(stamp, report)| loss.cut(report).then_some(*stamp)).chain(older).min()
+    }
+}
+
+/// The writes that other cells have run for this one's clients.
+#[derive(Debug, Default)]
+pub(super) struct Writes {
+    recent: VecDeque<(Position, Dot)>,
+    /// For each actor, the last write whose place is not known.
+    unplaced: BTreeMap<Actor, u64>,
+}
+
+impl Writes {
+    #[inline]
+    pub fn push(&mut self, position: Position, dot: Dot) {
+        if self.recent.len() >= WRITES_MAX
+            && let Some((_, oldest)) = self.recent.pop_front()
+        {
+            self.push_unplaced(oldest);
+        }
+        self.recent.push_back((position, dot));
+    }
+
+    pub fn push_unplaced(&mut self, dot: Dot) {
+        let sequence = self.unplaced.entry(dot.actor).or_default();
+        *sequence = dot.sequence.max(*sequence);
+    }
+
+    /// The writes of this cell's clients among what is lost.
+    pub fn among(&self, loss: &Loss, cell: &CellId) -> Knowledge {
+        let last = |actor: Actor| if actor.is_of(cell) { u64::MAX } else { *self.unplaced.get(&actor).unwrap_or(&0) };
+        let unplaced = |dot: Dot| Dot { sequence: dot.sequence.min(last(dot.actor)), ..dot };
+        let pieces = loss.lost.iter().map(|(span, lost)| (span.clone(), lost.dots().map(unplaced).collect()));
+        let mut writes = Knowledge::from(Vec::from_iter(pieces));
+        for (position, dot) in &self.recent {
+            if loss.lost.at(&Border::before(*position)).has(*dot) {
+                writes.raise(&Border::around(*position..=*position), &Vector::from_iter([*dot]));
+            }
+        }
+        beyond(&writes, &loss.kept)
+    }
+}
+
+/// The entries of `wanted` that `known` does not cover.
+pub(super) fn beyond(wanted: &Knowledge, known: &Knowledge) -> Knowledge {
+    Vec::from_iter(known.gains(wanted).map(|(span, known, wanted)| (span, wanted.beyond(known).collect()))).into()
+}
+
+/// What both know.
+pub(super) fn meet(left: &Knowledge, right: &Knowledge) -> Knowledge {
+    let pieces = left
+        .iter()
+        .flat_map(|(span, mine)| right.pieces(span).into_iter().map(|(piece, theirs)| (piece, mine.meet(&theirs))));
+    Vec::from_iter(pieces).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::RING;
+
+    use super::*;
+
+    fn up_to(sequence: u64) -> Knowledge {
+        vec![(RING.clone(), Vector::from_iter([Dot { actor: Actor(1), sequence }]))].into()
+    }
+
+    #[test]
+    fn a_loss_is_dated_by_its_first_report_and_counts_only_once() {
+        for (kept, first) in [(990, 991), (10, 1)] {
+            let (mut reports, loss) = (Reports::default(), Loss { lost: up_to(1000), kept: up_to(kept) });
+            (1..=1000).for_each(|stamp| reports.push(stamp, up_to(stamp)));
+            assert_eq!([reports.cut(&loss), reports.cut(&loss)], [Some(first), None]);
+        }
+    }
+
+    #[test]
+    fn a_lost_write_concerns_only_its_own_key_until_its_place_is_forgotten() {
+        let (mut writes, last) = (Writes::default(), WRITES_MAX as u64 + 10);
+        (1..=last).for_each(|sequence| writes.push(Position(sequence), Dot { actor: Actor(1), sequence }));
+        let among = |kept| writes.among(&Loss { lost: up_to(last), kept: up_to(kept) }, &"here".into());
+        assert_eq!(among(last - 1), up_to(last).within(&Border::around(Position(last)..=Position(last))));
+        assert!(among(9).covers_all(&up_to(10)));
+    }
+}

@@ -1,0 +1,110 @@
+//! How jobs get to the router, and outcomes get back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_resp::Protocol;
+use parking_lot::Mutex;
+
+use crate::{Job, Login, Outcome, SessionId, Ticket};
+
+/// What a connection tells the router.
+pub enum Letter<W> {
+    /// It has jobs.
+    Jobs(Submission<W>),
+    /// The session's next reply is overdue. It fails, and the session's other jobs wait no longer.
+    Expire {
+        /// The session.
+        session: SessionId,
+        /// The number of that reply, unless it is a task's.
+        head: Option<u64>,
+    },
+    /// The session's client has given up, so none of its jobs that waits may start.
+    Withdraw(SessionId),
+    /// The same, and the session is over.
+    Close(SessionId),
+}
+
+/// Some jobs of one session, in order.
+pub struct Submission<W> {
+    /// The session.
+    pub session: SessionId,
+    /// Its user.
+    pub user: Arc<dyn Login>,
+    /// The form of its replies.
+    pub protocol: Protocol,
+    /// Where their outcomes go.
+    pub mailbox: Arc<Mailbox>,
+    /// Each with whether it may wait for a replica to catch up.
+    pub jobs: Vec<(Ticket, Job<W>, bool)>,
+    /// The uptime at which they were made.
+    pub made_at: Duration,
+}
+
+/// What the router has for one session.
+#[derive(Debug, Default)]
+pub struct Mailbox {
+    outcomes: Queue<(Ticket, Outcome)>,
+    has_ended: AtomicBool,
+}
+
+impl Mailbox {
+    /// Takes the outcomes that have come. `waker` is woken for the next, and when the session is ended.
+    pub fn collect(&self, waker: &Waker) -> Vec<(Ticket, Outcome)> {
+        self.outcomes.collect(waker)
+    }
+
+    pub(super) fn deliver(&self, outcomes: Vec<(Ticket, Outcome)>) {
+        self.outcomes.deliver(outcomes);
+    }
+
+    pub(super) fn end(&self) {
+        self.has_ended.store(true, Ordering::Release);
+    }
+
+    #[inline]
+    pub(super) fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Acquire)
+    }
+}
+
+/// A queue with one reader. Its writers' own limits bound it.
+#[derive(Debug)]
+pub(super) struct Queue<T>(Mutex<Contents<T>>);
+
+#[derive(Debug)]
+struct Contents<T> {
+    items: Vec<T>,
+    waker: Option<Waker>,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self(Mutex::new(Contents { items: Vec::new(), waker: None }))
+    }
+}
+
+impl<T> Queue<T> {
+    /// Takes what has come. `waker` is woken for the next.
+    pub fn collect(&self, waker: &Waker) -> Vec<T> {
+        let mut contents = self.0.lock();
+        if !contents.waker.as_ref().is_some_and(|known| known.will_wake(waker)) {
+            contents.waker = Some(waker.clone());
+        }
+        std::mem::take(&mut contents.items)
+    }
+
+    /// Adds items, and wakes the reader unless it has some waiting.
+    pub fn deliver(&self, items: Vec<T>) {
+        let mut contents = self.0.lock();
+        if !contents.items.is_empty() {
+            return contents.items.extend(items);
+        }
+        contents.items = items;
+        let waker = contents.waker.clone();
+        drop(contents);
+        waker.into_iter().for_each(Waker::wake);
+    }
+}

@@ -1,0 +1,171 @@
+//! The side of a cell that sends its sessions' requests.
+//!
+//! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes.
+
+mod debt;
+mod ledger;
+mod link;
+mod mailbox;
+mod peers;
+mod route;
+mod router;
+mod routes;
+mod session;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Waker;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use cellmesh_crdt::{CellId, Dot, Knowledge, Now, Span, Tier};
+use cellmesh_map::Stretch;
+use cellmesh_mesh::View;
+pub use link::LinkFacts;
+use mailbox::Queue;
+pub use mailbox::{Letter, Mailbox, Submission};
+use parking_lot::Mutex;
+use router::Router;
+pub use survey::is_one_key;
+
+use crate::{Config, Table, WireError, Work, wire};
+
+/// Names a session among those of one run of a cell. A later session has a higher one.
+pub type SessionId = u64;
+
+/// What a [`Forwarder`] is made from.
+pub struct Setup {
+    /// This cell's name.
+    pub cell: CellId,
+    /// Its tier.
+    pub tier: Tier,
+    /// The durations.
+    pub config: Config,
+    /// Where to publish which ranges connections may run themselves.
+    pub table: Arc<ArcSwap<Table>>,
+    /// All that this cell's own replica may have shown of a span.
+    pub own_knowledge: Box<dyn Fn(&Span) -> Knowledge + Send + Sync>,
+    /// The writes that other cells ran for this one before it was started: for each cell, range and actor, the last.
+    /// Its sequence number is `u64::MAX` if that is not known.
+    pub earlier_writes: Vec<(CellId, Stretch, Dot)>,
+}
+
+/// What the driver has to do.
+#[derive(Debug, Default)]
+pub struct Transmits {
+    /// Messages for the forwarding lane, each with the id of its link.
+    pub messages: Vec<(u64, Vec<u8>)>,
+    /// The cells to keep dialed from now on, if that has changed.
+    pub wanted: Option<BTreeSet<CellId>>,
+    /// The uptime at which to poll again, at the latest.
+    pub wake_at: Option<Duration>,
+}
+
+/// What the router knows of sessions that have only ever used this cell's own replica.
+#[derive(Debug, Default)]
+struct Census {
+    last: AtomicU64,
+    /// All sessions up to this one are ended.
+    last_ended: AtomicU64,
+}
+
+/// One cell's forwarding. All methods may be called from any thread.
+pub struct Forwarder<W> {
+    router: Mutex<Router<W>>,
+    letters: Queue<Letter<W>>,
+    own_asks: Queue<Vec<u8>>,
+    census: Arc<Census>,
+}
+
+impl<W: Work> Forwarder<W> {
+    /// A forwarder that holds requests until its first view with a map.
+    pub fn new(setup: Setup) -> Self {
+        let census = Arc::<Census>::default();
+        let router = Mutex::new(Router::new(setup, census.clone()));
+        Self { router, letters: Queue::default(), own_asks: Queue::default(), census }
+    }
+
+    /// Names a new session.
+    pub fn start_session(&self) -> SessionId {
+        self.census.last.fetch_add(1, Ordering::SeqCst) + 1
+    }
+
+    /// How many sessions there have been.
+    pub fn session_count(&self) -> u64 {
+        self.census.last.load(Ordering::Relaxed)
+    }
+
+    /// Whether the session may have seen something that is out of reach now. It must then run nothing itself, and its
+    /// connection must close. Ask after loading the table.
+    #[inline]
+    pub fn has_ended(&self, session: SessionId, mailbox: Option<&Mailbox>) -> bool {
+        session <= self.census.last_ended.load(Ordering::Acquire) || mailbox.is_some_and(Mailbox::has_ended)
+    }
+
+    /// Takes a connection's letter, for the next [`Self::poll`].
+    pub fn post(&self, letter: Letter<W>) {
+        self.letters.deliver(vec![letter]);
+    }
+
+    /// Follows a new map, or a change in what this cell serves.
+    pub fn handle_view(&self, view: &View, now: Now) {
+        self.with_router(now, |router| router.handle_view(view, now));
+    }
+
+    /// A connection has run commands by a table that has since been replaced. Call it before their replies leave.
+    pub fn handle_late_answers(&self, old: &Table, now: Now) {
+        self.with_router(now, |router| router.handle_late_answers(old, now));
+    }
+
+    /// A link came up.
+    pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
+        self.with_router(now, |router| router.handle_link_up(link, now));
+    }
+
+    /// The link to this cell ended.
+    pub fn handle_link_down(&self, peer: &CellId, now: Now) {
+        self.with_router(now, |router| router.handle_link_down(peer, now));
+    }
+
+    /// The peer has fallen silent with a request outstanding, or is heard again.
+    pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
+        self.with_router(now, |router| router.handle_link_stall(peer, is_stalled, now));
+    }
+
+    /// Takes a message of answers, from a peer or this cell's own replica. After an error the link must be closed.
+    pub fn handle_answers(&self, peer: &CellId, message: &[u8], now: Now) -> Result<(), WireError> {
+        let items = wire::read_answers(message)?;
+        // The answered requests are freed outside the lock.
+        let mut answered = Vec::with_capacity(items.len());
+        self.with_router(now, |router| router.handle_answers(peer, items, &mut answered, now))
+    }
+
+    /// Routes the connections' requests, runs the timers, and hands over what is to be sent.
+    pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
+        let mut transmits = self.with_router(now, |router| router.poll(self.letters.collect(waker), waker, now));
+        let own = transmits.messages.extract_if(.., |(link, _)| *link == link::OWN_LINK);
+        let own = Vec::from_iter(own.map(|(_, message)| message));
+        if !own.is_empty() {
+            self.own_asks.deliver(own);
+        }
+        transmits
+    }
+
+    /// Takes the messages of asks for this cell's own replica, which serves them as it would a peer's.
+    pub fn collect_own_asks(&self, waker: &Waker) -> Vec<Vec<u8>> {
+        self.own_asks.collect(waker)
+    }
+
+    /// Threads are woken only once the router is unlocked, or they would wake just to wait for it.
+    fn with_router<R>(&self, now: Now, work: impl FnOnce(&mut Router<W>) -> R) -> R {
+        let mut router = self.router.lock();
+        let result = work(&mut router);
+        let (driver, deliveries) = router.finish(now);
+        drop(router);
+        driver.into_iter().for_each(Waker::wake);
+        deliveries.into_iter().for_each(|(mailbox, outcomes)| mailbox.deliver(outcomes));
+        result
+    }
+}

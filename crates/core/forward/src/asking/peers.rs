@@ -1,0 +1,156 @@
+//! The cells that requests can go to, and which of them are in reach.
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Knowledge, Tier};
+
+use super::ledger::{Reports, Stamp};
+use super::link::{Link, OWN_LINK};
+use crate::{Config, LinkFacts, Transmits, Work};
+
+/// TCP, TLS and the cells' greeting, with one to spare.
+const ROUND_TRIPS_PER_DIAL: u32 = 5;
+
+/// A cell's place in the list. None is ever removed.
+pub(super) type PeerIndex = usize;
+
+/// This cell's own replica, whose link is always up.
+pub(super) const HERE: PeerIndex = 0;
+
+pub(super) struct Remote<W> {
+    pub name: CellId,
+    /// The link, while it is in use.
+    pub link: Option<Link<W>>,
+    /// The link, while it is up but given up for its silence.
+    pub silent_link: Option<Link<W>>,
+    pub stalled_since: Option<Duration>,
+    pub want: Option<Want>,
+    pub reports: Reports,
+}
+
+/// The wish for a link.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Want {
+    /// Until then a missing link counts as about to come up, not as out of reach.
+    pub dialing_until: Duration,
+    last_used: Duration,
+}
+
+pub(super) struct Peers<W> {
+    pub config: Config,
+    pub is_field: bool,
+    /// The stamp of the last report.
+    pub stamp: Stamp,
+    list: Vec<Remote<W>>,
+    indexes: BTreeMap<CellId, PeerIndex>,
+    wants_changed: bool,
+    counter: u64,
+}
+
+impl<W> Index<PeerIndex> for Peers<W> {
+    type Output = Remote<W>;
+
+    fn index(&self, peer: PeerIndex) -> &Remote<W> {
+        &self.list[peer]
+    }
+}
+
+impl<W> IndexMut<PeerIndex> for Peers<W> {
+    fn index_mut(&mut self, peer: PeerIndex) -> &mut Remote<W> {
+        &mut self.list[peer]
+    }
+}
+
+impl<W: Work> Peers<W> {
+    pub fn new(cell: CellId, tier: Tier, config: Config) -> Self {
+        let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
+        let mut peers = Self { config, is_field, stamp: 0, list, indexes, wants_changed: false, counter: 0 };
+        peers.index_of(&cell);
+        peers[HERE].link = Some(Link::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
+        peers
+    }
+
+    pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
+        *self.indexes.entry(name.clone()).or_insert_with(|| {
+            let (link, silent_link, stalled_since, want, reports) = Default::default();
+            self.list.push(Remote { name: name.clone(), link, silent_link, stalled_since, want, reports });
+            self.list.len() - 1
+        })
+    }
+
+    /// A number that has not been used, above all that have.
+    #[inline]
+    pub fn next_number(&mut self) -> u64 {
+        self.counter += 1;
+        self.counter
+    }
+
+    #[inline]
+    pub fn is_linked(&self, peer: PeerIndex) -> bool {
+        self[peer].link.is_some()
+    }
+
+    pub fn is_dialing(&self, peer: PeerIndex, now: Duration) -> bool {
+        !self.is_linked(peer) && self[peer].want.is_some_and(|want| now < want.dialing_until)
+    }
+
+    /// The links in use, each with its peer.
+    pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut Link<W>)> {
+        self.list.iter_mut().enumerate().filter_map(|(index, peer)| Some((index, peer.link.as_mut()?)))
+    }
+
+    /// The link while it is up, in use or not.
+    #[inline]
+    pub fn any_link(&mut self, peer: PeerIndex) -> Option<&mut Link<W>> {
+        let Remote { link, silent_link, .. } = &mut self[peer];
+        link.as_mut().or(silent_link.as_mut())
+    }
+
+    /// Notes that the peer's answers from now on may show this.
+    pub fn record(&mut self, peer: PeerIndex, report: Knowledge) {
+        self.any_link(peer).into_iter().for_each(|link| link.shown.join(&report));
+        self.stamp += 1;
+        self.list[peer].reports.push(self.stamp, report);
+    }
+
+    /// Keeps the link to a peer dialed for a while longer.
+    #[inline]
+    pub fn want(&mut self, peer: PeerIndex, now: Duration) {
+        if let Some(want) = &mut self[peer].want {
+            want.last_used = now;
+        } else if peer != HERE {
+            let slowest = self.links().map(|(_, link)| link.facts.round_trip).max().unwrap_or_default();
+            let dialing_until = now + self.config.dial_wait + slowest * ROUND_TRIPS_PER_DIAL;
+            self[peer].want = Some(Want { dialing_until, last_used: now });
+            self.wants_changed = true;
+        }
+    }
+
+    /// A peer whose link has been stalled for too long.
+    pub fn silent(&self, now: Duration) -> Option<PeerIndex> {
+        self.list.iter().position(|peer| peer.stalled_since.is_some_and(|since| now >= since + self.config.stall_wait))
+    }
+
+    /// Hands over what is to be sent and dialed.
+    pub fn transmit(&mut self, now: Duration) -> Transmits {
+        let mut transmits = Transmits::default();
+        let mut wake_by = |due: Duration| transmits.wake_at = Some(transmits.wake_at.map_or(due, |at| at.min(due)));
+        for peer in &mut self.list {
+            peer.stalled_since.inspect(|since| wake_by(*since + self.config.stall_wait));
+            if let Some(link) = &mut peer.link {
+                let id = link.facts.id;
+                link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);
+                transmits.messages.extend(link.take_messages().map(|message| (id, message)));
+            }
+            self.wants_changed |= peer.want.take_if(|want| now >= want.last_used + self.config.link_idle_max).is_some();
+            peer.want.inspect(|want| wake_by(want.last_used + self.config.link_idle_max));
+        }
+        if std::mem::take(&mut self.wants_changed) {
+            let wanted = self.list.iter().filter(|peer| peer.want.is_some());
+            transmits.wanted = Some(wanted.map(|peer| peer.name.clone()).collect());
+        }
+        transmits
+    }
+}

@@ -1,0 +1,313 @@
+//! One map range at the cell that takes its requests: the replica that they go to, and what they need there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Actor, Dot, Knowledge, Vector, probe};
+use cellmesh_map::Stretch;
+
+use super::debt::Debt;
+use super::ledger::{Loss, Writes, beyond, meet};
+use super::peers::{HERE, PeerIndex, Peers};
+use super::survey::{Findings, Survey};
+use crate::{Failure, SessionId, Sight, Work};
+
+/// What this cell's own disk can do for a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Own {
+    Serves,
+    /// It will serve once the check at start has passed, or it has no map yet.
+    Loading,
+    Nothing,
+}
+
+/// Another replica of a range, by the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Holder {
+    pub peer: PeerIndex,
+    /// Only homes are dialed. A field cell is used if it happens to be linked.
+    pub is_home: bool,
+    pub is_active: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Route {
+    pub stretch: Stretch,
+    pub own: Own,
+    /// Best first.
+    pub holders: Vec<Holder>,
+    pub server: Option<PeerIndex>,
+    /// A number drawn when the server last changed.
+    pub since: u64,
+    pub debt: Debt,
+    pub survey: Survey,
+    /// Whether each replica serves, by its own last word. That counts for more than the map.
+    pub words: BTreeMap<PeerIndex, bool>,
+    /// The actors that ran writes here before this cell started, and whose cells have yet to say how far they went.
+    pub earlier_writers: Vec<(PeerIndex, Actor)>,
+    /// Whether requests wait until those in reach have said it.
+    pub awaits_writers: bool,
+    /// The last session that may have run commands on the range by itself.
+    pub last_local_session: SessionId,
+}
+
+impl Route {
+    /// The only route of a cell with no map.
+    pub fn first() -> Self {
+        let (holders, debt, survey, words, earlier_writers) = Default::default();
+        Self {
+            stretch: Stretch::RING,
+            own: Own::Loading,
+            holders,
+            server: None,
+            since: 0,
+            debt,
+            survey,
+            words,
+            earlier_writers,
+            awaits_writers: false,
+            last_local_session: 0,
+        }
+    }
+
+    /// The route of this range or a part of it, under a new map.
+    pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>, is_field: bool) -> Self {
+        // A cell leaves a replica list only when the homes have all that it wrote.
+        let is_listed = |(writer, _): &&(PeerIndex, Actor)| holders.iter().any(|holder| holder.peer == *writer);
+        let is_held = is_field && own != Own::Nothing;
+        let earlier_writers =
+            Vec::from_iter(self.earlier_writers.iter().filter(is_listed).filter(|_| !is_held).copied());
+        let (debt, awaits_writers) =
+            (self.debt.within(&stretch.span()), self.awaits_writers && !earlier_writers.is_empty());
+        let (survey, words) = Default::default();
+        Self { stretch, own, holders, debt, survey, words, earlier_writers, awaits_writers, ..*self }
+    }
+
+    /// Notes an actor's last write for this cell's clients from before the start.
+    pub fn recall_write<W: Work>(
+        &mut self,
+        writer: PeerIndex,
+        last: Dot,
+        peers: &mut Peers<W>,
+        writes: &mut Writes,
+        now: Duration,
+    ) {
+        // Writes to held keys must not wait on a link.
+        let is_held = peers.is_field && self.own != Own::Nothing;
+        if is_held || !self.holders.iter().any(|holder| holder.peer == writer) {
+            return;
+        }
+        self.debt.sources.insert(writer);
+        if last.sequence == u64::MAX {
+            self.earlier_writers.push((writer, last.actor));
+            self.awaits_writers = true;
+        } else {
+            writes.push_unplaced(last);
+            self.owe(&vec![(self.stretch.span(), Vector::from_iter([last]))].into(), peers, now);
+        }
+    }
+
+    /// Whether connections may run its requests themselves.
+    pub fn is_local(&self) -> bool {
+        self.server == Some(HERE) && self.debt.is_paid()
+    }
+
+    /// Whether it has the server that it should have, and owes nothing.
+    #[inline]
+    pub fn is_settled<W>(&self, peers: &Peers<W>) -> bool {
+        let best = if self.own == Own::Serves { Some(HERE) } else { self.holders.first().map(|holder| holder.peer) };
+        let is_best = |server| Some(server) == best || (peers.is_field && self.rank(server, peers) == 1);
+        self.debt.is_paid() && self.server.is_some_and(is_best)
+    }
+
+    /// The lower the better. Core cells share the homes evenly. A field cell takes any, so as to need few links.
+    fn rank<W>(&self, peer: PeerIndex, peers: &Peers<W>) -> usize {
+        match self.holders.iter().position(|holder| holder.peer == peer) {
+            None => 0,
+            Some(place) if peers.is_field && self.holders[place].is_home => 1,
+            Some(place) => 2 + place,
+        }
+    }
+
+    /// The replicas that may answer now, best first.
+    fn candidates<W: Work>(&self, peers: &Peers<W>, now: Duration) -> Vec<PeerIndex> {
+        let here = (self.own == Own::Serves && self.words.get(&HERE) != Some(&false)).then_some(HERE);
+        // Writes to held keys must not wait on a link.
+        let is_held = self.own == Own::Serves || (self.own == Own::Loading && now < peers.config.start_wait);
+        if peers.is_field && is_held {
+            return Vec::from_iter(here);
+        }
+        let serves = |holder: &&Holder| {
+            let is_listed = holder.is_active && holder.is_home;
+            peers.is_linked(holder.peer) && self.words.get(&holder.peer).copied().unwrap_or(is_listed)
+        };
+        // A write that only a field cell has may go dark with it, so that is the last resort.
+        let expects_home = |holder: &Holder| holder.is_home && (serves(&holder) || peers.is_dialing(holder.peer, now));
+        let needs_field = here.is_none() && !self.holders.iter().any(expects_home);
+        let others = self.holders.iter().filter(serves).filter(|holder| holder.is_home || needs_field);
+        here.into_iter().chain(others.map(|holder| holder.peer)).filter(|_| !self.awaits_writers).collect()
+    }
+
+    /// Why it has no server, and whether it may get one without a new link.
+    pub fn outlook<W: Work>(&self, peers: &Peers<W>, now: Duration) -> (Failure, bool) {
+        let mut holders = self.holders.iter().map(|holder| holder.peer);
+        if self.own != Own::Nothing || holders.clone().any(|peer| peers.is_linked(peer)) {
+            return (Failure::Loading, true);
+        }
+        (Failure::NoReplica, holders.any(|peer| peers.is_dialing(peer, now)))
+    }
+
+    /// All that clients may have been shown of the range, but for what connections ran themselves since it was noted.
+    pub fn shown<W: Work>(&self, peers: &Peers<W>) -> Knowledge {
+        let link = self.server.and_then(|server| peers[server].link.as_ref());
+        let mut shown = link.map(|link| link.shown.within(&self.stretch.span())).unwrap_or_default();
+        shown.join(self.debt.owed());
+        shown
+    }
+
+    /// Owes what a replica other than the server has shown.
+    pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Peers<W>, now: Duration) {
+        self.debt.raise(shown, peers.next_number());
+        self.survey.note_change(now);
+        self.pay(peers);
+    }
+
+    pub fn pay<W: Work>(&mut self, peers: &Peers<W>) {
+        self.server.and_then(|server| peers[server].link.as_ref()).inspect(|link| self.debt.pay(&link.shown));
+    }
+
+    /// Takes the server's word for having this much.
+    pub fn credit<W: Work>(&mut self, known: &Knowledge, peers: &mut Peers<W>) {
+        if let Some(link) = self.server.and_then(|server| peers[server].link.as_mut()) {
+            link.shown.join(&meet(self.debt.owed(), known));
+        }
+        self.pay(peers);
+    }
+
+    /// The old server's link must still be in use.
+    pub fn set_server<W: Work>(&mut self, server: Option<PeerIndex>, peers: &mut Peers<W>, now: Duration) {
+        if server != self.server {
+            let shown = self.shown(peers);
+            (self.server, self.since) = (server, peers.next_number());
+            self.debt.sources.extend(server);
+            self.survey.forget_goals();
+            self.owe(&shown, peers, now);
+        }
+    }
+
+    /// Keeps the server while it may answer, and otherwise takes the best that may.
+    pub fn choose<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+        let candidates = self.candidates(peers, now);
+        if self.server.is_none_or(|server| !candidates.contains(&server)) {
+            self.set_server(candidates.first().copied(), peers, now);
+        }
+    }
+
+    pub fn handle_sight(&mut self, peer: PeerIndex, round: u64, sight: Sight) {
+        if let Some(round) = self.survey.round.as_mut().filter(|present| present.id == round) {
+            self.words.insert(peer, sight.serves);
+            round.sights.insert(peer, Some(sight));
+        }
+    }
+
+    /// Takes the survey as far as it can go now, and returns what it has found to be lost.
+    pub fn advance<W: Work>(&mut self, peers: &mut Peers<W>, writes: &mut Writes, now: Duration) -> Option<Loss> {
+        if self.is_settled(peers) || !self.survey.is_due(now) {
+            self.survey.stop();
+            return None;
+        }
+        if self.survey.round.is_none() && now >= self.survey.next_at(&peers.config) {
+            self.begin_round(peers, now);
+        }
+        let round = self.survey.round.as_mut()?;
+        for peer in self.holders.iter().map(|holder| holder.peer).chain([HERE]) {
+            if let Some(link) = peers[peer].link.as_mut().filter(|_| !round.sights.contains_key(&peer)) {
+                link.probe(self.stretch, round.id);
+                round.sights.insert(peer, None);
+            }
+        }
+        let expects_more = self.holders.iter().any(|holder| peers.is_dialing(holder.peer, now));
+        let findings = self.survey.end(expects_more, now)?;
+        self.judge(findings, peers, writes, now)
+    }
+
+    fn begin_round<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+        // A route that only wants a better server dials no other, and asks nobody until one is linked.
+        let present = self.server.filter(|_| self.debt.is_paid()).map(|server| self.rank(server, peers));
+        let is_of_use = |holder: &&Holder| present.is_none_or(|present| self.rank(holder.peer, peers) < present);
+        let homes = Vec::from_iter(self.holders.iter().filter(|holder| holder.is_home).filter(is_of_use));
+        homes.iter().for_each(|home| peers.want(home.peer, now));
+        if present.is_some() && self.own != Own::Serves && !homes.iter().any(|home| peers.is_linked(home.peer)) {
+            return self.survey.skip(now);
+        }
+        self.survey.begin(peers.next_number(), self.shown(peers), &peers.config, now);
+    }
+
+    fn judge<W: Work>(
+        &mut self,
+        mut findings: Findings,
+        peers: &mut Peers<W>,
+        writes: &mut Writes,
+        now: Duration,
+    ) -> Option<Loss> {
+        let span = self.stretch.span();
+        for (peer, sight) in findings.sights.iter_mut().filter(|(_, sight)| sight.serves) {
+            // It also has the keys that it has read ahead.
+            peers[*peer].link.iter().for_each(|link| sight.known.join(&link.shown.within(&span)));
+        }
+        if std::mem::take(&mut self.awaits_writers) {
+            self.owe_earlier_writes(&findings, peers, writes, now);
+        }
+        let candidates = self.candidates(peers, now);
+        let goal = findings.goal.take().or_else(|| self.server.is_none().then(Knowledge::default));
+        let mut loss = None;
+        if let (Some(goal), false) = (goal, candidates.is_empty()) {
+            let kept = findings.in_reach(&goal);
+            let lost = beyond(&meet(&goal, self.debt.owed()), &kept);
+            let wanted = meet(&if self.server.is_some() { goal } else { self.shown(peers) }, &kept);
+            if lost.stretch_count() > 0 {
+                loss = Some(self.waive(Loss { lost, kept }, &findings, peers, writes));
+            }
+            let floor = wanted.least(&span);
+            let flaws = |peer: &PeerIndex| {
+                let known = findings.sights.get(peer).map(|sight| &sight.known);
+                let lacks_range = known.is_none_or(|known| !known.covers(&span, &floor));
+                let lacks_keys = known.is_none_or(|known| !known.covers_all(&wanted));
+                (lacks_range, lacks_keys, self.rank(*peer, peers), self.server != Some(*peer))
+            };
+            let best = candidates.into_iter().min_by_key(flaws);
+            self.set_server(best, peers, now);
+        }
+        if let Some(sight) = self.server.and_then(|server| findings.sights.get(&server)) {
+            self.credit(&sight.known, peers);
+        }
+        loss
+    }
+
+    /// The dots of the writes from before the start are not known, so all that their actors have written stands in.
+    fn owe_earlier_writes<W: Work>(
+        &mut self,
+        findings: &Findings,
+        peers: &mut Peers<W>,
+        writes: &mut Writes,
+        now: Duration,
+    ) {
+        let mut written = Knowledge::default();
+        for (span, vector) in findings.sights.values().flat_map(|sight| sight.known.iter()) {
+            let theirs = vector.dots().filter(|dot| self.earlier_writers.iter().any(|(_, actor)| dot.actor == *actor));
+            theirs.clone().for_each(|dot| writes.push_unplaced(dot));
+            written.raise(span, &theirs.collect());
+        }
+        self.earlier_writers.retain(|(writer, _)| !findings.sights.contains_key(writer));
+        self.owe(&written, peers, now);
+    }
+
+    fn waive<W: Work>(&mut self, loss: Loss, findings: &Findings, peers: &mut Peers<W>, writes: &Writes) -> Loss {
+        probe!("session: what was shown is out of reach");
+        let may_have_it = |holder: &&Holder| holder.is_home || self.debt.sources.contains(&holder.peer);
+        let absent = self.holders.iter().filter(may_have_it).map(|holder| holder.peer);
+        let absent = absent.filter(|peer| !findings.sights.contains_key(peer)).collect();
+        self.debt.waive(&loss, &writes.among(&loss, &peers[HERE].name), absent, peers.next_number());
+        loss
+    }
+}

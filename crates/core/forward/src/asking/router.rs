@@ -1,0 +1,525 @@
+//! Gives each request an outcome: it passes events on to the routes and the sessions, and their requests to the links.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId, Knowledge, Now, probe};
+use cellmesh_map::Stretch;
+use cellmesh_mesh::View;
+use cellmesh_replica::Lsn;
+
+use super::Census;
+use super::ledger::{Loss, Writes};
+use super::link::{Link, Sent};
+use super::peers::{HERE, PeerIndex, Peers};
+use super::routes::{Routes, around};
+use super::session::{Request, Session};
+use crate::wire::Item;
+use crate::{
+    Answer, Failure, Goal, Letter, LinkFacts, Mailbox, Outcome, STREAMS, SessionId, Setup, Submission, Table, Ticket,
+    Transmits, WireError, Work,
+};
+
+/// A debt of more stretches is paid by surveys alone, since each report would have to walk it.
+const STRETCHES_MAX: usize = 64;
+
+type Delivery = (Arc<Mailbox>, Vec<(Ticket, Outcome)>);
+
+pub(super) struct Router<W> {
+    peers: Peers<W>,
+    routes: Routes,
+    writes: Writes,
+    sessions: HashMap<SessionId, Session<W>, foldhash::fast::FixedState>,
+    /// The sessions that something has happened to, which may have outcomes or be able to send.
+    touched: Vec<SessionId>,
+    /// The sessions that have requests in their queues.
+    waiting: BTreeSet<SessionId>,
+    /// Requests for a named cell whose link is being dialed.
+    direct: Vec<Request<W>>,
+    /// Until when some request that is in flight may be overdue.
+    overdue_until: Option<Duration>,
+    census: Arc<Census>,
+    /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
+    has_news: bool,
+    next_look: Duration,
+    driver: Option<Waker>,
+    needs_driver: bool,
+}
+
+impl<W: Work> Router<W> {
+    pub fn new(setup: Setup, census: Arc<Census>) -> Self {
+        let mut peers = Peers::new(setup.cell.clone(), setup.tier, setup.config);
+        let routes = Routes::new(setup, census.clone(), &mut peers);
+        let (writes, sessions, touched, waiting, direct, has_news, next_look, driver, needs_driver) =
+            Default::default();
+        Self {
+            peers,
+            routes,
+            writes,
+            sessions,
+            touched,
+            waiting,
+            direct,
+            overdue_until: None,
+            census,
+            has_news,
+            next_look,
+            driver,
+            needs_driver,
+        }
+    }
+
+    pub fn handle_view(&mut self, view: &View, now: Now) {
+        if let Some(map) = &view.map {
+            self.routes.follow(view, map, &mut self.peers, &mut self.writes, now.uptime);
+            self.recall_strays();
+            self.has_news = true;
+        }
+    }
+
+    pub fn handle_late_answers(&mut self, old: &Table, now: Now) {
+        self.routes.note_left(old, &mut self.peers, now.uptime);
+    }
+
+    pub fn handle_link_up(&mut self, mut facts: LinkFacts, now: Now) {
+        // It is that of the handshake, which an outage may have held up.
+        facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
+        self.handle_link_down(&facts.peer, now);
+        let peer = self.peers.index_of(&facts.peer);
+        self.start_using(peer, Link::new(facts), now.uptime);
+    }
+
+    pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
+        let peer = self.peers.index_of(cell);
+        self.give_up(peer, now.uptime);
+        self.peers[peer].silent_link = None;
+    }
+
+    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
+        let peer = self.peers.index_of(cell);
+        self.peers[peer].stalled_since = is_stalled.then_some(now.uptime);
+        if let Some(link) = self.peers[peer].silent_link.take_if(|_| !is_stalled) {
+            // It will not report again what was taken for lost meanwhile.
+            self.peers.record(peer, link.shown.clone());
+            self.start_using(peer, link, now.uptime);
+        }
+        self.needs_driver = true;
+    }
+
+    fn start_using(&mut self, peer: PeerIndex, link: Link<W>, now: Duration) {
+        self.peers[peer].link = Some(link);
+        for index in 0..self.routes.list.len() {
+            let route = &mut self.routes.list[index];
+            if let Some(writes) = route.debt.wake(peer) {
+                probe!("session: a home is back with writes that were out of reach");
+                route.owe(&writes, &mut self.peers, now);
+                self.routes.is_table_stale = true;
+            }
+            route.awaits_writers |= route.earlier_writers.iter().any(|(writer, _)| *writer == peer);
+            if !route.holders.iter().any(|holder| holder.peer == peer) {
+                continue;
+            }
+            if route.server.is_some() {
+                self.routes.choose(index, &mut self.peers, now);
+            } else if !route.debt.sources.is_empty() && !self.peers.is_field {
+                // A field cell asks only for a request, since it would dial every home that it has ever used.
+                self.routes.survey(index, &self.peers, now);
+            }
+        }
+        self.has_news = true;
+    }
+
+    /// Counts the peer as out of reach, and expects no answer to what it was sent.
+    fn give_up(&mut self, peer: PeerIndex, now: Duration) {
+        self.peers[peer].stalled_since = None;
+        let Some(link) = &mut self.peers[peer].link else { return };
+        let unanswered = link.abandon(|_| true);
+        let was_in_use = self.peers[peer].want.as_mut().map(|want| want.dialing_until = now).is_some();
+        for index in 0..self.routes.list.len() {
+            let route = &mut self.routes.list[index];
+            route.words.remove(&peer);
+            route.survey.round.iter_mut().for_each(|round| drop(round.sights.remove(&peer)));
+            if route.server == Some(peer) {
+                route.set_server(None, &mut self.peers, now);
+                // Sessions that are idle now must not find out later that they have to end.
+                if was_in_use {
+                    self.routes.survey(index, &self.peers, now);
+                }
+            }
+        }
+        let remote = &mut self.peers[peer];
+        remote.silent_link = remote.link.take();
+        let mut later_writers = BTreeSet::new();
+        for request in unanswered.into_iter().rev() {
+            // Run again, a read could show a write that its session sent after it.
+            let is_final = later_writers.contains(&request.session) || matches!(request.job.goal, Goal::Ask(_));
+            later_writers.extend(request.job.is_write.then_some(request.session));
+            let Some(session) = self.land(&request) else { continue };
+            if request.job.is_write {
+                probe!("session: a forwarded write is uncertain");
+                session.fail(&request, Failure::Uncertain);
+            } else if is_final {
+                session.fail(&request, Failure::Interrupted);
+            } else {
+                session.put_back(request);
+            }
+        }
+        self.has_news = true;
+    }
+
+    /// The session of a request that is no longer in flight, unless it is over.
+    #[inline]
+    fn land(&mut self, request: &Request<W>) -> Option<&mut Session<W>> {
+        let session = self.touch(request.session)?;
+        session.land(request);
+        Some(session)
+    }
+
+    #[inline]
+    fn touch(&mut self, session: SessionId) -> Option<&mut Session<W>> {
+        if self.touched.last() != Some(&session) {
+            self.touched.push(session);
+        }
+        self.sessions.get_mut(&session)
+    }
+
+    pub fn handle_answers(
+        &mut self,
+        cell: &CellId,
+        items: Vec<(Item, Blob)>,
+        answered: &mut Vec<Request<W>>,
+        now: Now,
+    ) -> Result<(), WireError> {
+        let (peer, mut result) = (self.peers.index_of(cell), Ok(()));
+        for (item, reply) in items {
+            let Some(link) = self.peers.any_link(peer).filter(|_| result.is_ok()) else { break };
+            result = match item {
+                Item::Report(report) => {
+                    self.handle_report(peer, report);
+                    Ok(())
+                }
+                Item::Answer(number, answer) => match (link.take(number), answer) {
+                    (Some(Sent::Request(request)), answer) => {
+                        self.handle_reply(peer, request, (answer, reply), now.uptime).map(|ran| answered.extend(ran))
+                    }
+                    (Some(Sent::Probe(start, round)), Answer::Probed(sight)) => {
+                        let index = self.routes.at(start);
+                        self.routes.list[index].handle_sight(peer, round, sight);
+                        self.has_news = true;
+                        Ok(())
+                    }
+                    (Some(Sent::Abandoned), _) => Ok(()),
+                    _ => Err(WireError::Unasked),
+                },
+            };
+        }
+        self.owe_stray_answers(peer, answered, now.uptime);
+        self.peers[peer].link.iter_mut().for_each(|link| link.note_answers(now.uptime));
+        result
+    }
+
+    fn handle_report(&mut self, peer: PeerIndex, report: Knowledge) {
+        self.peers.record(peer, report);
+        for index in &self.routes.surveyed {
+            let route = &mut self.routes.list[*index];
+            if route.server == Some(peer) && (1..=STRETCHES_MAX).contains(&route.debt.owed().stretch_count()) {
+                route.pay(&self.peers);
+                self.routes.is_table_stale |= route.is_local();
+            }
+        }
+    }
+
+    /// Returns the request if it ran.
+    #[inline]
+    fn handle_reply(
+        &mut self,
+        peer: PeerIndex,
+        request: Request<W>,
+        (answer, reply): (Answer, Blob),
+        now: Duration,
+    ) -> Result<Option<Request<W>>, WireError> {
+        let (stamp, mut written) = (self.peers.stamp, None);
+        if let Answer::Done { dot: Some(dot), .. } = answer {
+            request.job.positions.iter().for_each(|position| self.writes.push(*position, dot));
+            written = request.job.written(&self.peers[peer].name, Some(dot));
+        }
+        if matches!(answer, Answer::NotServed) {
+            probe!("session: a home refuses a forwarded request");
+            for index in self.routes.of(&request.job.positions) {
+                self.routes.list[index].words.insert(peer, false);
+                self.routes.choose(index, &mut self.peers, now);
+                self.routes.survey(index, &self.peers, now);
+            }
+            self.has_news = true;
+        }
+        let Some(session) = self.land(&request) else { return Ok(None) };
+        match answer {
+            Answer::Done { .. } if request.job.work.fits(&reply) => {
+                session.note_answer(&request.job.positions, stamp);
+                session.outcomes.push((request.ticket, Outcome::Done { reply, lsn: Lsn::default(), written }));
+                return Ok(Some(request));
+            }
+            // It would go to the client as it is, and put the session's later replies out of step.
+            Answer::Done { .. } | Answer::Probed(_) => {
+                session.fail(&request, Failure::Uncertain);
+                return Err(WireError::BadReply);
+            }
+            Answer::Failed(reason) => session.fail(&request, Failure::Refused(reason)),
+            _ if matches!(request.job.goal, Goal::Ask(_)) => session.fail(&request, Failure::Loading),
+            _ if request.gives_up_at.is_some() => session.fail(&request, Failure::Behind),
+            Answer::NotServed | Answer::SentBack => session.put_back(request),
+        }
+        Ok(None)
+    }
+
+    /// Owes what these answers have shown wherever they did not come from the server.
+    fn owe_stray_answers(&mut self, peer: PeerIndex, answered: &[Request<W>], now: Duration) {
+        let mut left = BTreeSet::new();
+        for request in answered {
+            for position in &request.job.positions {
+                let index = self.routes.at(*position);
+                match self.routes.list[index].server {
+                    Some(server) if server == peer => {}
+                    // An old server may owe thousands of answers, and the range is soon paid for whole.
+                    _ if request.is_usual => drop(left.insert(index)),
+                    _ => self.routes.owe(index, peer, &around(*position), &mut self.peers, now),
+                }
+            }
+        }
+        for index in left {
+            self.routes.owe(index, peer, &self.routes.list[index].stretch.span(), &mut self.peers, now);
+        }
+    }
+
+    fn submit(&mut self, submission: Submission<W>, now: Duration) {
+        let Submission { session: id, user, protocol, mailbox, jobs, made_at } = submission;
+        self.touched.push(id);
+        let session = self.sessions.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
+        if id <= self.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
+            session.lost.push(Stretch::RING);
+        }
+        session.user = user;
+        session.begin_submission();
+        for (ticket, job, may_wait) in jobs {
+            let order = self.peers.next_number();
+            let request = Request {
+                job,
+                session: id,
+                ticket,
+                protocol,
+                order,
+                made_at,
+                may_wait,
+                gives_up_at: None,
+                is_usual: false,
+            };
+            if matches!(request.job.goal, Goal::Ask(_)) {
+                self.direct.push(request);
+                self.has_news = true;
+            } else if !session.queue.is_empty() {
+                session.queue.push_back(request);
+            } else if let Some(request) = session.send(request, &mut self.routes, &mut self.peers, now) {
+                session.queue.push_back(request);
+            }
+        }
+    }
+
+    /// Fails the parts of a session's next reply, and what it sent as long ago. The rest waits no longer.
+    fn expire(&mut self, id: SessionId, head: Option<u64>, now: Duration) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        let is_head = |request: &Request<W>| request.session == id && request.ticket.reply() == head;
+        let made_by = now.saturating_sub(self.peers.config.wait_max / 2);
+        let is_due = |request: &Request<W>| is_head(request) || (request.session == id && request.made_at <= made_by);
+        session.withdraw(&mut self.peers);
+        let gives_up_at = now + self.peers.config.ask_interval;
+        for (_, link) in self.peers.links() {
+            for request in link.requests().filter(|request| request.session == id) {
+                request.may_wait = false;
+                if is_due(request) {
+                    request.gives_up_at = Some(if request.job.is_write { gives_up_at } else { now });
+                }
+            }
+        }
+        (self.overdue_until, self.has_news) = (Some(gives_up_at), true);
+        self.direct.extract_if(.., |it| is_head(it)).for_each(|request| session.fail(&request, Failure::NoReplica));
+        while let Some(request) = session.queue.pop_front_if(|request| is_head(request)) {
+            session.fail(&request, session.obstacle.clone());
+        }
+        session.queue.iter_mut().for_each(|request| request.may_wait = false);
+        self.touched.push(id);
+    }
+
+    /// Expects no answer to the overdue requests that have not been sent back.
+    fn abandon_overdue(&mut self, now: Duration) {
+        let is_late = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.gives_up_at.is_some_and(|at| at <= now));
+        for request in Vec::from_iter(self.peers.links().flat_map(|(_, link)| link.abandon(is_late))) {
+            let failure = if request.job.is_write { Failure::Uncertain } else { Failure::Behind };
+            self.land(&request).into_iter().for_each(|session| session.fail(&request, failure.clone()));
+        }
+        self.overdue_until.take_if(|until| *until <= now);
+    }
+
+    fn withdraw(&mut self, id: SessionId) {
+        if let Some(session) = self.sessions.get_mut(&id) {
+            session.has_given_up = true;
+            session.withdraw(&mut self.peers);
+            self.touched.push(id);
+        }
+    }
+
+    /// Has requests sent back that may be held by a replica which is no longer their server.
+    fn recall_strays(&mut self) {
+        let mut sessions = BTreeSet::new();
+        for (peer, link) in self.peers.links() {
+            let is_elsewhere = |at: &_| self.routes.list[self.routes.at(*at)].server != Some(peer);
+            let strays = link.requests().filter(|it| it.is_usual && it.job.positions.iter().any(is_elsewhere));
+            sessions.extend(strays.map(|request| request.session));
+        }
+        for id in sessions {
+            self.sessions.entry(id).and_modify(|session| session.withdraw(&mut self.peers));
+        }
+    }
+
+    /// Ends the sessions that may have seen what a route has lost, and lets the requests of the others run.
+    fn handle_loss(&mut self, index: usize, loss: &Loss, now: Duration) {
+        let route = &self.routes.list[index];
+        let firsts = route.debt.sources.iter().filter_map(|peer| Some((*peer, self.peers[*peer].reports.cut(loss)?)));
+        let firsts = Vec::from_iter(firsts);
+        let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
+        self.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
+        let has_seen = |session: &&mut Session<W>| {
+            session.id <= last_local || firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first))
+        };
+        let mut ended = Vec::from_iter(self.sessions.values_mut().filter(has_seen));
+        ended.sort_unstable_by_key(|session| session.id);
+        for session in ended {
+            probe!("session: a session is ended");
+            session.lost.push(if session.id <= last_local { Stretch::RING } else { route.stretch });
+            session.mailbox.end();
+            // This goes before the lower need on the session's stream.
+            session.withdraw(&mut self.peers);
+            self.touched.push(session.id);
+        }
+        let start = route.stretch.start;
+        let told = self.peers.links().flat_map(|(peer, link)| {
+            Vec::from_iter((0..STREAMS).filter(|it| link.need_edition(*it, start) != 0).map(|stream| (peer, stream)))
+        });
+        for to in Vec::from_iter(told) {
+            self.routes.tell_need(index, to, &mut self.peers, now);
+        }
+    }
+
+    /// Takes the surveys and the waiting requests as far as they can go now.
+    fn look(&mut self, now: Duration) {
+        if self.overdue_until.is_some() {
+            self.abandon_overdue(now);
+        }
+        let mut has_moved = false;
+        for index in self.routes.surveyed.clone() {
+            let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
+            if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &mut self.writes, now) {
+                self.handle_loss(index, &loss, now);
+            }
+            if self.routes.list[index].server.is_some() {
+                self.routes.choose(index, &mut self.peers, now);
+            }
+            let route = &self.routes.list[index];
+            has_moved |= server.is_some() && route.server != server;
+            self.routes.is_table_stale |= route.is_local() != was_local;
+            if !route.survey.is_due(now) {
+                self.routes.list[index].survey.stop();
+                self.routes.surveyed.remove(&index);
+            }
+        }
+        if has_moved {
+            self.recall_strays();
+        }
+        self.touched.extend(&self.waiting);
+        std::mem::take(&mut self.direct).into_iter().for_each(|request| self.send_direct(request, now));
+        (self.has_news, self.next_look, self.needs_driver) = (false, now + self.peers.config.ask_interval / 4, true);
+    }
+
+    fn send_direct(&mut self, request: Request<W>, now: Duration) {
+        let (Goal::Ask(cell), Some(session)) = (&request.job.goal, self.sessions.get_mut(&request.session)) else {
+            return;
+        };
+        let peer = self.peers.index_of(cell);
+        self.peers.want(peer, now);
+        let (flight, is_dialing) = (session.next_flight_id(), self.peers.is_dialing(peer, now));
+        let user = self.peers.is_field.then_some(&*session.user);
+        match &mut self.peers[peer].link {
+            Some(link) if !session.has_given_up => link.send(request, 0, flight, user),
+            None if is_dialing && !session.has_given_up => self.direct.push(request),
+            _ => {
+                session.fail(&request, Failure::NoReplica);
+                self.touched.push(session.id);
+            }
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !(self.routes.surveyed.is_empty()
+            && self.waiting.is_empty()
+            && self.direct.is_empty()
+            && self.overdue_until.is_none())
+    }
+
+    /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
+    pub fn poll(&mut self, letters: Vec<Letter<W>>, waker: &Waker, now: Now) -> Transmits {
+        for letter in letters {
+            match letter {
+                Letter::Jobs(submission) => self.submit(submission, now.uptime),
+                Letter::Expire { session, head } => self.expire(session, head, now.uptime),
+                Letter::Withdraw(session) => self.withdraw(session),
+                Letter::Close(session) => {
+                    self.withdraw(session);
+                    self.sessions.remove(&session);
+                }
+            }
+        }
+        while let Some(peer) = self.peers.silent(now.uptime) {
+            self.give_up(peer, now.uptime);
+        }
+        self.has_news |= self.is_waiting() && now.uptime >= self.next_look;
+        self.settle(now.uptime);
+        let mut transmits = self.peers.transmit(now.uptime);
+        transmits.wake_at = transmits.wake_at.into_iter().chain(self.is_waiting().then_some(self.next_look)).min();
+        (self.driver, self.needs_driver) = (Some(waker.clone()), false);
+        transmits
+    }
+
+    /// Acts on what has happened, and leaves in `touched` the sessions that have mail.
+    fn settle(&mut self, now: Duration) {
+        if self.has_news {
+            self.look(now);
+        }
+        // What connections ran themselves is owed before any request goes elsewhere.
+        self.routes.publish(&mut self.peers, now);
+        self.touched.retain(|id| {
+            let Some(session) = self.sessions.get_mut(id) else {
+                self.waiting.remove(id);
+                return false;
+            };
+            if !session.queue.is_empty() || !self.waiting.is_empty() {
+                session.send_queued(&mut self.routes, &mut self.peers, now);
+                _ = if session.queue.is_empty() { self.waiting.remove(id) } else { self.waiting.insert(*id) };
+                self.needs_driver = true;
+            }
+            !session.outcomes.is_empty() || session.mailbox.has_ended()
+        });
+        self.routes.publish(&mut self.peers, now);
+    }
+
+    /// Ends a call. Returns who is to be woken, and the mail.
+    pub fn finish(&mut self, now: Now) -> (Option<Waker>, Vec<Delivery>) {
+        self.settle(now.uptime);
+        let mail = self.touched.drain(..).filter_map(|id| {
+            let session = self.sessions.get_mut(&id)?;
+            Some((session.mailbox.clone(), std::mem::take(&mut session.outcomes)))
+        });
+        (self.driver.take_if(|_| self.needs_driver), mail.collect())
+    }
+}

@@ -1,0 +1,304 @@
+//! All of a cell's routes, and the table that its connections read of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use cellmesh_crdt::{Border, CellId, Dot, Knowledge, Position, RING, Span};
+use cellmesh_map::{Map, Range, Status, Stretch};
+use cellmesh_mesh::View;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::Census;
+use super::ledger::Writes;
+use super::peers::{HERE, PeerIndex, Peers};
+use super::route::{Holder, Own, Route};
+use crate::{Failure, Table, Work};
+
+/// The distinct routes of a request's keys.
+pub(super) type Indexes = SmallVec<[usize; 2]>;
+
+/// Where a request can go.
+pub(super) enum Way {
+    /// To the server of all its routes.
+    Usual(PeerIndex),
+    /// To another replica, since its routes have different servers.
+    Detour(PeerIndex),
+    /// Nowhere yet. It gets this error if it waits no longer.
+    Awaited(Failure),
+    None(Failure),
+}
+
+pub(super) struct Routes {
+    /// In the order of the table.
+    pub list: Vec<Route>,
+    /// The routes whose survey is under way.
+    pub surveyed: BTreeSet<usize>,
+    /// Whether a route may have started or stopped being local.
+    pub is_table_stale: bool,
+    table: Arc<Table>,
+    published: Arc<ArcSwap<Table>>,
+    own_knowledge: Box<dyn Fn(&Span) -> Knowledge + Send + Sync>,
+    /// What the first map has yet to be told of.
+    earlier_writes: Vec<(CellId, Stretch, Dot)>,
+    census: Arc<Census>,
+}
+
+impl Routes {
+    pub fn new<W: Work>(setup: crate::Setup, census: Arc<Census>, peers: &mut Peers<W>) -> Self {
+        // Before a restart, clients may have been shown anything that is on the disk.
+        let mut first = Route::first();
+        first.owe(&(setup.own_knowledge)(&RING), peers, Duration::ZERO);
+        Self {
+            list: vec![first],
+            surveyed: BTreeSet::new(),
+            is_table_stale: false,
+            table: setup.table.load_full(),
+            published: setup.table,
+            own_knowledge: setup.own_knowledge,
+            earlier_writes: setup.earlier_writes,
+            census,
+        }
+    }
+
+    #[inline]
+    pub fn at(&self, position: Position) -> usize {
+        self.table.index_of(position)
+    }
+
+    #[inline]
+    pub fn of(&self, positions: &[Position]) -> Indexes {
+        match positions {
+            [position] => SmallVec::from_buf_and_len([self.at(*position), 0], 1),
+            _ => positions.iter().map(|position| self.at(*position)).sorted_unstable().dedup().collect(),
+        }
+    }
+
+    /// Follows a new map, or a change in what this cell serves.
+    pub fn follow<W: Work>(
+        &mut self,
+        view: &View,
+        map: &Map,
+        peers: &mut Peers<W>,
+        writes: &mut Writes,
+        now: Duration,
+    ) {
+        for old in std::mem::take(&mut self.list) {
+            // A route's borders stay, also if restored voters have forgotten them. So each route has one forerunner.
+            let heirs = Vec::from_iter(map.ranges_in(old.stretch).map(|range| heir(&old, range, view, map, peers)));
+            match (heirs[0].stretch, heirs[0].own, &heirs[0].holders) == (old.stretch, old.own, &old.holders) {
+                true => self.list.push(old),
+                false => self.list.extend(heirs),
+            }
+        }
+        for (writer, stretch, last) in std::mem::take(&mut self.earlier_writes) {
+            let writer = peers.index_of(&writer);
+            let routes =
+                self.list.iter_mut().filter(|it| it.stretch.start <= stretch.end && stretch.start <= it.stretch.end);
+            routes.for_each(|route| route.recall_write(writer, last, peers, writes, now));
+        }
+        self.surveyed.clear();
+        for index in 0..self.list.len() {
+            let route = &self.list[index];
+            if route.server.is_some() || route.own == Own::Serves {
+                self.choose(index, peers, now);
+            }
+            let route = &self.list[index];
+            if route.survey.is_due(now) || (route.server.is_some() && !route.is_settled(peers)) {
+                self.survey(index, peers, now);
+            }
+        }
+        self.is_table_stale = true;
+        self.publish(peers, now);
+    }
+
+    /// Has the route's replicas asked what they know.
+    #[inline]
+    pub fn survey<W>(&mut self, index: usize, peers: &Peers<W>, now: Duration) {
+        self.list[index].survey.request(&peers.config, now);
+        self.surveyed.insert(index);
+    }
+
+    /// Gives the route a server that may answer, if there is one.
+    pub fn choose<W: Work>(&mut self, index: usize, peers: &mut Peers<W>, now: Duration) {
+        let route = &mut self.list[index];
+        let old = route.server;
+        route.choose(peers, now);
+        if route.server == Some(HERE) && old != route.server {
+            route.credit(&(self.own_knowledge)(&route.stretch.span()), peers);
+        }
+        self.is_table_stale |= old != route.server && [old, route.server].contains(&Some(HERE));
+    }
+
+    /// Tells the connections which ranges are local, if that has changed.
+    pub fn publish<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+        if !std::mem::take(&mut self.is_table_stale) {
+            return;
+        }
+        let (starts, local) = self.list.iter().map(|route| (route.stretch.start, route.is_local())).unzip();
+        let table = Table { starts, local };
+        if table != *self.table {
+            let old = std::mem::replace(&mut self.table, Arc::new(table));
+            // In this order, a command that the note misses finds the new table when it ends.
+            self.published.store(self.table.clone());
+            self.note_left(&old, peers, now);
+        }
+    }
+
+    /// Notes what connections may have been shown in the ranges that were local by an old table, and are not now.
+    pub fn note_left<W: Work>(&mut self, old: &Table, peers: &mut Peers<W>, now: Duration) {
+        for index in 0..self.list.len() {
+            if old.is_local(self.list[index].stretch.start) && !self.list[index].is_local() {
+                self.note_shown_here(index, peers, now);
+            }
+        }
+    }
+
+    /// Notes that sessions may have been shown all that this cell's replica has of a range.
+    pub fn note_shown_here<W: Work>(&mut self, index: usize, peers: &mut Peers<W>, now: Duration) {
+        let route = &mut self.list[index];
+        let shown = (self.own_knowledge)(&route.stretch.span());
+        route.last_local_session = self.census.last.load(Ordering::SeqCst);
+        if route.server != Some(HERE) {
+            route.owe(&shown, peers, now);
+        }
+        peers.record(HERE, shown);
+    }
+
+    /// Owes what a replica other than the server has shown of a range, or of some of its keys.
+    pub fn owe<W: Work>(&mut self, index: usize, peer: PeerIndex, span: &Span, peers: &mut Peers<W>, now: Duration) {
+        let shown = peers.any_link(peer).map(|link| link.shown.within(span)).unwrap_or_default();
+        let route = &mut self.list[index];
+        route.debt.sources.insert(peer);
+        route.owe(&shown, peers, now);
+        self.is_table_stale |= route.server == Some(HERE);
+        self.survey(index, peers, now);
+    }
+
+    /// Where a request on these routes can go now.
+    #[inline]
+    pub fn way<W: Work>(
+        &mut self,
+        positions: &[Position],
+        indexes: &[usize],
+        peers: &mut Peers<W>,
+        now: Duration,
+    ) -> Way {
+        let mut awaited = None;
+        for &index in indexes {
+            if self.list[index].is_settled(peers) {
+                continue;
+            }
+            if self.list[index].server.is_none() {
+                self.choose(index, peers, now);
+            }
+            self.survey(index, peers, now);
+            let route = &self.list[index];
+            if route.server.is_none() {
+                route.holders.iter().filter(|holder| holder.is_home).for_each(|home| peers.want(home.peer, now));
+                match route.outlook(peers, now) {
+                    (failure, true) => awaited = Some(failure),
+                    (failure, false) => return Way::None(failure),
+                }
+            }
+        }
+        match (awaited, indexes.iter().map(|index| self.list[*index].server).all_equal_value()) {
+            (Some(failure), _) => Way::Awaited(failure),
+            (None, Ok(Some(server))) => Way::Usual(server),
+            (None, _) => self.detour(positions, indexes, peers, now),
+        }
+    }
+
+    /// The best replica in reach that has all these ranges.
+    fn detour<W: Work>(&self, positions: &[Position], indexes: &[usize], peers: &mut Peers<W>, now: Duration) -> Way {
+        let routes = || indexes.iter().map(|index| &self.list[*index]);
+        let served = routes().filter(|route| route.own == Own::Serves).count();
+        if served == indexes.len() {
+            return Way::Detour(HERE);
+        }
+        let is_home_of_all = |peer: &PeerIndex| {
+            routes().all(|route| route.holders.contains(&Holder { peer: *peer, is_home: true, is_active: true }))
+        };
+        let common = self.list[indexes[0]].holders.iter().map(|holder| holder.peer).filter(is_home_of_all);
+        let common = Vec::from_iter(common);
+        // A tag that was split is joined again for the request.
+        if common.is_empty() && is_one_tag(positions) {
+            return Way::Awaited(Failure::Behind);
+        }
+        // Later writes to the held keys would wait for the link, which may be hours behind.
+        if common.is_empty() || (served > 0 && peers.is_field) {
+            return Way::None(Failure::CrossSlot);
+        }
+        let serves = |peer: &&PeerIndex| routes().all(|route| route.words.get(*peer) != Some(&false));
+        let linked = common.iter().filter(|peer| peers.is_linked(**peer));
+        let others = |peer: &&PeerIndex| routes().filter(|route| route.server != Some(**peer)).count();
+        if let Some(peer) = linked.clone().filter(serves).min_by_key(others) {
+            return Way::Detour(*peer);
+        }
+        if linked.count() > 0 {
+            return Way::Awaited(Failure::Loading);
+        }
+        common.iter().for_each(|peer| peers.want(*peer, now));
+        let is_dialing = common.iter().any(|peer| peers.is_dialing(*peer, now));
+        if is_dialing { Way::Awaited(Failure::NoReplica) } else { Way::None(Failure::NoReplica) }
+    }
+
+    /// Tells a stream what requests on a route need at that replica, unless it knows.
+    #[inline]
+    pub fn tell_need<W: Work>(
+        &mut self,
+        index: usize,
+        (peer, stream): (PeerIndex, usize),
+        peers: &mut Peers<W>,
+        now: Duration,
+    ) {
+        let route = &self.list[index];
+        if route.server == Some(peer) {
+            let link = peers[peer].link.as_mut().expect("a server's link is in use");
+            if link.need_edition(stream, route.stretch.start) != route.debt.edition() {
+                link.tell_need(stream, route.stretch, route.debt.owed(), route.debt.edition());
+            }
+            return;
+        }
+        if route.is_local() {
+            self.note_shown_here(index, peers, now);
+        }
+        let (route, edition) = (&self.list[index], peers.next_number());
+        let shown = route.shown(peers);
+        peers[peer].link.iter_mut().for_each(|link| link.tell_need(stream, route.stretch, &shown, edition));
+    }
+}
+
+fn is_one_tag(positions: &[Position]) -> bool {
+    positions.iter().map(|position| position.tag_range()).all_equal()
+}
+
+/// The span of a position.
+pub(super) fn around(position: Position) -> Span {
+    Border::around(position..=position)
+}
+
+/// The route for what a range of the new map shares with an old route.
+fn heir<W: Work>(old: &Route, range: &Range, view: &View, map: &Map, peers: &mut Peers<W>) -> Route {
+    let preferred = view.homes(range.stretch.start);
+    let mut members = Vec::from_iter(range.members().iter().filter(|member| member.cell != view.cell));
+    members.retain(|member| map.cell(&member.cell).is_some_and(|cell| !cell.is_retired()));
+    members.sort_by_key(|member| {
+        (!member.home, preferred.iter().position(|home| *home == member.cell).unwrap_or(usize::MAX))
+    });
+    let holders = members.into_iter().map(|member| Holder {
+        peer: peers.index_of(&member.cell),
+        is_home: member.home,
+        is_active: member.status == Status::Active,
+    });
+    let own = match range.span().start {
+        start if view.served.contains(&start) => Own::Serves,
+        start if view.loading.contains(&start) => Own::Loading,
+        _ => Own::Nothing,
+    };
+    let (start, end) = (range.stretch.start.max(old.stretch.start), range.stretch.end.min(old.stretch.end));
+    old.heir(Stretch { start, end }, own, holders.collect(), peers.is_field)
+}

@@ -1,0 +1,221 @@
+//! One session's requests, and the order in which they leave.
+//!
+//! Requests on one key stay in order because they take one stream to one replica. When that would no longer hold, the
+//! session's next request waits until all that it has sent is answered. No other session waits with it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{Position, probe};
+use cellmesh_map::Stretch;
+use cellmesh_resp::Protocol;
+use smallvec::SmallVec;
+
+use super::ledger::Stamp;
+use super::peers::{PeerIndex, Peers};
+use super::routes::{Routes, Way};
+use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, STREAMS, SessionId, Ticket, Work};
+
+/// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
+const REQUESTS_PER_STREAM_TURN: u64 = 256;
+/// A session remembers when it was last answered in each of this many parts of the ring.
+const SECTOR_BITS: u32 = 6;
+
+/// A job of one session.
+pub(super) struct Request<W> {
+    pub job: Job<W>,
+    pub session: SessionId,
+    pub ticket: Ticket,
+    pub protocol: Protocol,
+    /// Its place among all requests, which it keeps if it must be sent again.
+    pub order: u64,
+    pub made_at: Duration,
+    pub may_wait: bool,
+    /// When a write that has been withdrawn for its deadline stops waiting to be sent back.
+    pub gives_up_at: Option<Duration>,
+    /// Whether it was sent to the server of its routes.
+    pub is_usual: bool,
+}
+
+/// The requests that a session has sent since it last had none unanswered.
+#[derive(Default)]
+struct Flight {
+    id: u32,
+    stream: usize,
+    /// A number drawn when it began.
+    since: u64,
+    unanswered_count: usize,
+    peers: SmallVec<[PeerIndex; 16]>,
+    has_detour: bool,
+    /// Whether some of it may come back, so that nothing may follow it.
+    is_closed: bool,
+}
+
+pub(super) struct Session<W> {
+    pub id: SessionId,
+    pub user: Arc<dyn Login>,
+    pub mailbox: Arc<Mailbox>,
+    /// The requests that have yet to leave, in order.
+    pub queue: VecDeque<Request<W>>,
+    /// What goes to the mailbox when the router is unlocked.
+    pub outcomes: Vec<(Ticket, Outcome)>,
+    /// Where it may have seen more than any cell in reach has.
+    pub lost: Vec<Stretch>,
+    pub has_given_up: bool,
+    /// Why the first request in the queue has not left.
+    pub obstacle: Failure,
+    flight: Flight,
+    last_flight_id: u32,
+    /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
+    is_turned_back: bool,
+    stamps: Box<[Stamp; 1 << SECTOR_BITS]>,
+}
+
+fn sector(position: Position) -> usize {
+    (position.0 >> (u64::BITS - SECTOR_BITS)) as usize
+}
+
+impl<W: Work> Session<W> {
+    pub fn new(id: SessionId, user: Arc<dyn Login>, mailbox: Arc<Mailbox>) -> Self {
+        let (queue, outcomes, lost, flight, has_given_up, is_turned_back) = Default::default();
+        let (obstacle, stamps) = (Failure::Behind, Box::new([0; _]));
+        Self {
+            id,
+            user,
+            mailbox,
+            queue,
+            outcomes,
+            lost,
+            has_given_up,
+            obstacle,
+            flight,
+            last_flight_id: 0,
+            is_turned_back,
+            stamps,
+        }
+    }
+
+    /// Notes that new requests are about to be queued.
+    pub fn begin_submission(&mut self) {
+        self.is_turned_back &= !self.queue.is_empty() || self.flight.unanswered_count > 0;
+    }
+
+    /// Sends or ends the requests at the front of the queue, until one has to wait.
+    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+        while let Some(request) = self.queue.pop_front() {
+            if let Some(request) = self.send(request, routes, peers, now) {
+                return self.queue.push_front(request);
+            }
+        }
+    }
+
+    /// Returns the request if it has to wait.
+    #[inline]
+    pub fn send(
+        &mut self,
+        mut request: Request<W>,
+        routes: &mut Routes,
+        peers: &mut Peers<W>,
+        now: Duration,
+    ) -> Option<Request<W>> {
+        let is_lost = |stretch: &Stretch| request.job.positions.iter().any(|position| stretch.contains(*position));
+        if self.has_given_up || self.lost.iter().any(is_lost) {
+            self.fail(&request, if self.has_given_up { Failure::Behind } else { Failure::OutOfReach });
+            return None;
+        }
+        let indexes = routes.of(&request.job.positions);
+        let (peer, is_usual) = match routes.way(&request.job.positions, &indexes, peers, now) {
+            Way::Usual(peer) => (peer, true),
+            Way::Detour(peer) => (peer, false),
+            Way::Awaited(obstacle) if request.may_wait => {
+                self.obstacle = obstacle;
+                return Some(request);
+            }
+            Way::Awaited(failure) | Way::None(failure) => {
+                self.fail(&request, failure);
+                return None;
+            }
+        };
+        let is_bound = matches!(request.job.goal, Goal::RunAt(_));
+        self.is_turned_back |= matches!(&request.job.goal, Goal::RunAt(cell) if *cell != peers[peer].name);
+        if request.job.goal == Goal::Choose || (is_bound && self.is_turned_back) {
+            self.outcomes.push((request.ticket, Outcome::Chosen(peers[peer].name.clone())));
+            return None;
+        }
+        // A question about a token must not overtake that token's write, whichever sessions sent them.
+        let stream = request.job.work.has_token().then_some(0);
+        if self.flight.unanswered_count == 0 {
+            // It stays behind a request that was given up.
+            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
+            let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
+            self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
+        } else {
+            let flight = &self.flight;
+            let has_same_servers = || indexes.iter().all(|index| routes.list[*index].since < flight.since);
+            let keeps_order = flight.peers[..] == [peer] || (is_usual && !flight.has_detour && has_same_servers());
+            if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
+                self.obstacle = Failure::Behind;
+                return Some(request);
+            }
+        }
+        let flight = &mut self.flight;
+        if !flight.peers.contains(&peer) {
+            flight.peers.push(peer);
+        }
+        if !is_usual {
+            probe!("session: a request takes a detour");
+            flight.has_detour = true;
+        }
+        flight.unanswered_count += 1;
+        request.is_usual = is_usual;
+        indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
+        peers.want(peer, now);
+        let user = peers.is_field.then_some(&*self.user);
+        peers[peer].link.as_mut().expect("a way has a link").send(request, flight.stream, flight.id, user);
+        None
+    }
+
+    pub fn next_flight_id(&mut self) -> u32 {
+        self.last_flight_id = self.last_flight_id.wrapping_add(1);
+        self.last_flight_id
+    }
+
+    /// Has the replicas send back what they have not run.
+    pub fn withdraw(&mut self, peers: &mut Peers<W>) {
+        let flight = &mut self.flight;
+        if flight.unanswered_count > 0 {
+            flight.is_closed = true;
+            for peer in &flight.peers {
+                peers.any_link(*peer).into_iter().for_each(|link| link.withdraw(flight.stream, (self.id, flight.id)));
+            }
+        }
+    }
+
+    /// Counts a request as no longer in flight.
+    #[inline]
+    pub fn land(&mut self, request: &Request<W>) {
+        self.flight.unanswered_count -= usize::from(!matches!(request.job.goal, Goal::Ask(_)));
+    }
+
+    /// Queues a request that did not run, in its old place.
+    pub fn put_back(&mut self, request: Request<W>) {
+        self.flight.is_closed = true;
+        self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
+    }
+
+    pub fn fail(&mut self, request: &Request<W>, failure: Failure) {
+        self.outcomes.push((request.ticket, Outcome::Failed(failure)));
+    }
+
+    /// Notes an answer that showed no more than the reports up to this one.
+    #[inline]
+    pub fn note_answer(&mut self, positions: &[Position], stamp: Stamp) {
+        positions.iter().for_each(|position| self.stamps[sector(*position)] = stamp);
+    }
+
+    /// Whether it may have been answered in the stretch since that report.
+    pub fn may_have_seen(&self, stretch: Stretch, first: Stamp) -> bool {
+        self.stamps[sector(stretch.start)..=sector(stretch.end)].iter().any(|stamp| *stamp >= first)
+    }
+}

@@ -1,0 +1,106 @@
+//! Asking a range's replicas what they know, round after round, while its route is not as it should be.
+//!
+//! Under load every replica lags every other by a moment. So a round is judged against what the clients had been shown
+//! when the round before it began: a replica that lacks some of that is behind, and what all lack is out of reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Knowledge, Span};
+
+use super::peers::PeerIndex;
+use crate::{Config, Sight};
+
+#[derive(Debug, Default)]
+pub(super) struct Survey {
+    pub round: Option<Round>,
+    /// What had been shown when the last round began, if that was under the present server.
+    earlier_goal: Option<Knowledge>,
+    /// It goes on for as long as the last request may be waiting.
+    due_until: Duration,
+    /// When the last round began, and when the route last changed.
+    began_at: Option<Duration>,
+    changed_at: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct Round {
+    pub id: u64,
+    /// Those who were asked, and their answers.
+    pub sights: BTreeMap<PeerIndex, Option<Sight>>,
+    goal: Option<Knowledge>,
+    ends_by: Duration,
+}
+
+/// What a round found.
+pub(super) struct Findings {
+    pub sights: BTreeMap<PeerIndex, Sight>,
+    pub goal: Option<Knowledge>,
+}
+
+impl Survey {
+    #[inline]
+    pub fn request(&mut self, config: &Config, now: Duration) {
+        self.due_until = now + config.wait_max;
+    }
+
+    pub fn is_due(&self, now: Duration) -> bool {
+        now < self.due_until || self.round.is_some()
+    }
+
+    pub fn note_change(&mut self, now: Duration) {
+        self.changed_at = now;
+    }
+
+    /// Gives a new server the time between two rounds to catch up, before it is judged.
+    pub fn forget_goals(&mut self) {
+        self.earlier_goal = None;
+        self.round.iter_mut().for_each(|round| round.goal = None);
+    }
+
+    pub fn stop(&mut self) {
+        (self.round, self.earlier_goal, self.due_until) = Default::default();
+    }
+
+    /// When the next round may begin. They get rarer while nothing changes, since the link may be billed by the byte.
+    pub fn next_at(&self, config: &Config) -> Duration {
+        let pause = |began_at: Duration| (began_at.saturating_sub(self.changed_at) / 8).min(config.wait_max / 4);
+        self.began_at.map_or(Duration::ZERO, |began_at| began_at + pause(began_at).max(config.ask_interval))
+    }
+
+    /// Lets the time of a round pass without one.
+    pub fn skip(&mut self, now: Duration) {
+        (self.began_at, self.earlier_goal) = (Some(now), None);
+    }
+
+    pub fn begin(&mut self, id: u64, shown: Knowledge, config: &Config, now: Duration) {
+        self.began_at = Some(now);
+        self.round = Some(Round { id, sights: BTreeMap::new(), goal: Some(shown), ends_by: now + config.wait_max });
+    }
+
+    /// Ends the round if all have answered and nobody else is expected, or if it has taken too long.
+    pub fn end(&mut self, expects_more: bool, now: Duration) -> Option<Findings> {
+        let is_over =
+            |round: &mut Round| now >= round.ends_by || (!expects_more && round.sights.values().all(Option::is_some));
+        let round = self.round.take_if(is_over)?;
+        let sights = round.sights.into_iter().filter_map(|(peer, sight)| Some((peer, sight?))).collect();
+        Some(Findings { sights, goal: std::mem::replace(&mut self.earlier_goal, round.goal) })
+    }
+}
+
+impl Findings {
+    /// All of the goal that is in reach. What a key was read ahead with is, as long as some replica can fetch it.
+    pub fn in_reach(&self, goal: &Knowledge) -> Knowledge {
+        let mut known = Knowledge::default();
+        for sight in self.sights.values() {
+            known.join(&sight.known);
+            known.join(&sight.fetchable.over(goal.iter().map(|(span, _)| span).filter(|span| is_one_key(span))));
+        }
+        known
+    }
+}
+
+/// Whether the span lies inside a position, as that of a key which was read ahead does.
+pub fn is_one_key(span: &Span) -> bool {
+    matches!(&span.start, Border::At { position, key, .. } if !key.is_empty() && span.end.position() == Some(*position))
+}

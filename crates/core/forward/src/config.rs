@@ -1,0 +1,39 @@
+//! The durations of forwarding.
+
+use std::time::Duration;
+
+/// Every duration of this crate. None of them decides what an answer shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Config {
+    /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s. A
+    /// home then gets one `ask_interval` more, to say that it has not run a write.
+    pub wait_max: Duration,
+    /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
+    /// also what writes under way between two homes get to arrive, before they count as out of reach.
+    pub ask_interval: Duration,
+    /// How long a link may be reported as stalled before its peer counts as out of reach.
+    pub stall_wait: Duration,
+    /// How long a cell that is being dialed counts as in reach, beyond the round trips of a handshake.
+    pub dial_wait: Duration,
+    /// How long after its start a field cell waits for its own disk to be cleared for use. If it forwarded meanwhile, it
+    /// would owe its clients all of the core's backlog.
+    pub start_wait: Duration,
+    /// How long an answer may wait for the log before its link is closed, so that the peer turns to another replica.
+    pub disk_wait: Duration,
+    /// How long a link is kept after the last request.
+    pub link_idle_max: Duration,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            wait_max: Duration::from_millis(2600),
+            ask_interval: Duration::from_millis(100),
+            stall_wait: Duration::from_millis(250),
+            dial_wait: Duration::from_secs(1),
+            start_wait: Duration::from_secs(5),
+            disk_wait: Duration::from_secs(10),
+            link_idle_max: Duration::from_secs(60),
+        }
+    }
+}

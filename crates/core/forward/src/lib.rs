@@ -1,0 +1,27 @@
+//! Forwarding: it carries requests to a replica of their keys and the answers back, and runs no command itself.
+//!
+//! A replica reports what it knew when it answered. A cell sends each map range to one replica, and while that stays
+//! the same there is nothing to check, since a replica only moves forward. When another takes over, what the clients
+//! were shown is *owed*: it goes along with the requests, and the replica holds each one until it has that much of the
+//! request's own keys. So a route is only a hint, and a wrong one costs time.
+//!
+//! If no cell in reach has some of what is owed, the cell ends the sessions that may have seen it, and owes it no more.
+//!
+//! | type | how many | job |
+//! | --- | --- | --- |
+//! | [`Forwarder`] | one per cell | sends the requests of the cell's sessions, also those that its own replica must hold |
+//! | [`Inbox`], [`Outbox`] | one per link, or per stream of it | keep a peer's requests in order, and their answers until the log is synced |
+
+mod asking;
+mod config;
+mod job;
+mod serving;
+mod table;
+mod wire;
+
+pub use asking::{Forwarder, Letter, LinkFacts, Mailbox, SessionId, Setup, Submission, Transmits, is_one_key};
+pub use config::Config;
+pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
+pub use serving::{Asked, Batch, Inbox, Outbox};
+pub use table::Table;
+pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError};

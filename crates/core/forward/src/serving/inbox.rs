@@ -1,0 +1,159 @@
+//! A peer's asks: those that wait for their turn, and those that are held until the replica can run them.
+//!
+//! A held request holds up only the later ones of its own session on the same keys.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use cellmesh_crdt::{Knowledge, Now, Position};
+
+use crate::wire::{self, FlightId, Order};
+use crate::{Ask, Run, STREAMS, WireError, Work};
+
+/// With this many held, no other request has a turn until some have ended.
+const HELD_MAX: usize = 4096;
+/// A cell stops using a flight within a round trip of the first request that is sent back.
+const REFUSED_FLIGHTS_MAX: usize = 4096;
+
+/// An ask, and how it came.
+#[derive(Debug)]
+pub struct Asked<W> {
+    /// What is asked.
+    pub ask: Ask<W>,
+    /// The stream that it came on.
+    pub stream: usize,
+    /// The uptime at which it came.
+    pub arrived_at: Duration,
+}
+
+/// The asks of one link, or of some of its streams.
+#[derive(Debug)]
+pub struct Inbox<W> {
+    wait_max: Duration,
+    queue: VecDeque<Asked<W>>,
+    /// In order. All came before those in the queue.
+    held: Vec<Asked<W>>,
+    held_keys: BTreeSet<(FlightId, Position)>,
+    holds_token: bool,
+    /// What each stream's requests need.
+    needs: [Knowledge; STREAMS],
+    refused_flights: BTreeSet<FlightId>,
+    /// The numbers of withdrawn requests that have yet to be sent back.
+    withdrawn: Vec<u64>,
+}
+
+impl<W> Run<W> {
+    fn flight(&self) -> FlightId {
+        (self.session, self.flight)
+    }
+}
+
+impl<W: Work> Inbox<W> {
+    /// An inbox that keeps no request for longer than this. By then its client has had an error, and only a link that
+    /// has failed can have kept the withdrawal from coming.
+    pub fn new(wait_max: Duration) -> Self {
+        let (queue, held, held_keys, needs, refused_flights, withdrawn) = Default::default();
+        Self { wait_max, queue, held, held_keys, holds_token: false, needs, refused_flights, withdrawn }
+    }
+
+    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
+    pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
+        wire::read_asks(message, |stream, order| match order {
+            Order::Ask(ask) => self.queue.push_back(Asked { ask, stream, arrived_at: now.uptime }),
+            Order::Need { stretch, floor, rest } => {
+                self.needs[stream].set(stretch.span(), floor);
+                self.needs[stream].join(&rest.within(&stretch.span()));
+            }
+            Order::Withdraw(flight) => {
+                let mut stays = |asked: &Asked<W>| match &asked.ask {
+                    Ask::Run(run) if run.flight() == flight => {
+                        self.withdrawn.push(run.number);
+                        false
+                    }
+                    _ => true,
+                };
+                self.held.retain(&mut stays);
+                self.queue.retain(stays);
+            }
+        })
+    }
+
+    /// Whether to give it the next messages. While it is stuck they may be what frees it.
+    pub fn wants_input(&self) -> bool {
+        self.queue.is_empty() || self.held.len() >= HELD_MAX
+    }
+
+    /// Gives the held requests another turn. Returns how many they are, and the numbers of those that were withdrawn.
+    pub fn rewind(&mut self) -> (usize, Vec<u64>) {
+        let count = self.held.len();
+        self.held.drain(..).rev().for_each(|asked| self.queue.push_front(asked));
+        self.held_keys.clear();
+        self.holds_token = false;
+        (count, std::mem::take(&mut self.withdrawn))
+    }
+
+    /// The asks whose turn may come now, in order.
+    pub fn upcoming(&self) -> impl ExactSizeIterator<Item = &Ask<W>> {
+        self.queue.iter().take(if self.held.len() >= HELD_MAX { 0 } else { usize::MAX }).map(|asked| &asked.ask)
+    }
+
+    /// Takes the first of them.
+    #[inline]
+    pub fn pop(&mut self) -> Option<Asked<W>> {
+        self.queue.pop_front_if(|_| self.held.len() < HELD_MAX)
+    }
+
+    /// What a stream's requests need, unless that is nothing.
+    #[inline]
+    pub fn need(&self, stream: usize) -> Option<&Knowledge> {
+        Some(&self.needs[stream]).filter(|need| need.stretch_count() > 0)
+    }
+
+    /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.
+    #[inline]
+    pub fn is_spoiled(&mut self, run: &Run<W>, arrived_at: Duration, now: Now) -> bool {
+        if now.uptime >= arrived_at + self.wait_max {
+            self.refuse(run);
+        }
+        self.refused_flights.contains(&run.flight())
+    }
+
+    /// Notes that a request is sent back.
+    pub fn refuse(&mut self, run: &Run<W>) {
+        if self.refused_flights.len() >= REFUSED_FLIGHTS_MAX {
+            self.refused_flights.pop_first();
+        }
+        self.refused_flights.insert(run.flight());
+    }
+
+    /// Whether any request is held.
+    #[inline]
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Whether a request on these keys must stay behind a held one. One with no keys passes none of its session's. A
+    /// question about a token passes no token, or it could be told that a write which is only held never came.
+    pub fn is_behind_held(&self, run: &Run<W>, positions: &[Position]) -> bool {
+        let flight = run.flight();
+        if positions.is_empty() {
+            let mut of_flight = self.held_keys.range((flight, Position(0))..=(flight, Position(u64::MAX)));
+            return of_flight.next().is_some() || (self.holds_token && run.work.has_token());
+        }
+        positions.iter().any(|position| self.held_keys.contains(&(flight, *position)))
+    }
+
+    /// Keeps a request on these keys for the next turn.
+    pub fn hold(&mut self, asked: Asked<W>, positions: &[Position]) {
+        if let Ask::Run(run) = &asked.ask {
+            self.held_keys.extend(positions.iter().map(|position| (run.flight(), *position)));
+            self.holds_token |= run.work.has_token() && !positions.is_empty();
+        }
+        self.held.push(asked);
+    }
+
+    /// The uptime at which the oldest held request is spoiled.
+    pub fn spoils_at(&self) -> Option<Duration> {
+        self.held.first().map(|asked| asked.arrived_at + self.wait_max)
+    }
+}

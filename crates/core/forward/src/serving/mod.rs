@@ -1,0 +1,7 @@
+//! The side of a link that runs the peer's requests.
+
+mod inbox;
+mod outbox;
+
+pub use inbox::{Asked, Inbox};
+pub use outbox::{Batch, Outbox};

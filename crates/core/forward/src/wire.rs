@@ -1,0 +1,206 @@
+//! The bytes of the forwarding lane.
+//!
+//! A message is a version, a direction, a stream and then any number of items. Each ask that gets an answer has a
+//! number, which is free again after it. The asks of one stream arrive in order. Streams may run side by side.
+//!
+//! A message of answers has its replies between the header and the items, back to back and after their length in all.
+//! So they are written where they stay, and read as pieces of one buffer.
+
+use cellmesh_crdt::{Blob, Dot, Knowledge, Vector};
+use cellmesh_map::Stretch;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::SessionId;
+
+const VERSION: u8 = 3;
+const HEADER_BYTES: usize = 3;
+const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
+
+/// How many threads of a home one link can keep busy.
+pub const STREAMS: usize = 4;
+
+/// Names the requests that a session has sent since it last had none unanswered. Once a replica has sent one of them
+/// back it sends back the rest, so that none overtakes an earlier one.
+pub(crate) type FlightId = (SessionId, u32);
+
+/// Which half of the receiving cell a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    /// Requests on one of the link's [`STREAMS`]. A driver may serve each on a thread of its own.
+    Asks(usize),
+    /// Answers to this cell's requests.
+    Answers,
+}
+
+/// A peer broke the protocol. The link must be closed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WireError {
+    /// The header is missing, or of another release.
+    #[error("a forwarding message is not of version {VERSION}")]
+    Header,
+    /// An item does not decode.
+    #[error("a forwarding message is malformed: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// It is shorter than the replies that it names.
+    #[error("a forwarding message lacks replies")]
+    Short,
+    /// An answer's bytes are not one whole reply.
+    #[error("a forwarded reply is malformed")]
+    BadReply,
+    /// An answer fits nothing that was asked.
+    #[error("a forwarded answer matches no request")]
+    Unasked,
+}
+
+impl Direction {
+    /// Reads a message's header.
+    pub fn of(message: &[u8]) -> Result<Self, WireError> {
+        match message {
+            [VERSION, 0, stream, ..] if usize::from(*stream) < STREAMS => Ok(Self::Asks(usize::from(*stream))),
+            [VERSION, 1, 0, ..] => Ok(Self::Answers),
+            _ => Err(WireError::Header),
+        }
+    }
+}
+
+/// An item of a message of asks.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Order<W> {
+    Ask(Ask<W>),
+    /// From now on, a request in the stretch runs only once the replica has `floor` and `rest` at its keys.
+    Need {
+        stretch: Stretch,
+        floor: Vector,
+        rest: Knowledge,
+    },
+    /// Those of these requests that have not run are to be sent back.
+    Withdraw(FlightId),
+}
+
+/// What a replica does in its turn.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Ask<W> {
+    /// A session's request.
+    Run(Run<W>),
+    /// Gives the credentials of the user with this index, for the rest of the stream. It gets no answer.
+    Login(u16, Blob),
+    /// Asks, under this number, for a [`Sight`] of a range.
+    Probe(u64, Stretch),
+}
+
+/// A session's request.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Run<W> {
+    /// What its answer is to name.
+    pub number: u64,
+    /// The session, among those of the asking cell.
+    pub session: SessionId,
+    pub(crate) flight: u32,
+    /// Whether it may be held, or is refused unless it can run at once.
+    pub may_wait: bool,
+    /// The index of its user, if the asking cell is not trusted to have checked that.
+    pub login: Option<u16>,
+    /// Whether the reply is to be RESP3.
+    pub resp3: bool,
+    /// What to do.
+    pub work: W,
+}
+
+/// An item of a message of answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Item {
+    /// The entries of the replica's knowledge that have risen since this stream's last report, over the ranges that
+    /// the answers after it touch.
+    Report(Knowledge),
+    Answer(u64, Answer),
+}
+
+/// How an ask ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// It ran.
+    Done {
+        /// How much of the message's remaining replies is this one.
+        reply_bytes: usize,
+        /// The write that it made.
+        dot: Option<Dot>,
+    },
+    /// It did not run, and the client is to get this error.
+    Failed(String),
+    /// It did not run, because the cell does not serve the range.
+    NotServed,
+    /// It did not run, and may be sent again.
+    SentBack,
+    /// The answer to a probe.
+    Probed(Sight),
+}
+
+/// A replica's state for one range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sight {
+    /// Whether it answers for all of the range.
+    pub serves: bool,
+    /// What it has on its disk.
+    pub known: Knowledge,
+    /// What it lacks, and can fetch for any one key.
+    pub fetchable: Knowledge,
+}
+
+/// Makes it a message of asks, if it is still empty.
+pub(crate) fn start_asks(message: &mut Vec<u8>, stream: usize) {
+    if message.is_empty() {
+        message.extend([VERSION, 0, stream as u8]);
+    }
+}
+
+/// The start of a message of answers, to append replies to.
+pub(crate) fn start_answers(capacity: usize) -> Vec<u8> {
+    let mut message = Vec::with_capacity(capacity);
+    message.extend([VERSION, 1, 0, 0, 0, 0, 0]);
+    message
+}
+
+/// Ends the replies. Items follow.
+pub(crate) fn end_replies(message: &mut [u8]) {
+    let length = u32::try_from(message.len() - REPLIES_START).expect("a reply is far shorter than 4 GiB");
+    message[HEADER_BYTES..REPLIES_START].copy_from_slice(&length.to_le_bytes());
+}
+
+pub(crate) fn push(message: &mut Vec<u8>, item: &impl Serialize) {
+    postcard::to_io(item, message).expect("a vector takes any bytes");
+}
+
+/// Passes on each item of a message of asks, with its stream.
+pub(crate) fn read_asks<W: DeserializeOwned>(
+    message: &[u8],
+    mut take: impl FnMut(usize, Order<W>),
+) -> Result<(), WireError> {
+    let Direction::Asks(stream) = Direction::of(message)? else { return Err(WireError::Header) };
+    read(&message[HEADER_BYTES..], |order| take(stream, order))
+}
+
+/// The items of a message of answers, each with its reply.
+pub(crate) fn read_answers(message: &[u8]) -> Result<Vec<(Item, Blob)>, WireError> {
+    Direction::of(message)?;
+    let (length, rest) = message[HEADER_BYTES..].split_first_chunk().ok_or(WireError::Short)?;
+    let (replies, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or(WireError::Short)?;
+    let (replies, mut items, mut offset) = (Blob::from(replies), Vec::new(), 0_usize);
+    read(rest, |item| items.push((item, Blob::default())))?;
+    for (item, reply) in &mut items {
+        if let Item::Answer(_, Answer::Done { reply_bytes, .. }) = item {
+            let end = offset.checked_add(*reply_bytes).filter(|end| *end <= replies.len()).ok_or(WireError::Short)?;
+            *reply = replies.slice(std::mem::replace(&mut offset, end)..end);
+        }
+    }
+    Ok(items)
+}
+
+fn read<T: DeserializeOwned>(mut rest: &[u8], mut take: impl FnMut(T)) -> Result<(), WireError> {
+    while !rest.is_empty() {
+        let (item, after) = postcard::take_from_bytes(rest)?;
+        take(item);
+        rest = after;
+    }
+    Ok(())
+}

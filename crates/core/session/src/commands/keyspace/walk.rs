@@ -1,0 +1,117 @@
+//! A walk over the ring. It asks for as many ranges at once as it expects to need, so a page takes about two round trips.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellmesh_crdt::Position;
+use cellmesh_map::Stretch;
+use cellmesh_resp::Reply;
+
+use super::stretch_of_pattern;
+use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode};
+use crate::forward::{Failure, Job};
+use crate::work::{Filter, Page, Purpose, Scan, Work};
+
+/// How often a step is tried while it waits for a backlog.
+const RETRY: Duration = Duration::from_millis(20);
+/// The keys that one round may look at beyond its first step, in pages.
+const PAGES_PER_ROUND: usize = 4;
+
+/// A walk from `from` on, until about `count` keys have been seen.
+pub(crate) struct Walk {
+    pub from: Position,
+    pub count: usize,
+    pub filter: Filter,
+    pub purpose: Purpose,
+    /// Whether it passes over the ranges that this cell does not serve.
+    pub is_held_only: bool,
+}
+
+/// What is left of one range, and its next page if that has come.
+type Step = (Stretch, Option<Result<Page, Failure>>);
+
+impl Walk {
+    pub fn everything(filter: Filter, purpose: Purpose) -> Self {
+        Self { from: Position(0), count: usize::MAX, filter, purpose, is_held_only: false }
+    }
+
+    /// The pages joined into one, whose `next` is the cursor.
+    pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
+        let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
+        let rest = Stretch::try_from((self.from.max(bounds.start), bounds.end)).ok();
+        let mut steps = VecDeque::from_iter(rest.into_iter().flat_map(|rest| self.steps_in(rest, port)));
+        let (mut all, mut bytes, mut walked_share) = (Page::default(), 0, 0.0);
+        while all.seen_count <= self.count
+            && let Some((stretch, page)) = steps.pop_front()
+        {
+            let page = match page {
+                Some(Err(_)) if self.purpose == Purpose::Delete && all.wanted_count > 0 => Err(Failure::Uncertain),
+                Some(page) => page,
+                None => {
+                    steps.push_front((stretch, None));
+                    let density = (walked_share > 0.0).then(|| all.seen_count as f64 / walked_share);
+                    // One more than asked for, so that a page that holds all the rest also ends the scan.
+                    let count = (self.count - all.seen_count).saturating_add(1);
+                    self.take_steps(&mut steps, count, density, mode == ReadMode::Strict, port).await;
+                    continue;
+                }
+            }?;
+            if page.is_put_off {
+                if port.now().uptime + RETRY >= port.deadline() {
+                    return Err(BEHIND_A_BACKLOG.to_owned().into());
+                }
+                steps.push_front((stretch, None));
+                port.sleep(RETRY).await;
+                continue;
+            }
+            port.renew_deadline();
+            bytes += page.keys.iter().map(|key| key.len() + size_of::<Reply>()).sum::<usize>();
+            if bytes > port.service.config.request.request_bytes_max {
+                return Err("ERR too many keys for one reply; use SCAN".to_owned().into());
+            }
+            let (walked, rest) =
+                page.next.and_then(|next| stretch.split(next)).map_or((stretch, None), |(a, b)| (a, Some(b)));
+            rest.into_iter().flat_map(|rest| self.steps_in(rest, port)).rev().for_each(|step| steps.push_front(step));
+            walked_share += walked.share();
+            all.keys.extend(page.keys);
+            (all.wanted_count, all.seen_count) =
+                (all.wanted_count + page.wanted_count, all.seen_count + page.seen_count);
+        }
+        Ok(Page { next: steps.front().map(|(stretch, _)| stretch.start), ..all })
+    }
+
+    /// The stretch, cut at the borders of its ranges.
+    fn steps_in(&self, stretch: Stretch, port: &Port) -> Vec<Step> {
+        let (table, view) = (port.service.executor.table.load(), port.service.executor.view.load());
+        let parts =
+            std::iter::successors(Some(table.clip(stretch)), |last| Some(table.clip(stretch.split(last.next()?)?.1)));
+        parts.filter(|part| !self.is_held_only || view.serves(part.start)).map(|part| (part, None)).collect()
+    }
+
+    /// Takes the first step, and as many more as are likely needed for `count` keys at this many in the whole ring.
+    async fn take_steps(
+        &self,
+        steps: &mut VecDeque<Step>,
+        count: usize,
+        density: Option<f64>,
+        is_strict: bool,
+        port: &Port,
+    ) {
+        let (is_write, page_keys) = (self.purpose == Purpose::Delete, port.service.config.scan_page_keys_max);
+        let mut expected = 0.0;
+        let is_needed = |(stretch, _): &&mut Step| {
+            let before = expected;
+            expected += density.filter(|_| !is_write).map_or(f64::INFINITY, |density| density * stretch.share());
+            before < 2.0 * count.min(page_keys) as f64
+        };
+        let mut chosen = Vec::from_iter(steps.iter_mut().take_while(is_needed).filter(|(_, page)| page.is_none()));
+        let later_count = count.min(PAGES_PER_ROUND * page_keys / chosen.len() + 1);
+        let jobs = chosen.iter().enumerate().map(|(index, (stretch, _))| {
+            let (count, filter) = (if index == 0 { count } else { later_count }, self.filter.clone());
+            let scan = Scan { stretch: *stretch, count, filter, purpose: self.purpose, is_strict };
+            Job { is_write, ..Job::read(Work::Scan(Box::new(scan)), stretch.start) }
+        });
+        let outcomes = port.run_all(jobs.collect()).await;
+        chosen.iter_mut().zip(outcomes).for_each(|((_, page), outcome)| *page = Some(outcome.into_value()));
+    }
+}

@@ -1,0 +1,35 @@
+//! Closing the connection of a session that has been ended, without making its client send a write again.
+//!
+//! A stock client whose connection breaks in mid-pipeline sends all of that pipeline again. So the connection first
+//! runs nothing until the client has paused, which it does once it has sent all and waits. Then it answers what has
+//! come, and closes. Whatever comes later is never run, so sending that again is safe.
+
+use std::time::Duration;
+
+/// Longer than the gaps in one pipeline, and short enough for a pool to be served again at once.
+const PAUSE: Duration = Duration::from_millis(100);
+/// A client that never pauses multiplexes its callers, and sends again only what was not answered.
+const PAUSES_MAX: u32 = 4;
+
+#[derive(Debug)]
+pub(super) struct Farewell {
+    began_at: Duration,
+    heard_at: Duration,
+    has_paused: bool,
+}
+
+impl Farewell {
+    pub fn new(now: Duration) -> Self {
+        Self { began_at: now, heard_at: now, has_paused: false }
+    }
+
+    /// Takes a turn, and returns until when commands must wait, if they must.
+    pub fn wait(&mut self, has_heard: bool, now: Duration) -> Option<Duration> {
+        if has_heard {
+            self.heard_at = now;
+        }
+        let until = (self.heard_at + PAUSE).min(self.began_at + PAUSE * PAUSES_MAX);
+        self.has_paused |= now >= until;
+        (!self.has_paused).then_some(until)
+    }
+}

@@ -1,0 +1,239 @@
+//! The serving side of one link: it runs the peer's requests, and answers once the log is synced.
+
+mod logins;
+mod own;
+mod preload;
+mod readiness;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId, Now, Position, Tier};
+use cellmesh_forward::{Answer, Ask, Asked, Batch, Failure, Inbox, Outbox, Run, Sight, WireError};
+use cellmesh_map::{Change, Stretch};
+use cellmesh_replica::Lsn;
+use cellmesh_resp::{Protocol, Reply};
+use logins::Logins;
+pub use own::OwnHome;
+use preload::Preload;
+use readiness::Readiness;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::access::User;
+use crate::commands::{Builtin, MapCommand, propose};
+use crate::work::{Caller, Ran, Stop, Work};
+use crate::{Pending, Service};
+
+/// Changes to the map that one link may have waiting.
+const CHANGES_MAX: usize = 64;
+
+/// Answers the requests that one peer forwards over one link. A new link needs a new one.
+pub struct Home {
+    service: Arc<Service>,
+    peer: CellId,
+    peer_hash: u64,
+    peer_tier: Tier,
+    /// Whether the peer is this cell itself.
+    is_own: bool,
+    inbox: Inbox<Work>,
+    outbox: Outbox,
+    preload: Preload,
+    logins: Logins,
+    /// The user of a field cell's requests that have no login.
+    anonymous: Option<Arc<User>>,
+    changes: Vec<(u64, Pending<Reply>)>,
+    /// Whether some held request waits for something that wakes nobody.
+    must_look_again: bool,
+}
+
+impl Home {
+    /// Serves a link to this cell, whose tier is that of its certificate.
+    pub fn new(service: Arc<Service>, peer: CellId, peer_tier: Tier) -> Self {
+        Self {
+            inbox: Inbox::new(service.config.forward.wait_max),
+            outbox: Outbox::new(service.config.forward.disk_wait),
+            anonymous: service.executor.users.anonymous(),
+            peer_hash: xxh3_64(peer.as_str().as_bytes()),
+            service,
+            peer,
+            peer_tier,
+            is_own: false,
+            preload: Preload::default(),
+            logins: Logins::default(),
+            changes: Vec::new(),
+            must_look_again: false,
+        }
+    }
+
+    /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
+    pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
+        self.inbox.handle_asks(message, now)
+    }
+
+    /// Whether to give it the next messages.
+    pub fn wants_input(&self) -> bool {
+        self.inbox.wants_input()
+    }
+
+    /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
+    pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
+        let service = self.service.clone();
+        let (executor, (held_count, withdrawn)) = (&service.executor, self.inbox.rewind());
+        let mut batch = self.outbox.start(self.inbox.upcoming().len());
+        batch.answers.extend(withdrawn.into_iter().map(|number| (number, Answer::SentBack)));
+        self.preload.note_put_back(held_count);
+        let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
+        let was_looking = std::mem::take(&mut self.must_look_again);
+        while self.outbox.has_room()
+            && !batch.is_full()
+            && !(is_disk_bound && self.preload.must_wait(self.inbox.upcoming(), executor, waker))
+            && self.logins.is_ready_for(self.inbox.upcoming().next(), &executor.users, &self.peer, waker)
+            && let Some(asked) = self.inbox.pop()
+        {
+            self.preload.note_taken();
+            self.take(asked, &mut batch, waker, now);
+        }
+        if self.must_look_again && !was_looking {
+            executor.host.hurry();
+        }
+        let has_more = batch.is_full() && self.inbox.upcoming().len() > 0;
+        self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
+            Poll::Ready(reply) => {
+                let answer = batch.reply(None, |message| reply.write(Protocol::Resp2, message));
+                batch.answers.push((*number, answer));
+                false
+            }
+            Poll::Pending => true,
+        });
+        if !self.is_own {
+            service.counts.served_for_peers.fetch_add(batch.answers.len() as u64, Ordering::Relaxed);
+        }
+        self.outbox.seal(batch, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
+        let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
+        let look_at = self.must_look_again.then_some(now.uptime + service.config.tick);
+        [has_more.then_some(now.uptime), look_at, self.inbox.spoils_at(), overdue_at].into_iter().flatten().min()
+    }
+
+    /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.
+    pub fn poll_transmit(&mut self) -> Option<Vec<u8>> {
+        self.outbox.pop(self.service.executor.replica.synced())
+    }
+
+    /// The place in the log that the next message waits for.
+    pub fn awaited_lsn(&self) -> Option<Lsn> {
+        self.outbox.awaited_lsn()
+    }
+
+    /// Whether an answer has waited too long for the log. The link must then be closed, so that the peer's clients go to
+    /// another replica.
+    pub fn is_log_stuck(&self, now: Now) -> bool {
+        self.outbox.overdue_at(self.service.executor.replica.synced()).is_some_and(|at| at <= now.uptime)
+    }
+
+    /// Answers an ask, or holds it.
+    #[inline]
+    fn take(&mut self, asked: Asked<Work>, batch: &mut Batch, waker: &Waker, now: Now) {
+        let run = match &asked.ask {
+            Ask::Run(run) => run,
+            Ask::Probe(number, stretch) => return self.probe(*number, *stretch, batch),
+            Ask::Login(..) => return,
+        };
+        if self.inbox.is_spoiled(run, asked.arrived_at, now) {
+            return batch.answers.push((run.number, Answer::SentBack));
+        }
+        // Fetches are shared out among the connections of all cells.
+        let reader = self.peer_hash ^ run.session;
+        let result = match readiness::check((&asked, run), reader, &self.inbox, &self.service.executor, waker, now) {
+            Readiness::Ready(keys) => self.run(run, &keys, batch, now),
+            Readiness::Never(stop) => Err(stop),
+            Readiness::Waits if !run.may_wait => Err(Failure::Behind.to_string().into()),
+            Readiness::Waits => return self.hold(asked),
+            Readiness::Lacks => Err(Stop::Busy),
+        };
+        let answer = match result {
+            Ok(None) => return,
+            Ok(Some(answer)) => answer,
+            Err(Stop::Busy) if run.may_wait => {
+                self.must_look_again = true;
+                return self.hold(asked);
+            }
+            Err(Stop::Busy) => Answer::Failed(Failure::Behind.to_string()),
+            Err(Stop::Failed(reason)) => Answer::Failed(reason),
+            Err(Stop::NotServed) => {
+                self.inbox.refuse(run);
+                Answer::NotServed
+            }
+        };
+        batch.answers.push((run.number, answer));
+    }
+
+    fn hold(&mut self, asked: Asked<Work>) {
+        let positions = if let Ask::Run(run) = &asked.ask { readiness::positions(&run.work) } else { Vec::new() };
+        self.inbox.hold(asked, &positions);
+    }
+
+    fn probe(&self, number: u64, stretch: Stretch, batch: &mut Batch) {
+        let (executor, span) = (&self.service.executor, stretch.span());
+        // Requests may be waiting until another replica has what this one does.
+        executor.host.hurry();
+        let (known, lsn) = executor.replica.latest(&span);
+        batch.lsn = batch.lsn.max(lsn);
+        let serves = executor.view.load().served.gaps(&span).next().is_none();
+        batch.answers.push((number, Answer::Probed(Sight { serves, known, fetchable: executor.ahead.goal(&span) })));
+    }
+
+    /// The answer, unless it comes later. It may show these keys from ahead of a backlog.
+    #[inline]
+    fn run(&mut self, run: &Run<Work>, keys: &[Blob], batch: &mut Batch, now: Now) -> Result<Option<Answer>, Stop> {
+        let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
+        let user = run.login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
+        let caller = Caller { cell: &self.peer, is_trusted, user };
+        let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        let answer = match &run.work {
+            Work::Command(request) | Work::Read(request, _) => {
+                let ran = executor.run_request(request, caller, now)?;
+                add(batch, ran, |reply, message| reply.write(protocol, message))
+            }
+            Work::Change(args) if !executor.is_field() => {
+                let args: Vec<&[u8]> = args.iter().map(Blob::as_ref).collect();
+                let command = MapCommand::parse(&args)?;
+                executor.permit(caller, None, |user| user.check(Builtin::mesh_action(args[0])))?;
+                let MapCommand::Change(change) = command else {
+                    return Err("ERR MESH SPLIT needs a position".to_owned().into());
+                };
+                return self.propose(run.number, change).map(|()| None);
+            }
+            Work::Join(key) if !executor.is_field() => {
+                executor.permit(caller, None, |user| user.check_key(key, false, false))?;
+                return self.propose(run.number, Change::Join(Position::of(key))).map(|()| None);
+            }
+            work => {
+                batch.shows_more = true;
+                batch.has_walked |= matches!(work, Work::Scan(_));
+                add(batch, executor.run(work, caller, protocol, now)?, |reply, message| {
+                    message.extend_from_slice(reply)
+                })
+            }
+        };
+        batch.shows_more |= !keys.is_empty();
+        keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
+        Ok(Some(answer))
+    }
+
+    fn propose(&mut self, number: u64, change: Change) -> Result<(), Stop> {
+        if self.changes.len() >= CHANGES_MAX {
+            return Err("BEHIND too many changes to the map are waiting".to_owned().into());
+        }
+        self.changes.push((number, Box::pin(propose(self.service.executor.host.clone(), change))));
+        Ok(())
+    }
+}
+
+#[inline]
+fn add<R>(batch: &mut Batch, ran: Ran<R>, write: impl FnOnce(&R, &mut Vec<u8>)) -> Answer {
+    batch.lsn = batch.lsn.max(ran.lsn);
+    batch.positions.extend_from_slice(&ran.positions);
+    batch.reply(ran.dot, |message| write(&ran.reply, message))
+}

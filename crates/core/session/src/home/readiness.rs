@@ -1,0 +1,84 @@
+//! Whether this replica can run another cell's request now: it must have what the session needs, and what a read does.
+
+use std::task::{Poll, Waker};
+
+use cellmesh_crdt::{Blob, Border, Knowledge, Now, Position, Vector};
+use cellmesh_forward::{Asked, Inbox, Run, is_one_key};
+
+use crate::work::{Executor, Stop, Work};
+
+/// What a request has found of its keys.
+pub(super) enum Readiness {
+    /// It may show these keys from ahead of a backlog.
+    Ready(Vec<Blob>),
+    /// It waits for a fetch or for another request, and will be woken.
+    Waits,
+    /// It waits for sync to bring what its session has seen, which wakes nobody.
+    Lacks,
+    Never(Stop),
+}
+
+/// Where the request's keys lie, for holding back those behind it.
+pub(super) fn positions(work: &Work) -> Vec<Position> {
+    match work {
+        Work::Scan(scan) => vec![scan.stretch.start],
+        _ => work.keys().iter().map(|key| Position::of(key)).collect(),
+    }
+}
+
+#[inline]
+pub(super) fn check(
+    (asked, run): (&Asked<Work>, &Run<Work>),
+    reader: u64,
+    inbox: &Inbox<Work>,
+    executor: &Executor,
+    waker: &Waker,
+    now: Now,
+) -> Readiness {
+    let need = inbox.need(asked.stream);
+    if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() {
+        return Readiness::Ready(Vec::new());
+    }
+    let keys = run.work.keys();
+    let positions = Vec::from_iter(keys.iter().map(|key| Position::of(key)));
+    let scanned = if let Work::Scan(scan) = &run.work { Some(executor.table.load().clip(scan.stretch)) } else { None };
+    // A cell that has given up a range hears no more of it, and the request would wait in vain.
+    let view = executor.view.load();
+    if !positions.iter().copied().chain(scanned.map(|stretch| stretch.start)).all(|position| view.serves(position)) {
+        return Readiness::Never(Stop::NotServed);
+    }
+    let freshness = run.work.reads().poll(executor, (reader, asked.arrived_at), waker, now);
+    let lacks = |need: &Knowledge| match scanned {
+        // A listing does not wait for a backlog, so not for keys that were read ahead of one.
+        Some(stretch) => {
+            let (known, need) = (executor.replica.latest(&stretch.span()).0, need.within(&stretch.span()));
+            known.gains(&need).any(|(span, ..)| !is_one_key(&span))
+        }
+        None => keys.iter().filter(|key| !poll_cover(key, need, reader, executor, waker, now)).count() > 0,
+    };
+    match freshness {
+        _ if need.is_some_and(lacks) => Readiness::Lacks,
+        Poll::Ready(freshness) if !inbox.is_behind_held(run, &positions) => match Work::admit(freshness) {
+            Ok(()) => Readiness::Ready(keys),
+            Err(reason) => Readiness::Never(reason.into()),
+        },
+        _ => Readiness::Waits,
+    }
+}
+
+/// Whether the replica and what it has read ahead cover the need at this key. If not, it is fetched if it can be.
+fn poll_cover(key: &[u8], need: &Knowledge, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> bool {
+    let span = Border::around_key(Position::of(key), key);
+    let need = need.within(&span);
+    if need.stretch_count() == 0 {
+        return true;
+    }
+    let mut known = executor.ahead.knowledge_of(key);
+    known.join(&executor.replica.latest(&span).0);
+    let is_covered = known.covers_all(&need);
+    if !is_covered {
+        let seen = need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
+        let _ = executor.ahead.poll_cover(key, &seen, reader, waker, now);
+    }
+    is_covered
+}
