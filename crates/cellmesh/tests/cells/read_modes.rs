@@ -1,4 +1,6 @@
-//! Behind a backlog, every kind of read is right, counted as stale or refused.
+//! Behind a backlog, every kind of read keeps the promise of its mode or is refused.
+
+mod overdue;
 
 use anyhow::{Result, ensure};
 use cellmesh_harness::{Client, Cluster, Command, Cut, Shape, command, render};
@@ -33,10 +35,6 @@ async fn strict(cluster: &Cluster, cell: &str) -> Result<Client> {
     Ok(client)
 }
 
-async fn stale_reads(cluster: &Cluster, cell: &str) -> Result<u64> {
-    Ok(cluster.connect(cell).await?.status().await?.stale_reads)
-}
-
 async fn transaction(client: &mut Client, steps: &[&str]) -> Result<String> {
     let commands: Vec<Command> = ["MULTI"].iter().chain(steps).chain(&["EXEC"]).map(|&step| step.into()).collect();
     Ok(render(&client.pipeline(&commands).await?[steps.len() + 1]))
@@ -68,40 +66,34 @@ async fn forwarded_transactions_and_paths_fetch_their_keys() -> Result<()> {
     }
     let local_graph = local_graph.expect("both cells have slots");
     client.run(command!["EDGE.ADD", local_graph, "b", "c", 2]).await?;
-    let path = cluster.run(&others[0], command!["EDGE.PATH", 2, "{crates}:roads", local_graph, "a", "c"]).await?;
+    let path = client.show(command!["EDGE.PATH", 2, "{crates}:roads", local_graph, "a", "c"]).await?;
     assert_eq!(path, "[3, [a, b, c]]");
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_scan_is_counted_and_lists_what_was_fetched() -> Result<()> {
+async fn a_listing_does_not_wait_and_shows_what_was_fetched() -> Result<()> {
     let cluster = behind_a_backlog(&["SET {crates}:gone 1"], &["SET {crates}:new 1", "DEL {crates}:gone"]).await?;
-    for cell in ["core-1", "core-2"] {
-        let mut client = cluster.connect(cell).await?;
-        assert_eq!(client.show("EXISTS {crates}:new {crates}:gone").await?, "1");
-        let before = stale_reads(&cluster, cell).await?;
-        assert_eq!(client.show("KEYS {crates}:[a-z]*").await?, "[{crates}:new]");
-        assert_eq!(stale_reads(&cluster, cell).await?, before + 1);
-    }
+    let mut client = cluster.connect("core-1").await?;
+    assert_eq!(client.show("KEYS {crates}:[a-z]*").await?, "[{crates}:gone]");
+    client.run("MESH READS STRICT").await?;
+    assert_eq!(client.show("EXISTS {crates}:new {crates}:gone").await?, "1");
+    client.run("MESH READS MERGED").await?;
+    assert_eq!(client.show("KEYS {crates}:[a-z]*").await?, "[{crates}:new]");
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_walk_waits_for_a_span_that_the_link_can_bring() -> Result<()> {
-    let dark = ["SET {crew}:new 1", "DEL {crew}:gone", "SET {tools}:new 1"];
-    let cluster = behind_a_backlog(&["SET {crew}:gone 1", "SET {crew}:old 1"], &dark).await?;
+async fn a_strict_listing_is_complete_or_refused() -> Result<()> {
+    let cluster =
+        behind_a_backlog(&["SET {crew}:gone 1", "SET {crew}:old 1"], &["SET {crew}:new 1", "DEL {crew}:gone"]).await?;
+    cluster.change_map("core-1", "MESH PRIORITY {crew} 2").await?;
     for cell in ["core-1", "core-2"] {
-        let mut client = strict(&cluster, cell).await?;
-        // A span that needs longer than the deadline goes on crossing, and the next try finds it.
-        let mut list = async |request: &str| match client.show(request).await? {
-            refusal if refusal.contains("BEHIND") => client.show(request).await,
-            listed => Ok(listed),
-        };
-        let listed = list("KEYS {crew}:*").await?;
+        let list = || async { Ok(render(&strict(&cluster, cell).await?.run("KEYS {crew}:*").await?)) };
+        let listed = cluster.wait_for("the span to arrive", list).await?;
         assert!(["[{crew}:new, {crew}:old]", "[{crew}:old, {crew}:new]"].contains(&&*listed), "{listed}");
-        assert_eq!(list("SCAN 0 MATCH {tools}:*").await?, "[0, [{tools}:new]]");
-        assert!(client.show("DBSIZE").await?.contains("BEHIND"));
     }
+    assert!(strict(&cluster, "core-1").await?.show("DBSIZE").await?.contains("BEHIND"));
     Ok(())
 }
 

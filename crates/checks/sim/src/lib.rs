@@ -11,6 +11,7 @@ mod data;
 mod driver;
 mod ending;
 mod faults;
+mod freshness;
 mod generate;
 mod keys;
 mod limits;

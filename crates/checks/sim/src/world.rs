@@ -55,6 +55,8 @@ pub struct World {
     scheduled: u64,
     fingerprint: Xxh3Default,
     traces: bool,
+    /// Whether the run ends with reads behind backlogs that outlast the bounds of reads.
+    has_long_backlogs: bool,
 }
 
 impl World {
@@ -62,9 +64,12 @@ impl World {
         let mut random = Random::seed_from_u64(!script.seed);
         let keys = Keys::new(script.keys, script.members);
         let cells = Cell::cluster(script, &keys, &mut random);
+        let (mut limits, has_long_backlogs) = (Limits::draw(script, &mut random), script.seed % 4 == 3);
+        has_long_backlogs.then(|| crate::freshness::shorten(&mut limits.ahead));
         Self {
             now: Duration::ZERO,
-            limits: Limits::draw(script, &mut random),
+            limits,
+            has_long_backlogs,
             map: voters::first_map(script.copies, &cells),
             network: Network::default(),
             oracle: Oracle::default(),
@@ -91,6 +96,9 @@ impl World {
         for step in steps {
             self.trace(format_args!("STEP {step}"));
             self.take(*step);
+        }
+        if self.has_long_backlogs {
+            self.read_behind_backlogs();
         }
         self.end();
         self.fingerprint.finish()

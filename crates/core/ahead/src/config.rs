@@ -32,6 +32,12 @@ impl Config {
         self.merged - self.margin()
     }
 
+    /// The same for a write that this cell has just noticed in its own knowledge. That may be a round after it came, and
+    /// it may have crossed several links unannounced.
+    pub(crate) fn own_due(&self) -> Duration {
+        self.due().saturating_sub(2 * self.round())
+    }
+
     pub(crate) fn margin(&self) -> Duration {
         self.merged / 10
     }

@@ -54,8 +54,6 @@ pub struct Config {
     pub report_every: Duration,
     /// How often a peer with a longer backlog than this is told again what this end knows.
     pub retell_every: Duration,
-    /// A backlog that holds older writes is announced, so that reads can go ahead of it.
-    pub long_backlog: Duration,
     /// How long an idle link keeps its compressor.
     pub compressor_idle: Duration,
 }
@@ -85,7 +83,6 @@ impl Default for Config {
             retry: Duration::from_millis(50),
             report_every: Duration::from_secs(1),
             retell_every: Duration::from_secs(8),
-            long_backlog: Duration::from_secs(4),
             compressor_idle: Duration::from_secs(10),
         }
     }

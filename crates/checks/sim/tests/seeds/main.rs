@@ -11,7 +11,8 @@ const SEEDS: u64 = 1000;
 const TIMINGS: u64 = 16;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 5] = [
+const PROBES: [&str; 6] = [
+    "sim: a read was current though its replica was not",
     "a frame is merged in pieces",
     "a swept frame scans",
     "a drop is replayed",

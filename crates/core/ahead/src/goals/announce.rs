@@ -41,7 +41,7 @@ impl Own {
 
     /// Adds it to the timeline, once a round. Nothing says how old the writes are that a cell starts with.
     pub fn date(&mut self, known: &Arc<Knowledge>, reach: &mut Reach, config: &Config, now: Duration) {
-        let due_at = (now + config.due()).saturating_sub(config.round());
+        let due_at = now + config.own_due();
         match &self.dated {
             None => reach.timeline.add(Duration::ZERO, known, config),
             Some((at, dated)) if now >= *at + config.round() => {

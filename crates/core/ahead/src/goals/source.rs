@@ -44,6 +44,8 @@ impl Source {
     pub(super) fn new(neighbor: &Neighbor, tenure: Tenure, config: &Config, now: Duration) -> Self {
         let (is_uplink, is_holder) = (neighbor.link.is_uplink(), neighbor.link.is_to_holder());
         let expected = Spans::from_iter((is_uplink || is_holder).then(|| RING.clone()));
+        // A core cell answers for cells that have been joined for longer, so only the peer's own absence counts.
+        let tenure = if neighbor.link.is_in_core() { tenure.long_in_core(config) } else { tenure };
         let (tenure, grace_until) = (Some(tenure), now + config.due());
         Self { is_uplink, is_holder, linked_at: now, heard_at: now, tenure, grace_until, expected, ..Self::default() }
     }

@@ -17,6 +17,10 @@ pub(crate) struct Tenure {
 }
 
 impl Tenure {
+    pub fn long_in_core(self, config: &Config) -> Self {
+        Self { with_core: config.merged, ..self }
+    }
+
     /// An end that has restarted remembers less than the other.
     pub fn agreed_with(self, other: Self) -> Duration {
         self.with_peer.max(other.with_peer).max(self.with_core.min(other.with_core))

@@ -62,8 +62,7 @@ impl Timeline {
     ) -> Vec<(Duration, Packed)> {
         let (mut dates, undated) = (Vec::new(), lacked(writes, &dated));
         let upcoming = self.upcoming.iter().map(|(at, writes)| (at.saturating_sub(now), writes));
-        // This cell's own knowledge is dated once a round.
-        let rest = (config.due().saturating_sub(config.round()), &undated);
+        let rest = (config.own_due(), &undated);
         for (time_left, writes) in [(Duration::ZERO, &self.due)].into_iter().chain(upcoming).chain([rest]) {
             let news = lacked(&meet(&undated, writes), &dated);
             dated.join(&news);

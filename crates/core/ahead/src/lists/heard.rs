@@ -69,14 +69,15 @@ impl List {
 
     /// The writes of which a key lacks none, given that it `shows` some.
     pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(Dot) -> bool) -> Vector {
-        let border = Border::before(position);
-        let listed = self.listed.at(&border);
-        if listed.is_empty() || self.void.contains(&border) {
+        if is_empty(&self.listed) {
             return Vector::default();
         }
+        // A sweep may have stopped inside the key.
+        let span = Border::around_key(position, key);
         match self.marks.get(&Mark::of(position, key)) {
-            Some(Marked(first, last)) if !last.after.at(&border).dots().all(shows) => first.before.at(&border),
-            _ => listed,
+            _ if self.void.overlaps(&span) => Vector::default(),
+            Some(Marked(first, last)) if !most(&last.after, &span).dots().all(shows) => first.before.least(&span),
+            _ => self.listed.least(&span),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap};
-use cellmesh_replica::{Replica, Snapshot};
+use cellmesh_replica::{ChangedKeys, Replica, Snapshot};
 use parking_lot::RwLock;
 use rangemap::RangeMap;
 
@@ -144,7 +144,7 @@ impl Lister {
             }
         }
         let theirs = joined([&confirmed, &self.listed.within(&span)]);
-        let Ok(ChangedKeys { keys, end, forgotten }) = changed_keys(snapshot, &span, &theirs, PAGE_MARKS) else {
+        let Ok(ChangedKeys { keys, end, forgotten }) = snapshot.changed_keys(&span, &theirs, PAGE_MARKS) else {
             self.behind.clear();
             return None;
         };
@@ -176,15 +176,4 @@ fn whole_positions(Span { start, end }: &Span) -> Span {
     let after =
         |position: Position| if Border::before(position) == *end { end.clone() } else { Border::after(position) };
     start.position().map_or(Border::End, Border::before)..end.position().map_or(Border::End, after)
-}
-
-/// The store keeps no journal of removals yet, so it can list nothing.
-struct ChangedKeys {
-    keys: Vec<(Position, cellmesh_crdt::Blob)>,
-    end: Border,
-    forgotten: Spans,
-}
-
-fn changed_keys(_: &Snapshot, span: &Span, _: &Knowledge, _: usize) -> Result<ChangedKeys, ()> {
-    Ok(ChangedKeys { keys: Vec::new(), end: span.end.clone(), forgotten: Spans::from_iter([span.clone()]) })
 }

@@ -18,14 +18,11 @@ pub(super) struct Reports {
     began_at: Duration,
     /// When the sweep was last sampled as a whole.
     sampled_at: Duration,
-    /// When reading ahead was last told that the peer is behind.
-    noticed_at: Option<Duration>,
 }
 
 impl Sender {
     pub(super) fn report(&mut self, replica: &Replica, path: Path, now: Duration, step: &mut Step) {
         let (reported, has_backlog) = (self.peer.lock().outgoing, self.has_backlog());
-        self.notice_lag(has_backlog, now, step);
         let due = self.reports.last_at + self.config.report_every;
         if has_backlog == (reported.bytes > 0) && (!has_backlog || now < due) {
             has_backlog.then(|| step.again_at(due));
@@ -45,14 +42,6 @@ impl Sender {
         if backlog != reported {
             step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
             has_backlog.then(|| step.again_at(now + self.config.report_every));
-        }
-    }
-
-    /// Has reading ahead look at a link on which anything waits, since it may come to be overdue.
-    fn notice_lag(&mut self, has_backlog: bool, now: Duration, step: &mut Step) {
-        let is_due = self.reports.noticed_at.is_none_or(|at| now >= at + self.config.report_every);
-        if is_due && (has_backlog || self.peer.lock().wire_bytes_in_flight() > 0) {
-            (self.reports.noticed_at, step.pending_changed) = (Some(now), true);
         }
     }
 

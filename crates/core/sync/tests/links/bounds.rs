@@ -35,6 +35,7 @@ fn overdue<const COUNT: usize>() -> (Net, [String; COUNT]) {
 fn no_default_read_waits_in_the_first_minute_and_none_is_stale_after_it() {
     let keys: [String; 40] = late();
     let mut net = ship_just_linked(Config::default(), |net| keys.iter().for_each(|key| net.set(SHIP, key, b"new")));
+    net.run(seconds(1));
     for pair in keys[..26].chunks(2) {
         assert_eq!(
             [merged(&mut net, HOME, &pair[0]), merged(&mut net, FAR, &pair[1])],
@@ -48,7 +49,7 @@ fn no_default_read_waits_in_the_first_minute_and_none_is_stale_after_it() {
         net.run(seconds(2));
     }
     assert_eq!(net.cells[FAR].ahead.totals().stale_reads, 13);
-    net.run(seconds(4));
+    net.run(seconds(3));
     for (key, cell) in keys[26..].iter().zip([HOME, FAR].into_iter().cycle()) {
         assert_eq!(merged(&mut net, cell, key).0, [Blob::from("new")]);
     }
@@ -145,9 +146,10 @@ fn a_short_gap_does_not_start_the_minute_again_and_a_long_one_does() {
 #[test]
 fn a_link_that_falls_silent_is_down_after_the_deadline() {
     let (mut net, [key, other]) = overdue();
+    // The batches that are under way still arrive, for two seconds.
     net.delay = seconds(1000);
     let (payloads, took) = merged(&mut net, HOME, &key);
-    assert!(payloads == [Blob::from("old")] && took > seconds(1) && took <= seconds(3), "{payloads:?} after {took:?}");
+    assert!(payloads == [Blob::from("old")] && took > seconds(1) && took <= seconds(5), "{payloads:?} after {took:?}");
     assert_eq!(merged(&mut net, HOME, &other), at_once("old"));
 }
 

@@ -62,10 +62,10 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     (0..200).for_each(|_| write(&mut net, random));
     for cell in 0..CELLS {
         let prefix = if random.random() { "{east}" } else { "bulk" };
-        fill(&mut net, cell, &format!("{prefix}:{cell}"), random.random_range(0..300), 5000);
+        fill(&mut net, cell, &format!("{prefix}:{cell}"), random.random_range(0..150), 5000);
     }
     net.run(MERGED);
-    (net.bytes_per_second, net.delay) = (100_000, TICK * random.random_range(1..10));
+    (net.bytes_per_second, net.delay) = (50_000, TICK * random.random_range(1..10));
     let (mut history, mut linked_at) = (VecDeque::from([(Duration::ZERO, all_known(&net))]), net.now);
     // A link that is back within a second does not start the time again.
     let (mut joined_at, mut cut_at) = (net.now, Some(Duration::ZERO));

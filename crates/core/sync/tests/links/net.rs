@@ -133,7 +133,8 @@ impl Net {
             let peer = CellId::from(format!("cell-{to}").as_str());
             let shares_line = self.config.shares_line || self.ships.contains(&from);
             let is_to_holder = self.holders.contains(&to) || self.ships.contains(&to);
-            let config = Config { shares_line, is_to_holder, ..self.config.clone() };
+            let is_in_core = self.config.is_in_core && !shares_line && !is_to_holder;
+            let config = Config { shares_line, is_to_holder, is_in_core, ..self.config.clone() };
             let link = Link::new(&peer, config, &self.cells[from].budget);
             let (waits, lanes, fetch_lane) = Default::default();
             self.ends.insert(

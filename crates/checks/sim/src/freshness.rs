@@ -1,0 +1,162 @@
+//! Reads behind a backlog: each one that a cell would answer is held against the promise of its mode.
+//!
+//! What is in reach is worked out from the links and the disks alone, with no look at what the cells have told each other.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use cellmesh_ahead::{Freshness, Mode, Read};
+use cellmesh_crdt::{Border, Span, Vector, probe};
+use cellmesh_sync::Half;
+use itertools::Itertools;
+use rand::RngExt;
+
+use crate::Action;
+use crate::driver::Task;
+use crate::keys::Key;
+use crate::oracle::{Effect, Operation};
+use crate::world::World;
+
+const STEP: Duration = Duration::from_millis(250);
+const STEPS: usize = 100;
+const TRICKLE_BYTES_PER_SECOND: u64 = 10;
+
+/// A link that works still joins two cells for this long after it has stopped syncing a key.
+const HANDOVER: Duration = Duration::from_secs(1);
+
+const ACTIONS: [Action; 6] = [Action::Move, Action::Move, Action::Split, Action::Hold, Action::Release, Action::Reset];
+
+/// A time, the writes in reach then, and the most links on their way.
+type Sample = (Duration, Vector, u32);
+
+#[derive(Default)]
+struct Reach {
+    /// By the two cells and the key: when their link last synced it.
+    synced_at: BTreeMap<(usize, usize, usize), Duration>,
+    /// By cell and key.
+    samples: BTreeMap<(usize, usize), VecDeque<Sample>>,
+}
+
+/// Makes the bounds short enough for a run to outlast them.
+pub fn shorten(config: &mut cellmesh_ahead::Config) {
+    [config.merged, config.strict, config.deadline] = [12_000, 1500, 1000].map(Duration::from_millis);
+}
+
+impl World {
+    /// Lets the cells return over links that carry next to nothing, while keys are written and the map changes.
+    pub fn read_behind_backlogs(&mut self) {
+        self.trace(format_args!("BACKLOGS"));
+        (0..self.cells.len()).for_each(|cell| self.burst(cell, 8));
+        self.network.blocked.clear();
+        (0..self.cells.len()).for_each(|cell| self.start(cell));
+        let (mut reach, is_core_slow) = (Reach::default(), self.random.random_ratio(1, 4));
+        for _ in 0..STEPS {
+            self.limit_links(is_core_slow);
+            let [cell, second, third] = [self.cells.len(), 840, 840].map(|most| self.random.random_range(0..most));
+            match ACTIONS.get(self.random.random_range(0..100)) {
+                Some(Action::Reset) => self.inflict(Action::Reset, cell, second, third),
+                Some(action) => self.operate(*action, cell, second, third),
+                None => self.burst(cell, second % 2),
+            }
+            self.run_for(STEP);
+            for (cell, key) in (0..self.cells.len()).cartesian_product(0..self.keys.all.len()) {
+                let sample = self.in_reach(&mut reach, cell, key);
+                let samples = reach.samples.entry((cell, key)).or_default();
+                samples.push_back(sample);
+                match self.random.random_range(0..40) {
+                    0 => self.check_read(cell, key, Mode::Strict, samples),
+                    1..3 => self.check_read(cell, key, Mode::Merged, samples),
+                    _ => (),
+                }
+            }
+        }
+        // A link would still pay off what it sent at that rate.
+        (0..self.cells.len()).for_each(|cell| self.inflict(Action::Reset, cell, 0, 0));
+    }
+
+    fn limit_links(&mut self, in_core_too: bool) {
+        for (cell, peer) in (0..self.cells.len()).cartesian_product(0..self.cells.len()) {
+            let end = self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer));
+            if let Some(end) = end.filter(|end| in_core_too || !end.link.is_in_core()) {
+                end.link.set_rate_limit(Some(TRICKLE_BYTES_PER_SECOND));
+                self.run_soon(cell, Task::of(Half::Send, peer));
+            }
+        }
+    }
+
+    fn in_reach(&self, reach: &mut Reach, cell: usize, index: usize) -> Sample {
+        let span = span_of(self.keys.get(index));
+        let mut joins = |from: usize, to: usize| {
+            let end = |from: usize, to| self.awake(from)?.ends.get(&to);
+            let Some((near, far)) = end(from, to).zip(end(to, from)) else { return false };
+            if [near, far].iter().all(|end| end.link.shared().contains(&span.start)) {
+                reach.synced_at.insert((from, to, index), self.now);
+            }
+            let synced_at = reach.synced_at.get(&(from, to, index));
+            near.connection == far.connection && synced_at.is_some_and(|at| self.now <= *at + HANDOVER)
+        };
+        let (mut found, mut next, mut writes) = (vec![(cell, 0, false)], 0, Vector::default());
+        while let Some(&(from, links, came_from_core)) = found.get(next) {
+            next += 1;
+            let saved = self.awake(from).map(|process| process.replica.published().knowledge.least(&span));
+            writes = writes.join(&saved.unwrap_or_default());
+            for to in 0..self.cells.len() {
+                // A field cell does not relay between two core cells.
+                let is_barred = came_from_core && !self.cells[from].is_core() && self.cells[to].is_core();
+                if joins(from, to) && !is_barred && found.iter().all(|(other, ..)| *other != to) {
+                    found.push((to, links + 1, self.cells[from].is_core()));
+                }
+            }
+        }
+        (self.now, writes, found.last().map_or(0, |(_, links, _)| *links))
+    }
+
+    fn check_read(&mut self, cell: usize, index: usize, mode: Mode, samples: &VecDeque<Sample>) {
+        let (key, now, config) = (self.keys.get(index), self.cells[cell].now(self.now), self.limits.ahead);
+        let Some(process) = self.awake(cell).filter(|process| process.mesh.view().serves(key.position)) else { return };
+        let read = Read { mode, since: now.uptime, reader: 0, waker: Waker::noop() };
+        let poll = process.ahead.poll_current(&[key.name.as_bytes()], read, now);
+        let links = samples.iter().map(|(.., links)| *links).max().unwrap_or(0).max(1);
+        let bound = if mode == Mode::Strict { config.strict * links } else { config.merged };
+        let first = samples.iter().rposition(|(at, ..)| *at + bound <= self.now);
+        if let (Poll::Ready(Freshness::Current), Some(first)) = (poll, first) {
+            let due = samples.range(first..).fold(samples[first].1.clone(), |due, (_, writes, _)| due.meet(writes));
+            let mut shown = process.ahead.knowledge_of(key.name.as_bytes());
+            let known = process.replica.latest(&span_of(key)).0;
+            shown.join(&known);
+            for member in &key.members {
+                if let Some(lacked) = self.lacked_write(member, &due, &shown.at(member)) {
+                    let (time, name) = (self.now, &self.cells[cell].spec.name);
+                    self.trace(format_args!(
+                        "it shows {shown:?}, and knows of {:?}",
+                        process.ahead.goal(&span_of(key))
+                    ));
+                    panic!("stale read: {mode:?} of {} at {name} lacks {lacked:?} at {time:?}", key.name);
+                }
+                if !known.at(member).covers(&due) {
+                    probe!("sim: a read was current though its replica was not");
+                }
+            }
+        }
+        self.follow_replica(cell);
+    }
+
+    /// A due write that is not shown, and that would change what is.
+    fn lacked_write(&self, member: &Border, due: &Vector, shown: &Vector) -> Option<&Operation> {
+        let is_reset = |operation: &Operation| !matches!(operation.effect, Effect::Increment(_));
+        let is_add = |operation: &Operation| !matches!(operation.effect, Effect::Remove);
+        let all = self.oracle.of(member);
+        let resets_of = |add: &Operation| all.clone().filter(|it| is_reset(it) && it.past.has(add.dot)).collect_vec();
+        let is_live =
+            |add: &&Operation| is_add(add) && shown.has(add.dot) && !resets_of(add).iter().any(|it| shown.has(it.dot));
+        all.clone().filter(|operation| due.has(operation.dot) && !shown.has(operation.dot)).find(|operation| {
+            let still_counts = is_add(operation) && resets_of(operation).is_empty();
+            still_counts || (is_reset(operation) && all.clone().filter(is_live).any(|add| operation.past.has(add.dot)))
+        })
+    }
+}
+
+fn span_of(key: &Key) -> Span {
+    Border::around_key(key.position, key.name.as_bytes())
+}
