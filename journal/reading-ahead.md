@@ -1,5 +1,7 @@
 # Reading ahead: surveys, marks and an overlay
 
+This is the design of 0.2.0. [freshness-from-goals.md](freshness-from-goals.md) replaced all but its overlay.
+
 ## Problem
 
 A backlog may need an hour, and answers must be right in seconds. So a read must fetch its key. The questions were how a

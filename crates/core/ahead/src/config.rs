@@ -20,7 +20,7 @@ impl Default for Config {
         Self {
             merged: Duration::from_secs(60),
             strict: Duration::from_secs(5),
-            deadline: Duration::from_millis(2700),
+            deadline: Duration::from_millis(2600),
             memory_bytes: 64 << 20,
         }
     }

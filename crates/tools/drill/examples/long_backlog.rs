@@ -11,6 +11,7 @@ use anyhow::Result;
 use cellmesh_drill::Latencies;
 use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command};
 use clap::Parser;
+use futures_util::future::try_join_all;
 use humantime::parse_duration;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -26,8 +27,10 @@ const TOUCHED_ONE_IN: usize = 20;
 const READERS: [&str; 2] = ["core-1", "camp"];
 const UNCHANGED_READS_PER_SECOND: f64 = 100.0;
 const CALM: Duration = Duration::from_secs(10);
-/// Reads from then on are reported apart from those that are made while the filter is.
-const FILTER_TIME: Duration = Duration::from_secs(30);
+/// Reads from then on must be right, and are reported apart.
+const BOUND: Duration = Duration::from_secs(60);
+/// A shorter blackout would not start that time again.
+const DARK: Duration = Duration::from_secs(20);
 
 #[derive(Parser)]
 struct Options {
@@ -90,10 +93,11 @@ impl Keys {
 /// What became of one kind of reads at one cell.
 #[derive(Default)]
 struct Tally {
-    /// Before and after [`FILTER_TIME`].
+    /// Before and after [`BOUND`].
     latencies: [Latencies; 2],
-    wrong: u64,
-    last_wrong: Duration,
+    /// Older values, before and after it.
+    stale: [u64; 2],
+    refused: u64,
 }
 
 async fn write(cluster: &Cluster, cell: &str, commands: impl Iterator<Item = Command>) -> Result<()> {
@@ -123,11 +127,13 @@ async fn read(
         sleep_until(start + due).await;
         let (idle, tally) = (idle.clone(), tally.clone());
         reads.spawn(async move {
-            let reply = client.run(command!["GET", format!("{{cargo}}:{index}")]).await?;
+            let reply = client.call(command!["GET", format!("{{cargo}}:{index}")]).await?;
             let mut tally = tally.lock();
-            tally.latencies[usize::from(due >= FILTER_TIME)].record((start + due).elapsed());
-            if reply.as_bytes() != keys.value(index, is_after).as_deref().map(str::as_bytes) {
-                (tally.wrong, tally.last_wrong) = (tally.wrong + 1, tally.last_wrong.max(due));
+            tally.latencies[usize::from(due >= BOUND)].record((start + due).elapsed());
+            if reply.is_error() {
+                tally.refused += 1;
+            } else if reply.as_bytes() != keys.value(index, is_after).as_deref().map(str::as_bytes) {
+                tally.stale[usize::from(due >= BOUND)] += 1;
             }
             idle.lock().push(client);
             anyhow::Ok(())
@@ -135,6 +141,20 @@ async fn read(
     }
     reads.join_all().await.into_iter().try_collect::<_, (), _>()?;
     Ok(std::mem::take(&mut tally.lock()))
+}
+
+/// Reads one changed key ten times a second, and prints when it was first right.
+async fn watch_key(cluster: &Cluster, cell: &str, keys: Keys) -> Result<()> {
+    let (mut client, start) = (cluster.connect(cell).await?, Instant::now());
+    let (index, tick) = (SHARED_KEYS + cell.len(), Duration::from_millis(100));
+    let value = keys.value(index, true);
+    while client.call(command!["GET", format!("{{cargo}}:{index}")]).await?.as_bytes()
+        != value.as_deref().map(str::as_bytes)
+    {
+        sleep(tick).await;
+    }
+    println!("{cell}: a key that is being read was right after {:.1?}", start.elapsed());
+    Ok(())
 }
 
 /// Increments a shared counter 100 times a second, and prints the latency and the camp's link bytes every ten seconds.
@@ -174,10 +194,11 @@ async fn main() -> Result<()> {
     sleep(4 * options.round_trip).await;
     let unchanged = (false, UNCHANGED_READS_PER_SECOND);
     let calm = READERS.map(|cell| read(&cluster, cell, keys, unchanged, CALM, false));
-    for (cell, tally) in READERS.iter().zip(futures_util::future::try_join_all(calm).await?) {
+    for (cell, tally) in READERS.iter().zip(try_join_all(calm).await?) {
         println!("{cell}, calm: {:?}", tally.latencies[0].percentiles());
     }
     cluster.relay.isolate("ship", Cut::Reset);
+    sleep(DARK).await;
     write(&cluster, "ship", (0..count).filter(|index| Keys::is_pending(*index)).map(|index| keys.write(index, true)))
         .await?;
     cluster.relay.heal();
@@ -185,17 +206,20 @@ async fn main() -> Result<()> {
     let pending = (true, options.share * link_bytes / value_wire_bytes / READERS.len() as f64);
     let kinds = READERS.into_iter().cartesian_product([unchanged, pending]).collect_vec();
     let reads = kinds.iter().map(|(cell, kind)| read(&cluster, cell, keys, *kind, options.duration, true));
-    for ((cell, (is_pending, _)), tally) in kinds.iter().zip(futures_util::future::try_join_all(reads).await?) {
+    let watches = READERS.map(|cell| watch_key(&cluster, cell, keys));
+    let (tallies, _) = tokio::try_join!(try_join_all(reads), try_join_all(watches))?;
+    for ((cell, (is_pending, _)), tally) in kinds.iter().zip(tallies) {
         let ([first, later], kind) = (&tally.latencies, if *is_pending { "pending" } else { "unchanged" });
-        println!("{cell}, {kind} keys: {} wrong, the last sent at {:.1?}", tally.wrong, tally.last_wrong);
-        println!("  first {FILTER_TIME:?}: {:?}\n  later: {:?}", first.percentiles(), later.percentiles());
+        let [early, late] = tally.stale;
+        println!("{cell}, {kind} keys: {early} stale in time, {late} too late, {} refused", tally.refused);
+        println!("  first {BOUND:?}: {:?}\n  later: {:?}", first.percentiles(), later.percentiles());
     }
     for cell in ["core-1", "camp", "ship"] {
         let status = cluster.connect(cell).await?.status().await?;
         let (fetched, stale, traffic) = (status.fetched_reads, status.stale_reads, cluster.relay.traffic(cell));
         let (sent, received) = (status.fetch_bytes_sent, status.fetch_bytes_received);
         println!(
-            "{cell}: {fetched} reads fetched, {stale} stale; fetch lanes sent {sent} B and received {received} B; {traffic:?}"
+            "{cell}: {fetched} reads waited, {stale} stale; fetch lanes sent {sent} B and received {received} B; {traffic:?}"
         );
     }
     if options.lose_ship {

@@ -75,10 +75,7 @@ fn poll_cover(key: &[u8], need: &Knowledge, reader: u64, executor: &Executor, wa
     }
     let mut known = executor.ahead.knowledge_of(key);
     known.join(&executor.replica.latest(&span).0);
-    let is_covered = known.covers_all(&need);
-    if !is_covered {
-        let seen = need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
-        let _ = executor.ahead.poll_cover(key, &seen, reader, waker, now);
-    }
-    is_covered
+    // A fetch may also show that the key has not changed.
+    let seen = || need.iter().fold(Vector::default(), |all, (_, vector)| all.join(vector));
+    known.covers_all(&need) || executor.ahead.poll_cover(key, &seen(), reader, waker, now).is_ready()
 }
