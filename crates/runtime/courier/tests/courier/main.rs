@@ -6,7 +6,7 @@ use std::time::Duration;
 use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames};
 use cellmesh_crdt::{Actor, Frame, Knowledge, Now, Position, RING, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Access, Config, JournalLimits, Replica, Source, Verdict};
+use cellmesh_replica::{Access, Config, JournalLimits, Replica, Source, TokenId, Verdict};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
 use rand::rngs::StdRng;
@@ -205,4 +205,16 @@ fn a_file_of_the_first_release_is_read_and_new_files_have_a_later_format() {
     assert!(matches!(depot.unpack(&new), Err(Error::Damaged)));
     new[VERSION_AT] = 4;
     assert!(matches!(depot.unpack(&new), Err(Error::Version(4))));
+}
+
+/// So was this one by 0.2.0, after `SET {s}stock 100` and `MESH ONCE order-1 DECRBY {s}stock 40` at `ship-1`.
+#[test]
+fn a_file_of_the_second_release_is_read_with_its_receipts() {
+    let mut file = &include_bytes!("release-0.2.0.courier")[..];
+    let label = Label::read(&mut file).unwrap();
+    let mut reader = Reader::new(file, KEY, &label);
+    let Record::Receipts(receipts) = reader.read().unwrap() else { panic!("the receipts come first") };
+    let read = Vec::from_iter(receipts.iter().map(|receipt| (receipt.token, receipt.position)));
+    assert_eq!(read, [(TokenId::new(&"ship-1".into(), None, b"order-1"), Position::of(b"{s}stock"))]);
+    while !matches!(reader.read().unwrap(), Record::End) {}
 }
