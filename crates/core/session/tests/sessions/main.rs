@@ -6,6 +6,7 @@ mod access;
 mod backlogs;
 mod cold;
 mod commands;
+mod copies;
 mod forwarding;
 mod fuzz;
 mod held;
