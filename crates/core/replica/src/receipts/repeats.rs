@@ -14,8 +14,10 @@ use crate::{Access, Note, Receipt, Refusal, Replica};
 /// Then the token's fingerprint and the position. The note is there until all the token's writes have been settled.
 const UNSETTLED: &[u8] = b"receipt1/unsettled/";
 
-/// Makes up for a token's repeats in one key, given each of its writes with the summary of its effect, if it has one.
-pub type Settle = fn(&mut dyn Key, &[(Dot, Option<&[u8]>)]);
+/// Makes up for the repeats in one key. Each list has one token's writes, with their effects' summaries if they have any.
+pub type Settle = fn(&mut dyn Key, &[Vec<Write>]);
+
+type Write<'a> = (Dot, Option<&'a [u8]>);
 
 #[derive(Default)]
 pub(super) struct Repeats {
@@ -71,53 +73,66 @@ impl Replica {
         if is_idle(&self.receipts.read().repeats) {
             return;
         }
-        let (settle, mut due) = {
+        let (settle, due) = {
             let repeats = &mut self.receipts.write().repeats;
             let Some(settle) = repeats.settle else { return };
             merged.inspect(|frame| repeats.wake(frame));
             (settle, std::mem::take(&mut repeats.due))
         };
-        while let Some(&repeat) = due.first() {
-            match self.settle_one(repeat, settle, now) {
+        for (position, repeats) in &due.into_iter().chunk_by(|repeat| repeat.position) {
+            let repeats = repeats.collect_vec();
+            match self.settle_at(position, &repeats, settle, now) {
                 Ok(()) => {}
-                Err(Refusal::NotServed) => _ = self.receipts.write().repeats.waiting.insert(repeat, Dots::new()),
-                Err(_) => return self.receipts.write().repeats.due.append(&mut due),
+                Err(Refusal::NotServed) => {
+                    self.receipts.write().repeats.waiting.extend(repeats.into_iter().map(|it| (it, Dots::new())));
+                }
+                Err(_) => self.receipts.write().repeats.due.extend(repeats),
             }
-            due.pop_first();
         }
     }
 
-    fn settle_one(&self, repeat: Use, settle: Settle, now: Now) -> Result<(), Refusal> {
-        let dots_now = || self.note(&repeat.note_name(BY_TOKEN)).map(decode_dots);
-        let (dots, mut receipts) = (dots_now()?, Vec::new());
-        for &dot in &dots {
-            if let Some(value) = self.note(&Cursor::at(dot, repeat.position).note_name())? {
-                receipts.push(Saved::decode(&value)?.at(dot, repeat.position));
+    /// Settles them in one write, so that a key with many is gone over once.
+    fn settle_at(&self, position: Position, repeats: &[Use], settle: Settle, now: Now) -> Result<(), Refusal> {
+        self.check_writable()?;
+        let tokens: Vec<_> = repeats.iter().map(|repeat| self.receipts_with(*repeat)).try_collect()?;
+        let keys = tokens.iter().flatten().flat_map(|receipt| &receipt.effects).map(|effect| &*effect.key);
+        let keys = keys.unique().filter(|key| Position::of(key) == position).collect_vec();
+        let settled = self.execute(&keys, Access::Upkeep, now, |locked, notes| {
+            for (key, name) in locked.iter_mut().zip(&keys) {
+                let writes =
+                    tokens.iter().map(|receipts| receipts.iter().filter_map(|it| write_to(name, it)).collect());
+                settle(*key, &writes.collect_vec());
+            }
+            // No merge of these keys can come before the repeats wait again, since they are locked.
+            let seen = locked.iter_mut().map(|key| key.seen()).collect_vec();
+            let Repeats { due, waiting, .. } = &mut self.receipts.write().repeats;
+            for (repeat, receipts) in repeats.iter().zip(&tokens) {
+                let dots = receipts.iter().map(|receipt| receipt.dot);
+                let awaited: Dots = dots.filter(|dot| !seen.iter().all(|seen| seen.has(*dot))).collect();
+                if !awaited.is_empty() {
+                    waiting.insert(*repeat, awaited);
+                } else if !due.contains(repeat) {
+                    waiting.remove(repeat);
+                    notes.put(&repeat.note_name(UNSETTLED), None);
+                }
+            }
+        });
+        settled.map(drop)
+    }
+
+    fn receipts_with(&self, token: Use) -> Result<Vec<Receipt>, Refusal> {
+        let mut receipts = Vec::new();
+        for dot in decode_dots(self.note(&token.note_name(BY_TOKEN))?) {
+            if let Some(value) = self.note(&Cursor::at(dot, token.position).note_name())? {
+                receipts.push(Saved::decode(&value)?.at(dot, token.position));
             }
         }
-        let keys = receipts.iter().flat_map(|receipt| &receipt.effects).map(|effect| &*effect.key);
-        let keys = keys.filter(|key| Position::of(key) == repeat.position).unique().collect_vec();
-        self.execute(&keys, Access::Upkeep, now, |locked, notes| {
-            let mut awaited = Dots::new();
-            for (key, name) in locked.iter_mut().zip(&keys) {
-                settle(*key, &receipts.iter().filter_map(|receipt| write_to(name, receipt)).collect_vec());
-                let seen = key.seen();
-                awaited.extend(dots.iter().copied().filter(|dot| !seen.has(*dot)));
-            }
-            // No merge can come between this and the look at what was seen, since the keys are locked.
-            if !awaited.is_empty() {
-                self.receipts.write().repeats.waiting.insert(repeat, awaited);
-            } else if dots_now().is_ok_and(|now| now == dots) {
-                self.receipts.write().repeats.waiting.remove(&repeat);
-                notes.put(&repeat.note_name(UNSETTLED), None);
-            }
-        })
-        .map(drop)
+        Ok(receipts)
     }
 }
 
 /// The receipt's write with its effect on this key, unless it surely had none.
-fn write_to<'a>(key: &[u8], receipt: &'a Receipt) -> Option<(Dot, Option<&'a [u8]>)> {
+fn write_to<'a>(key: &[u8], receipt: &'a Receipt) -> Option<Write<'a>> {
     let summary = receipt.effects.iter().find(|effect| *effect.key == *key).map(|effect| &*effect.summary);
     (summary.is_some() || receipt.effects.is_empty()).then_some((receipt.dot, summary))
 }

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 
 use super::{Plan, Setting, Stable};
 use crate::expiry::Expiry;
-use crate::number::{self, Amount, Cut, Fold, Increment, Item, Number, Role, Run};
+use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run, Void};
 use crate::{Kind, payload};
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
@@ -87,8 +87,9 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             Role::Cut | Role::Mark | Role::Notch => Cut::decode(*item)
                 .is_some_and(|cut| !live_runs.contains(&cut.run) && cut.round < stable.round && (stable.has)(cut.run)),
             // Every replica has reported since a stable void was made, so an increment that is not here never comes.
-            Role::Void => Increment::named_by(item)
-                .is_some_and(|void| !live_runs.contains(&void.run) && (stable.has)(item.version.dot)),
+            Role::Void => {
+                Void::decode(item).is_some_and(|void| !live_runs.contains(&void.run) && (stable.has)(item.version.dot))
+            }
             Role::Rerun => false,
             Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
             Role::Anchor => !kept_anchors.contains(&item.version.dot),

@@ -4,7 +4,7 @@
 //! own up in a *run*. Whoever replaces or deletes the number leaves a *cut* on each other actor's run, so that only
 //! what that actor adds unseen still counts, and a *stub* to say that it happened. Collection swaps old runs for a
 //! *fold*, which counts while its *anchor* is live. A *mark* is a cut that waits for the key's deadline, and a *notch*
-//! one that a longer life can undo. A *void* takes back one increment that was made twice.
+//! one that a longer life can undo. A *void* takes back increments that were made twice.
 //!
 //! A unit can hold many numbers, each at its own *place*. Every type but the document has one, at [`WHOLE_UNIT`].
 
@@ -23,7 +23,7 @@ pub(crate) use parts::{
     Cut, Fold, Item, Role, Run, is_number_name, is_number_part, is_run_name, number_parts, parts_under, places,
 };
 pub(crate) use read::{Number, sum};
-pub(crate) use voids::{Increment, Void};
+pub(crate) use voids::{Increment, Point, Void, add_voids};
 pub(crate) use write::{
     anchors_at_end, expire, has_unmarked_run, increment, increment_all, mark, reset, strongest_version,
 };

@@ -29,7 +29,7 @@ pub(crate) enum Role {
     Fold = 5,
     /// Its id is the run's first dot, and the sequence number that it notes.
     Notch = 6,
-    /// Its id is the run's first dot, and the sequence number of the write that does not count.
+    /// Its id is the run's first dot, and the sequence numbers between which writes do not count.
     Void = 7,
     /// Its id is the dot of a write that ran twice. It has no bearing on the number: see [`crate::once`].
     Rerun = 8,
@@ -43,7 +43,8 @@ impl Role {
         match self {
             Self::Run => size_of::<Actor>() + size_of::<u16>(),
             Self::Cut | Self::Mark | Self::Rerun => size_of::<Dot>(),
-            Self::Notch | Self::Void => size_of::<Dot>() + size_of::<u64>(),
+            Self::Notch => size_of::<Dot>() + size_of::<u64>(),
+            Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
             Self::Stub => 0,
             Self::Anchor | Self::Fold => size_of::<u32>(),
         }

@@ -4,7 +4,7 @@ use cellmesh_crdt::{Closing, Dot, Unit, Version};
 use smallvec::SmallVec;
 
 use super::parts::{Fold, Item, Role, Run, is_number_part};
-use super::{Amount, voids};
+use super::{Amount, Point, voids};
 
 /// The sum of the increments at one place, or `None` if none counts.
 pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amount> {
@@ -80,14 +80,13 @@ impl<'a> Number<'a> {
     /// What the run added beyond its highest cut, unless that cut had seen all of it or the rest is void.
     pub(crate) fn worth(&self, run: &Run) -> Option<Amount> {
         let cut = self.has_cut.then(|| run.highest(Role::Cut, self.unit)).flatten();
-        let worth = match &cut {
-            Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total)?,
-            None => run.total.clone(),
-        };
-        if self.has_void {
-            voids::subtract(worth, run, cut.map(|cut| cut.seen_sequence), &self.runs, self.unit)
-        } else {
-            Some(worth)
+        match cut {
+            _ if self.has_void => {
+                let start = cut.map(|cut| Point { sequence: cut.seen_sequence, total: cut.total });
+                voids::worth_since(start.unwrap_or_default(), run, &self.runs, self.unit)
+            }
+            Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total),
+            None => Some(run.total.clone()),
         }
     }
 

@@ -7,7 +7,7 @@ use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Version, probe};
 use smallvec::SmallVec;
 
 use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, parts_under, places};
-use super::{Amount, Increment, Number};
+use super::{Amount, Number, Void};
 use crate::entry::Entry;
 use crate::expiry::Expiry;
 use crate::payload::Buffer;
@@ -200,9 +200,10 @@ pub(super) struct Edits {
 impl Edits {
     /// Removes the items at and under a place that end, but a cut or a void only with its run, which may be yet to arrive.
     fn end(&mut self, unit: &Unit, place: &[u8], actor: Actor, ends: impl Fn(&Item) -> bool) {
-        let mut spent_cuts = BTreeSet::new();
+        let (mut spent_cuts, mut ended) = (BTreeSet::new(), BTreeMap::new());
         for run in items_under(unit, place).filter_map(Run::decode).filter(|run| ends(&run.item)) {
             spent_cuts.insert(run.cut_name(Role::Cut));
+            ended.insert((run.item.place, run.first), run.item.version.dot.sequence);
             // An actor knows that its own run is gone, so it will never extend it.
             if run.first.actor != actor {
                 self.puts.extend([run.cut(Role::Cut)]);
@@ -211,8 +212,8 @@ impl Edits {
         for item in items_under(unit, place) {
             let is_removed = match item.role {
                 Role::Cut => spent_cuts.contains(&**item.part),
-                Role::Void => Increment::named_by(&item)
-                    .is_some_and(|void| void.run_in(unit, item.place).is_some_and(|run| ends(&run.item))),
+                Role::Void => Void::decode(&item)
+                    .is_some_and(|void| ended.get(&(item.place, void.run)) >= Some(&void.to.sequence)),
                 _ => ends(&item),
             };
             if is_removed {

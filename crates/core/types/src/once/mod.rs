@@ -7,19 +7,25 @@
 
 mod recorder;
 
-use cellmesh_crdt::{Blob, Dot, Key, Unit, probe};
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
 use itertools::Itertools;
 pub use recorder::Recorder;
 use serde::{Deserialize, Serialize};
 
 use crate::inspect::Conflict;
 use crate::kind::Kind;
-use crate::number::{Amount, Increment, Item, Role, Void, WHOLE_UNIT};
+use crate::number::{Amount, Increment, Item, Point, Role, Run, Void, WHOLE_UNIT, add_voids};
 use crate::payload;
 
 /// A token is free again after 7 days, while other cells may still have its receipt. Writes that are further apart than
 /// any receipt lives only show that a clock is wrong.
-const REUSE_MINUTES: std::ops::Range<u64> = 7 * 24 * 60 - 1..365 * 24 * 60;
+const REUSE_MINUTES: Range<u64> = 7 * 24 * 60 - 1..365 * 24 * 60;
+
+/// Each slows the reads of a string, and more would tell an operator nothing new.
+const RERUNS_MAX: usize = 1000;
 
 /// What one write did to one key.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -37,8 +43,8 @@ struct Summary {
 struct Addition {
     unit: Blob,
     place: Blob,
-    /// The sequence number of its run's first write, unless it began the run.
-    run: Option<u64>,
+    /// Unless it began its run: the sequence number of the run's first write, and the run's state before this one.
+    before: Option<(u64, Point)>,
     amount: Amount,
 }
 
@@ -52,6 +58,9 @@ struct Rerun {
 /// One of a token's writes. Release 0.2.0 kept no summary.
 type Write = (Dot, Option<Summary>);
 
+/// The same, as its receipt has it.
+type Encoded<'a> = (Dot, Option<&'a [u8]>);
+
 impl Summary {
     fn repeats(&self, other: &Self) -> bool {
         self.digest == other.digest && !REUSE_MINUTES.contains(&self.minute.abs_diff(other.minute))
@@ -60,13 +69,15 @@ impl Summary {
 
 impl Addition {
     fn by(&self, dot: Dot) -> Increment {
-        let run = Dot { sequence: self.run.unwrap_or(dot.sequence), ..dot };
+        let run = Dot { sequence: self.before.as_ref().map_or(dot.sequence, |(first, _)| *first), ..dot };
         Increment { run, sequence: dot.sequence }
     }
 
-    fn void(&self, dot: Dot, twins: Vec<Increment>, key: &mut dyn Key) {
+    fn void(&self, dot: Dot, twins: Vec<Increment>) -> Void {
         probe!("types: a repeated increment is void");
-        self.by(dot).void(key, &self.unit, &self.place, &Void { amount: self.amount.clone(), twins });
+        let from = self.before.as_ref().map(|(_, point)| point.clone()).unwrap_or_default();
+        let to = Point { sequence: dot.sequence, total: &from.total + &self.amount };
+        Void { run: self.by(dot).run, from, to, twins }
     }
 
     /// What another write of the token added to the same number.
@@ -74,50 +85,73 @@ impl Addition {
         let mut additions = summary.iter().flat_map(|summary| &summary.additions);
         Some((*dot, additions.find(|twin| (&twin.unit, &twin.place) == (&self.unit, &self.place))?))
     }
+}
 
-    /// Whether a write that has arrived no longer counts here, since the number was replaced or has expired.
-    ///
-    /// Beside a fold there is no telling: the fold may have it.
-    fn is_removed(&self, dot: Dot, key: &mut dyn Key) -> bool {
-        key.unit(&self.unit).is_none_or(|unit| {
-            let has_fold = || Item::at(unit, &self.place, b"").any(|item| item.role == Role::Fold);
-            !self.by(dot).is_uncut(unit, &self.place) && !has_fold()
-        })
+/// What is to be made void in one number.
+#[derive(Default)]
+struct Settling {
+    /// By each run's first dot: the sequence numbers of its writes that count.
+    counted: BTreeMap<Dot, RangeInclusive<u64>>,
+    has_fold: bool,
+    voids: Vec<Void>,
+}
+
+impl Settling {
+    fn of(key: &mut dyn Key, Addition { unit, place, .. }: &Addition) -> Self {
+        let Some(unit) = key.unit(unit) else { return Self::default() };
+        let uncut = |run: Run| {
+            let first = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence + 1);
+            (run.first, first..=run.item.version.dot.sequence)
+        };
+        let counted = Item::at(unit, place, b"").filter_map(Run::decode).map(uncut).collect();
+        Self { counted, has_fold: Item::at(unit, place, b"").any(|item| item.role == Role::Fold), voids: Vec::new() }
+    }
+
+    /// Whether a write that has arrived no longer counts, since the number was replaced or has expired. Beside a fold
+    /// there is no telling: the fold may have it.
+    fn has_removed(&self, write: Increment) -> bool {
+        !self.has_fold && !self.counted.get(&write.run).is_some_and(|counted| counted.contains(&write.sequence))
+    }
+
+    /// Voids an addition, given its token's earlier writes.
+    fn add(&mut self, addition: &Addition, dot: Dot, earlier: &[&Write], seen: &Vector) {
+        let Some(counted) = earlier.iter().find(|(dot, _)| seen.has(*dot)) else {
+            let twins =
+                earlier.iter().filter_map(|it| addition.twin_in(it)).map(|(dot, twin)| twin.by(dot)).collect_vec();
+            return self.voids.extend((!twins.is_empty()).then(|| addition.void(dot, twins)));
+        };
+        if !(seen.has(dot) && self.has_removed(addition.by(dot))) {
+            self.voids.push(addition.void(dot, Vec::new()));
+        } else if let Some((dot, twin)) = addition.twin_in(counted).filter(|(dot, it)| !self.has_removed(it.by(*dot))) {
+            // Whoever replaced the number had seen this increment, if only in its other copy.
+            self.voids.push(twin.void(dot, Vec::new()));
+        }
     }
 }
 
-/// Makes up for the repeats among one token's writes to a key, as far as they have arrived.
+/// Makes up for the repeats in a key, as far as they have arrived. Each list has one token's writes with their summaries.
 ///
 /// The first write in a fixed order is the one that counts, so cells that know of different writes never void them all.
 /// The others are void for good only once it has arrived, since it may have been lost after its receipt had left.
-pub fn settle_repeats(key: &mut dyn Key, writes: &[(Dot, Option<&[u8]>)]) {
-    let read = |&(dot, summary): &(Dot, Option<&[u8]>)| (dot, summary.and_then(|it| postcard::from_bytes(it).ok()));
-    let writes: Vec<Write> = writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot)).collect();
-    let seen = key.seen();
-    for (index, (dot, summary)) in writes.iter().enumerate() {
-        let Some(summary) = summary else { continue };
-        let earlier =
-            || writes[..index].iter().filter(|(_, other)| other.as_ref().is_none_or(|it| it.repeats(summary)));
-        let counted = earlier().find(|(dot, _)| seen.has(*dot));
-        for addition in &summary.additions {
-            let Some(counted) = counted else {
-                let twins =
-                    earlier().filter_map(|it| addition.twin_in(it)).map(|(dot, twin)| twin.by(dot)).collect_vec();
-                if !twins.is_empty() {
-                    addition.void(*dot, twins, key);
-                }
-                continue;
-            };
-            if !(seen.has(*dot) && addition.is_removed(*dot, key)) {
-                addition.void(*dot, Vec::new(), key);
-            } else if let Some((dot, twin)) = addition.twin_in(counted).filter(|(dot, it)| !it.is_removed(*dot, key)) {
-                // Whoever replaced the number had seen this increment, if only in its other copy.
-                twin.void(dot, Vec::new(), key);
+pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
+    let read = |&(dot, summary): &Encoded| (dot, summary.and_then(|it| postcard::from_bytes(it).ok()));
+    let (seen, mut numbers) = (key.seen(), BTreeMap::new());
+    for writes in tokens {
+        let writes = writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot)).collect_vec();
+        for (index, (dot, summary)) in writes.iter().enumerate() {
+            let Some(summary) = summary else { continue };
+            let is_same = |(_, other): &&Write| other.as_ref().is_none_or(|other| other.repeats(summary));
+            let earlier = writes[..index].iter().filter(is_same).collect_vec();
+            for addition in summary.additions.iter().filter(|_| !earlier.is_empty()) {
+                let number = numbers.entry((addition.unit.clone(), addition.place.clone()));
+                number.or_insert_with(|| Settling::of(key, addition)).add(addition, *dot, &earlier, &seen);
             }
+            let have_both_come = seen.has(*dot) && earlier.iter().any(|(dot, _)| seen.has(*dot));
+            summary.other.iter().filter(|_| have_both_come).for_each(|rerun| rerun.note(*dot, key));
         }
-        if let Some(rerun) = summary.other.as_ref().filter(|_| counted.is_some() && seen.has(*dot)) {
-            rerun.note(*dot, key);
-        }
+    }
+    for ((unit, place), Settling { voids, .. }) in numbers {
+        add_voids(key, &unit, &place, voids);
     }
 }
 
@@ -125,7 +159,10 @@ impl Rerun {
     fn note(&self, dot: Dot, key: &mut dyn Key) {
         let id = [dot.actor.0, dot.sequence].map(u64::to_be_bytes);
         let (unit_name, name) = ([Kind::String.tag()], Role::Rerun.part_name(WHOLE_UNIT, id.as_flattened()));
-        if key.unit(&unit_name).is_none_or(|unit| unit.versions(&name).is_empty()) {
+        let has_room = |unit: &Unit| {
+            unit.parts.len() < RERUNS_MAX || Item::at(unit, WHOLE_UNIT, b"").all(|item| item.role != Role::Rerun)
+        };
+        if key.unit(&unit_name).is_none_or(|unit| unit.versions(&name).is_empty() && has_room(unit)) {
             let time_ms = key.clock_ms();
             key.put(&unit_name, &name, time_ms, payload::encode(&(dot.actor, self)));
         }

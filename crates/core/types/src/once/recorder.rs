@@ -7,7 +7,7 @@ use cellmesh_crdt::{Actor, Blob, Closings, Dot, Index, Key, Memo, NAME_BYTES, Un
 
 use super::{Addition, Rerun, Summary};
 use crate::kind::Kind;
-use crate::number::{Amount, Run, is_run_name};
+use crate::number::{Point, Run, is_run_name};
 use crate::{Command, payload};
 
 /// Every replica is sent the summary. With a longer one, the write is only reported if it runs twice.
@@ -18,8 +18,8 @@ const NAME_BYTES_MAX: usize = 64;
 /// A locked key that notes what is done to it.
 pub struct Recorder<'a> {
     key: &'a mut dyn Key,
-    /// By unit and part: each run that was written, with its first dot and total from before.
-    runs: BTreeMap<(Blob, Blob), Option<(Dot, Amount)>>,
+    /// By unit and part: each run that was written, with its first dot and state from before.
+    runs: BTreeMap<(Blob, Blob), Option<(Dot, Point)>>,
     /// The first unit of a value that the running command changed, or an empty name if it changed something else.
     changed: Option<Blob>,
     has_added: bool,
@@ -46,11 +46,16 @@ impl<'a> Recorder<'a> {
     pub fn summary(self, digest: u64) -> Option<Blob> {
         self.other.as_ref().or(self.adding.as_ref())?;
         let (digest, minute) = ((digest as u16).to_le_bytes(), self.key.clock_ms() / 60_000);
-        let addition = |((unit, part), before): ((Blob, Blob), Option<(Dot, Amount)>)| {
+        let addition = |((unit, part), before): ((Blob, Blob), Option<(Dot, Point)>)| {
             let run = Run::named(self.key.unit(&unit)?, &part)?;
             let before = before.filter(|(first, _)| *first == run.first && !first.is_pending());
-            let amount = before.as_ref().map_or_else(|| run.total.clone(), |(_, total)| &run.total - total);
-            Some(Addition { place: run.item.place.into(), run: before.map(|(first, _)| first.sequence), amount, unit })
+            let amount = before.as_ref().map_or_else(|| run.total.clone(), |(_, before)| &run.total - &before.total);
+            Some(Addition {
+                place: run.item.place.into(),
+                before: before.map(|(first, point)| (first.sequence, point)),
+                amount,
+                unit,
+            })
         };
         let summary = Summary {
             digest,
@@ -78,7 +83,10 @@ impl Key for Recorder<'_> {
         // Stock that was added or given twice may have been issued since, so it is reported and not made void.
         if is_run_name(part) && unit != [Kind::Stock.tag()] {
             self.has_added = true;
-            let before = || Run::named(self.key.unit(unit)?, part).map(|run| (run.first, run.total));
+            let before = || {
+                Run::named(self.key.unit(unit)?, part)
+                    .map(|run| (run.first, Point { sequence: run.item.version.dot.sequence, total: run.total }))
+            };
             self.runs.entry((unit.into(), part.into())).or_insert_with(before);
         }
         self.key.put(unit, part, time_ms, payload);

@@ -30,8 +30,12 @@ fn run_with_token(cell: &mut Cell, commands: &str) -> Receipt {
 }
 
 fn settle(cell: &mut Cell, receipts: &[Receipt]) {
-    let writes = receipts.iter().map(|(dot, summary)| (*dot, Some(&**summary))).collect_vec();
-    cell.with_key("k", |key| settle_repeats(key, &writes));
+    settle_all(cell, &[receipts.to_vec()]);
+}
+
+fn settle_all(cell: &mut Cell, tokens: &[Vec<Receipt>]) {
+    let tokens = tokens.iter().map(|receipts| receipts.iter().map(|(dot, it)| (*dot, Some(&**it))).collect_vec());
+    cell.with_key("k", |key| settle_repeats(key, &tokens.collect_vec()));
 }
 
 fn merge_and_settle(cells: &mut [Cell], receipts: &[Receipt]) {
@@ -109,6 +113,27 @@ fn rounds_clear_away_voids_and_old_reruns_and_a_late_cell_changes_nothing() {
     assert_eq!((left.runs, left.cuts, left.folds), (0, 0, 1));
     merge_and_settle(&mut cells, &receipts);
     assert_eq!(cells[2].run("GET k"), "1");
+}
+
+#[test]
+fn an_outbox_that_is_sent_again_leaves_one_void_which_a_cut_may_fall_into() {
+    let [mut first, mut second, mut third] = cells();
+    let mut tokens = Vec::new();
+    for order in 0..1000 {
+        tokens.push([&mut first, &mut second].map(|cell| run_with_token(cell, "INCR k")).to_vec());
+        if order == 400 {
+            third.hear(&second);
+            third.run("SET k 5000");
+        }
+    }
+    second.run("INCRBY k 7");
+    settle_all(&mut second, &tokens);
+    second.hear(&first);
+    assert_eq!(second.run("GET k"), "1007");
+    tokens.rchunks(300).for_each(|some| settle_all(&mut second, some));
+    assert_eq!(second.with_key("k", census).cuts, 1);
+    second.hear(&third);
+    assert_eq!(second.run("GET k"), "6007");
 }
 
 fn sum_seen(cell: &Cell, receipts: &[Vec<Receipt>]) -> u32 {
