@@ -37,8 +37,8 @@ pub(super) struct Route {
     /// Best first.
     pub holders: Vec<Holder>,
     pub server: Option<PeerIndex>,
-    /// A number drawn when the server last changed.
-    pub since: u64,
+    /// A number drawn when it last left a server.
+    pub left_at: u64,
     pub debt: Debt,
     pub survey: Survey,
     /// Whether each replica serves, by its own last word. That counts for more than the map.
@@ -60,7 +60,7 @@ impl Route {
             own: Own::Loading,
             holders,
             server: None,
-            since: 0,
+            left_at: 0,
             debt,
             survey,
             words,
@@ -188,7 +188,9 @@ impl Route {
     pub fn set_server<W: Work>(&mut self, server: Option<PeerIndex>, peers: &mut Peers<W>, now: Duration) {
         if server != self.server {
             let shown = self.shown(peers);
-            (self.server, self.since) = (server, peers.next_number());
+            if std::mem::replace(&mut self.server, server).is_some() {
+                self.left_at = peers.next_number();
+            }
             self.debt.sources.extend(server);
             self.survey.forget_goals();
             self.owe(&shown, peers, now);

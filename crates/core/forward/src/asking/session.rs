@@ -152,7 +152,7 @@ impl<W: Work> Session<W> {
             self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
         } else {
             let flight = &self.flight;
-            let has_same_servers = || indexes.iter().all(|index| routes.list[*index].since < flight.since);
+            let has_same_servers = || indexes.iter().all(|index| routes.list[*index].left_at < flight.since);
             let keeps_order = flight.peers[..] == [peer] || (is_usual && !flight.has_detour && has_same_servers());
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
                 self.obstacle = Failure::Behind;

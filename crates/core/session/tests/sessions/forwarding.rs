@@ -451,3 +451,15 @@ fn wait_counts_the_disks_besides_the_one_that_saved() {
     world.replicate(FIELD, world.homes("{own}k")[1]);
     assert_eq!(world.run(client, "WAIT 1 50"), "1");
 }
+
+#[test]
+fn a_pipeline_over_unused_ranges_takes_one_round_trip_and_a_scan_two() {
+    let mut world = World::new();
+    let (client, started) = (world.connect(FIELD), world.now.uptime);
+    world.run(client, &Vec::from_iter((0..20).map(|index| format!("SET k{index} 1"))).join(";"));
+    let round_trip = world.now.uptime - started;
+    assert!(round_trip <= STEP * 3, "{round_trip:?}");
+    assert!(world.run(client, "SCAN 0 COUNT 100").starts_with("[0 ["));
+    assert!(world.now.uptime - started <= round_trip * 3 + STEP);
+    assert_eq!(world.run(client, "DBSIZE"), "20");
+}
