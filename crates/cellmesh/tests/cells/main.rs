@@ -29,6 +29,7 @@ mod read_modes;
 mod redis_crate;
 mod releases;
 mod returns;
+mod slow_homes;
 mod stolen;
 mod tokens;
 mod transfer;

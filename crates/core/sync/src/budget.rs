@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -19,6 +20,8 @@ pub struct Budget {
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
+    /// Since when each link has held writers that does so now.
+    holding_since: Mutex<Vec<Duration>>,
 }
 
 impl Budget {
@@ -36,7 +39,13 @@ impl Budget {
             spool: Arc::new(spool),
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
+            holding_since: Mutex::default(),
         })
+    }
+
+    /// Since when some link has held writers for a home that is behind.
+    pub(crate) fn holding_since(&self) -> Option<Duration> {
+        self.holding_since.lock().iter().min().copied()
     }
 }
 
@@ -45,11 +54,12 @@ pub(crate) struct Share {
     budget: Arc<Budget>,
     busy: bool,
     pressing: Option<i64>,
+    holding_since: Option<Duration>,
 }
 
 impl Share {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false, pressing: None }
+        Self { budget, busy: false, pressing: None, holding_since: None }
     }
 
     /// Only halves with a backlog divide the budget.
@@ -80,12 +90,11 @@ impl Share {
 
     /// Says whether this half is filling the cell's line, and with what priority.
     pub fn set_pressing(&mut self, priority: Option<i64>) {
-        if self.pressing != priority {
-            let mut all = self.budget.pressing.lock();
-            all.iter().position(|other| Some(*other) == self.pressing).map(|index| all.swap_remove(index));
-            all.extend(priority);
-            self.pressing = priority;
-        }
+        replace_entry(&self.budget.pressing, &mut self.pressing, priority);
+    }
+
+    pub fn set_holding_since(&mut self, since: Option<Duration>) {
+        replace_entry(&self.budget.holding_since, &mut self.holding_since, since);
     }
 
     /// Whether another link is filling the cell's line with something more urgent.
@@ -100,10 +109,21 @@ impl Share {
     }
 }
 
+/// Changes one half's entry in a list of the cell's.
+fn replace_entry<T: Copy + PartialEq>(all: &Mutex<Vec<T>>, own: &mut Option<T>, new: Option<T>) {
+    if *own != new {
+        let mut all = all.lock();
+        all.iter().position(|other| Some(*other) == *own).map(|index| all.swap_remove(index));
+        all.extend(new);
+        *own = new;
+    }
+}
+
 impl Drop for Share {
     fn drop(&mut self) {
         self.set_busy(false);
         self.set_pressing(None);
+        self.set_holding_since(None);
     }
 }
 

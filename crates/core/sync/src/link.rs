@@ -83,6 +83,7 @@ impl Step {
 pub struct Link {
     source: Source,
     config: Arc<Config>,
+    budget: Arc<Budget>,
     peer: Arc<Mutex<Peer>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
@@ -142,6 +143,7 @@ impl Link {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receipts,
+            budget: budget.clone(),
             inbox: Mutex::default(),
             source,
             config,
@@ -261,6 +263,8 @@ impl Link {
                 peer.has_batches_waiting = are_waiting;
                 return Ok(None);
             }
+            ToSender::HoldWriters(time) if self.config.is_in_core => send::Event::HoldWriters(time),
+            ToSender::HoldWriters(_) => return Err(Malformed("only a core cell may hold another's writers")),
             ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
         }))
     }
@@ -344,6 +348,7 @@ impl Link {
         inbox.packed_bytes = (0, inbox.packed_bytes.1 - packed_bytes.1);
         let is_first = !std::mem::replace(&mut inbox.has_told_of_receipts, true);
         drop(inbox);
+        let has_batch = events.iter().any(|event| matches!(event, receive::Event::Batch(_)));
         let mut step = receiver.poll(events, replica, now);
         let had = is_first.then(|| replica.receipts_ahead_from(self.source)).filter(|had| had.stretch_count() > 0);
         if let (Ok(step), Some(had)) = (&mut step, had) {
@@ -352,13 +357,22 @@ impl Link {
         }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
         if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core) {
-            let are_waiting = step.again.is_some_and(|again| again <= now.uptime + self.config.retry);
-            if std::mem::replace(&mut self.peer.lock().told_batches_waiting, are_waiting) != are_waiting {
-                step.send(Lane::Control, &Message::ToSender(ToSender::BatchesWaiting(are_waiting)));
-            }
+            self.tell_of_load(has_batch, now.uptime, step);
         }
         self.note_copies(replica);
         step
+    }
+
+    /// Tells another home what its throttle needs to know.
+    fn tell_of_load(&self, has_batch: bool, now: Duration, step: &mut Step) {
+        let are_waiting = step.again.is_some_and(|again| again <= now + self.config.retry);
+        if std::mem::replace(&mut self.peer.lock().told_batches_waiting, are_waiting) != are_waiting {
+            step.send(Lane::Control, &Message::ToSender(ToSender::BatchesWaiting(are_waiting)));
+        }
+        // The longer holding this cell's own writers has not been enough, the longer the peer holds its own.
+        if let Some(since) = self.budget.holding_since().filter(|_| has_batch) {
+            step.send(Lane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since))));
+        }
     }
 
     /// What the peer is known to have on its disk. It changes only in [`Self::handle_message`] and

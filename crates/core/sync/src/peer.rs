@@ -97,6 +97,10 @@ impl Peer {
         self.credit_used_bytes
     }
 
+    pub fn weight_in_flight(&self) -> usize {
+        self.flights.iter().map(|flight| flight.weight).sum()
+    }
+
     pub fn wire_bytes_in_flight(&self) -> usize {
         self.flights.iter().map(|flight| flight.wire_bytes).sum()
     }

@@ -58,6 +58,7 @@ pub(crate) enum Event {
     Rejected(Span),
     Need(FrameId, Need),
     Response(u64, Response),
+    HoldWriters(Duration),
 }
 
 pub(crate) struct Sender {
@@ -148,6 +149,7 @@ impl Sender {
     /// Holds no writers until the next poll, which may be far off.
     pub fn let_writers_go(&mut self) {
         self.throttle.let_go();
+        self.share.set_holding_since(None);
     }
 
     /// Takes new records, and closes the window if it is time. Returns the end of history as it was before that.
@@ -191,6 +193,7 @@ impl Sender {
         self.report(replica, path, now, &mut step);
         if self.config.is_in_core {
             self.throttle.review(&self.facts(is_full, credit_bytes, path, now), replica, now, &mut step);
+            self.share.set_holding_since(self.throttle.holding_since());
         }
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
@@ -214,12 +217,12 @@ impl Sender {
         let peer = self.peer.lock();
         let waits_for_idle_peer = peer.credit_used_bytes() >= credit_bytes && !peer.has_batches_waiting;
         Facts {
-            queued_weight: self.tail.weight(),
+            queued_weight: self.tail.weight() + peer.weight_in_flight(),
             cursor: self.tail.cursor().unwrap_or(u64::MAX),
             is_full,
             confirmed_weight: peer.confirmed_weight,
             waits_for_link: waits_for_idle_peer || self.outlet.blocked_until(&self.config, path, now).is_some(),
-            has_backlog: self.has_backlog(),
+            has_backlog: self.has_backlog() || peer.has_batches_waiting,
         }
     }
 
@@ -269,6 +272,7 @@ impl Sender {
                 ask(span, step);
             }
             Event::Response(id, response) => self.oversize.handle_response(id, response, step),
+            Event::HoldWriters(time) => self.throttle.handle_request(time, replica, now),
             Event::Need(id, need) => {
                 let mut peer = self.peer.lock();
                 // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.

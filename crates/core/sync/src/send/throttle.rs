@@ -3,6 +3,8 @@
 //! Without it a tail that falls out of history is swept, which is slower still, and the lag grows for as long as the
 //! load lasts. Writers are held only on evidence that processors or disks are the limit: the link has room, and the peer
 //! keeps confirming. So a link that is slow, cut or paused holds nobody, and nor does a peer that returns or fills.
+//!
+//! A slot's first home passes on what the others write. So while it holds its own writers, it asks them to hold theirs.
 
 use std::time::Duration;
 
@@ -11,7 +13,7 @@ use cellmesh_replica::{Origin, Replica, WriteHold};
 
 use crate::{Step, weight};
 
-/// The lag that is allowed to stand. What the peer holds unmerged adds about a second.
+/// The lag that is allowed to stand. A write may meet it on two links.
 const LAG_MAX: Duration = Duration::from_secs(3);
 /// A peer that confirms nothing for this long may be paused or hung, and is no longer waited for.
 const PROGRESS_GAP_MAX: Duration = Duration::from_secs(1);
@@ -19,15 +21,15 @@ const PROGRESS_GAP_MAX: Duration = Duration::from_secs(1);
 const MEMORY: Duration = Duration::from_secs(1);
 /// A link that was the limit for more than this share of the time is slow.
 const LINK_BOUND_SHARE_MAX: f64 = 0.25;
-/// Holding writers would not help if they make less of history than this, as when field cells return.
-const LOCAL_SHARE_MIN: f64 = 0.2;
+/// Holding writers would not help if more of history than this is from sweeps, as when field cells return.
+const SWEPT_SHARE_MAX: f64 = 0.5;
 /// While the lag is too long, this share of the peer's progress goes to shortening it, and the rest to new writes.
 const REPAID_SHARE: f64 = 0.25;
 const SAMPLED_RECORDS: u64 = 64;
 
 /// What a sender knows at the end of a poll.
 pub(super) struct Facts {
-    /// The weight that the tail has taken and not sent, and the position of the next record that it will take.
+    /// The weight that the tail has taken and the peer has not confirmed, and the position of the next record that it will take.
     pub queued_weight: usize,
     pub cursor: u64,
     /// Whether it can take no more, so that it falls back in history.
@@ -41,14 +43,17 @@ pub(super) struct Facts {
 
 #[derive(Default)]
 pub(super) struct Throttle {
-    /// Whether the lag is of this load's making: the link has been level, or its tail was outrun.
+    /// Whether the lag is of this load's making: the link has been level, or its tail has lost ground.
     is_armed: bool,
-    /// None while nothing waits to be sent.
+    /// None while nothing waits at either end.
     spell: Option<Spell>,
-    hold: Option<WriteHold>,
+    /// With when it began.
+    hold: Option<(WriteHold, Duration)>,
+    /// That which the peer asked for, with when it ends.
+    asked_hold: Option<(WriteHold, Duration)>,
 }
 
-/// A time in which something always waits to be sent.
+/// A time in which something always waits.
 struct Spell {
     seen_at: Duration,
     waits_for_link: bool,
@@ -59,6 +64,8 @@ struct Spell {
     /// While the lag is too long: the weight that writers are held to, and that of a record when it came to be.
     ceiling: Option<(f64, f64)>,
     was_outrun: bool,
+    /// When the tail was last compared with itself, with its weight and its unread records then.
+    mark: (Duration, usize, u64),
 }
 
 impl Throttle {
@@ -68,13 +75,25 @@ impl Throttle {
     }
 
     pub fn let_go(&mut self) {
-        self.hold = None;
+        (self.hold, self.asked_hold) = (None, None);
+    }
+
+    pub fn holding_since(&self) -> Option<Duration> {
+        self.hold.as_ref().map(|(_, since)| *since)
+    }
+
+    pub fn handle_request(&mut self, time: Duration, replica: &Replica, now: Duration) {
+        if live_record_weight(replica).is_some() {
+            self.asked_hold = Some((replica.hold_writes(), now + time.min(PROGRESS_GAP_MAX)));
+        }
     }
 
     /// Holds writers or lets them go, until the next call.
     pub fn review(&mut self, facts: &Facts, replica: &Replica, now: Duration, step: &mut Step) {
+        self.asked_hold.take_if(|(_, until)| *until <= now);
+        self.asked_hold.iter().for_each(|(_, until)| step.again_at(*until));
         if !facts.has_backlog && !facts.is_full {
-            *self = Self { is_armed: true, ..Self::default() };
+            (self.is_armed, self.spell, self.hold) = (true, None, None);
             return;
         }
         let spell = self.spell.get_or_insert_with(|| Spell::new(facts, now));
@@ -82,10 +101,10 @@ impl Throttle {
         let [seconds, link_seconds, confirmed_weight] = spell.recent;
         let is_processing_bound =
             now < spell.progressed_at + PROGRESS_GAP_MAX && link_seconds <= seconds * LINK_BOUND_SHARE_MAX;
-        let was_outrun = std::mem::take(&mut spell.was_outrun);
-        self.is_armed = is_processing_bound && (self.is_armed || was_outrun);
         let history = replica.published().history;
         let unread_records = history.end.saturating_sub(facts.cursor);
+        let has_lost_ground = spell.has_lost_ground(facts, unread_records, is_processing_bound, now);
+        self.is_armed = is_processing_bound && (self.is_armed || has_lost_ground);
         let lag_weight = |record_weight: f64| facts.queued_weight as f64 + unread_records as f64 * record_weight;
         let is_too_long = |record_weight| {
             // A rate is known only once the spell has lasted.
@@ -97,14 +116,14 @@ impl Throttle {
             _ if !self.is_armed => None,
             Some((ceiling, record_weight)) => Some((ceiling - repaid_weight, record_weight)),
             None if facts.is_full || is_too_long(0.0) => {
-                local_record_weight(replica).map(|record_weight| (lag_weight(record_weight), record_weight))
+                live_record_weight(replica).map(|record_weight| (lag_weight(record_weight), record_weight))
             }
             None => None,
         };
         spell.ceiling.take_if(|(_, record_weight)| !is_too_long(*record_weight));
         if spell.ceiling.is_some_and(|(ceiling, record_weight)| lag_weight(record_weight) >= ceiling) {
             probe!("sync: writers were held for another home");
-            self.hold.get_or_insert_with(|| replica.hold_writes());
+            self.hold.get_or_insert_with(|| (replica.hold_writes(), now));
             step.again_at(spell.progressed_at + PROGRESS_GAP_MAX);
         } else {
             self.hold = None;
@@ -122,7 +141,26 @@ impl Spell {
             recent: [0.0; 3],
             ceiling: None,
             was_outrun: false,
+            mark: (now, usize::MAX, u64::MAX),
         }
+    }
+
+    /// Whether the tail has fallen back although the peer worked without a pause.
+    fn has_lost_ground(
+        &mut self,
+        facts: &Facts,
+        unread_records: u64,
+        is_processing_bound: bool,
+        now: Duration,
+    ) -> bool {
+        let ((marked_at, weight, unread), was_outrun) = (self.mark, std::mem::take(&mut self.was_outrun));
+        if !is_processing_bound {
+            self.mark = (now, usize::MAX, u64::MAX);
+        } else if now >= marked_at + MEMORY {
+            self.mark = (now, facts.queued_weight, unread_records);
+            return was_outrun || if facts.is_full { unread_records > unread } else { facts.queued_weight > weight };
+        }
+        was_outrun
     }
 
     /// Returns the weight that was confirmed since the last call.
@@ -140,16 +178,16 @@ impl Spell {
     }
 }
 
-/// The mean weight of history's last records, unless too little of it is from this cell's own clients.
-fn local_record_weight(replica: &Replica) -> Option<f64> {
+/// The mean weight of history's last records, unless they are mostly from sweeps.
+fn live_record_weight(replica: &Replica) -> Option<f64> {
     let history = replica.published().history;
     let from = history.end.saturating_sub(SAMPLED_RECORDS).max(history.start);
     let records = replica.history(from, SAMPLED_RECORDS as usize)?;
-    let [mut all_weight, mut local_weight] = [0.0; 2];
+    let [mut all_weight, mut swept_weight] = [0.0; 2];
     for record in &records {
         let weight = record.keys.iter().map(weight::of_key).sum::<usize>() as f64;
         all_weight += weight;
-        local_weight += if record.origin == Origin::Local { weight } else { 0.0 };
+        swept_weight += if matches!(record.origin, Origin::Frame { swept: true, .. }) { weight } else { 0.0 };
     }
-    (local_weight > all_weight * LOCAL_SHARE_MIN).then(|| all_weight / records.len() as f64)
+    (swept_weight < all_weight * SWEPT_SHARE_MAX).then(|| all_weight / records.len() as f64)
 }

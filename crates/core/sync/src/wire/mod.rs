@@ -144,6 +144,8 @@ pub(crate) enum ToSender {
     Ack { batches: u64, credit_bytes: usize },
     /// Whether batches wait here for a processor or the disk. Only core cells tell each other.
     BatchesWaiting(bool),
+    /// A home that I pass your writes on to is behind, so hold your writers for this long.
+    HoldWriters(std::time::Duration),
     /// I need more to find the removals of this chunk.
     Need(FrameId, Need),
     /// The answer to the [`Offer`] with this id.

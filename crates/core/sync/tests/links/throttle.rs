@@ -16,7 +16,8 @@ fn homes(history_bytes: usize) -> Net {
     net
 }
 
-/// Writes 800 kB a second unless writers are held. Returns the share of the time that they were, and the longest lag.
+/// Writes 800 kB a second unless writers are held. Returns the share of the time that they were, and the last
+/// cell's longest lag.
 fn flood(net: &mut Net, seconds: u64) -> (f64, Duration) {
     let (ticks, mut held_ticks, mut lag_max) = (seconds * 1000 / TICK.as_millis() as u64, 0, Duration::ZERO);
     let mut unmerged = std::collections::VecDeque::new();
@@ -31,7 +32,9 @@ fn flood(net: &mut Net, seconds: u64) -> (f64, Duration) {
             }
         }
         net.tick();
-        let has = |key: &str| net.cells[1].replica.unit(key.as_bytes(), &[0; 4]).is_ok_and(|unit| unit.is_some());
+        let has = |key: &str| {
+            net.cells[net.cells.len() - 1].replica.unit(key.as_bytes(), &[0; 4]).is_ok_and(|unit| unit.is_some())
+        };
         while unmerged.pop_front_if(|(key, _)| has(key)).is_some() {}
         lag_max = lag_max.max(unmerged.front().map_or(Duration::ZERO, |(_, at)| net.now - *at));
     }
@@ -91,4 +94,16 @@ fn a_home_that_returns_holds_no_writer_while_it_can_keep_up() {
         assert_eq!(flood(&mut net, 15).0, 0.0);
         net.catch_up();
     }
+}
+
+#[test]
+fn writers_are_slowed_too_if_their_writes_reach_the_slow_home_through_another() {
+    let mut net = homes(64 << 20);
+    let slow = net.add_cell();
+    net.connect(1, slow);
+    net.run(Duration::from_secs(1));
+    net.merges_every.insert(slow, Duration::from_millis(200));
+    let (held_share, lag) = flood(&mut net, 30);
+    assert!((0.5..0.95).contains(&held_share) && lag < Duration::from_secs(10), "{held_share} {lag:?}");
+    net.catch_up();
 }
