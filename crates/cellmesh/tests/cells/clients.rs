@@ -4,12 +4,12 @@ mod signing_in;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, Shape, render};
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, ReplyExt, Shape};
 use cellmesh_settings::CellFolder;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -105,20 +105,28 @@ async fn the_map_changes_with_its_voters_a_satellite_hop_apart() -> Result<()> {
 struct Experience {
     longest_silence: Duration,
     errors: BTreeSet<String>,
+    last_error_at: Option<Instant>,
     request_count: usize,
     refused_count: usize,
 }
 
-/// One write to four reads, on 16 keys of its own, until the end.
-async fn use_own_keys(mut client: Client, id: usize, period: Duration, ends: Instant) -> Result<Experience> {
+/// One write to four reads, on 16 keys of its own, until the end. It connects anew as a pool does.
+async fn use_own_keys(address: SocketAddr, id: usize, period: Duration, ends: Instant) -> Result<Experience> {
     let (mut experience, mut ticks, mut last_answer) = (Experience::default(), interval(period), Instant::now());
+    let mut client = Client::connect(address, None).await?;
     while ticks.tick().await < ends {
         let name = if experience.request_count.is_multiple_of(5) { "INCR" } else { "GET" };
-        let reply = client.call(format!("{name} k:{id}:{}", experience.request_count % 16)).await?;
+        let error = match client.call(format!("{name} k:{id}:{}", experience.request_count % 16)).await {
+            Ok(reply) => reply.error_code().map(String::from),
+            Err(_) => {
+                client = Client::connect(address, None).await?;
+                Some("closed".into())
+            }
+        };
         experience.request_count += 1;
-        if reply.is_error() {
-            experience.refused_count += 1;
-            experience.errors.extend(render(&reply).split(' ').next().map(String::from));
+        if let Some(error) = error {
+            (experience.refused_count, experience.last_error_at) = (experience.refused_count + 1, Some(Instant::now()));
+            experience.errors.insert(error);
         } else {
             experience.longest_silence = experience.longest_silence.max(last_answer.elapsed());
             last_answer = Instant::now();
@@ -137,7 +145,7 @@ async fn measure_failover() -> Result<()> {
         let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("front", [""; 0]))).await?;
         let (mut clients, ends) = (JoinSet::new(), Instant::now() + Duration::from_secs(6));
         for id in 0..CLIENTS {
-            clients.spawn(use_own_keys(cluster.connect("front").await?, id, period, ends));
+            clients.spawn(use_own_keys(cluster.address("front")?, id, period, ends));
         }
         sleep(Duration::from_secs(3)).await;
         let mut busiest = (0, String::new());
@@ -146,6 +154,7 @@ async fn measure_failover() -> Result<()> {
             busiest = busiest.max((status["served_for_peers"].as_u64().unwrap_or(0), core.into()));
         }
         ensure!(busiest.0 > 0, "no home has served");
+        let failed_at = Instant::now();
         if fault == "kill" {
             cluster.kill(&busiest.1).await?
         } else {
@@ -154,10 +163,13 @@ async fn measure_failover() -> Result<()> {
         let all = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
         let met = |error: &str| all.iter().filter(|client| client.errors.contains(error)).count();
         println!(
-            "{fault}: longest silence {:.0?}; of {CLIENTS} clients {} met UNCERTAIN and {} BEHIND; {} of {} requests failed",
+            "{fault}: longest silence {:.0?}; last error after {:.0?}; of {CLIENTS} clients {} met UNCERTAIN, {} BEHIND \
+             and {} were closed; {} of {} requests failed",
             all.iter().map(|client| client.longest_silence).max().unwrap_or_default(),
+            all.iter().filter_map(|client| client.last_error_at).max().map(|at| at - failed_at),
             met("UNCERTAIN"),
             met("BEHIND"),
+            met("closed"),
             all.iter().map(|client| client.refused_count).sum::<usize>(),
             all.iter().map(|client| client.request_count).sum::<usize>(),
         );
