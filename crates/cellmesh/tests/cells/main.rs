@@ -30,6 +30,7 @@ mod redis_crate;
 mod releases;
 mod returns;
 mod slow_homes;
+mod stock;
 mod stolen;
 mod tokens;
 mod transfer;

@@ -33,6 +33,7 @@ async fn an_export_imports_to_the_same_values_however_often() -> Result<()> {
     let many = format!("SADD old:many {}", (0..2_500).join(" "));
     let writes = [
         "INCRBY old:count -7",
+        "STOCK.ADD old:stock 12",
         "SET old:formula =1+1 PXAT 4000000000000",
         r#"JSON.SET old:document $ {"b":[1,null],"a":"é"}"#,
         "HSET old:hash 007 'quoted",
@@ -50,12 +51,18 @@ async fn an_export_imports_to_the_same_values_however_often() -> Result<()> {
     let mut client = cluster.connect(CELL).await?;
     for format in ["csv", "jsonl"] {
         let file = folder.path().join(format!("all.{format}"));
-        assert_eq!(transfer(&cluster, "export", &file, &["--match", "old:*"]).await?, "exported 2510 rows\n");
+        assert_eq!(transfer(&cluster, "export", &file, &["--match", "old:*"]).await?, "exported 2511 rows\n");
         for _ in 0..2 {
-            assert_eq!(transfer(&cluster, "import", &file, &["--prefix", format]).await?, "imported 2510 rows\n");
+            assert_eq!(transfer(&cluster, "import", &file, &["--prefix", format]).await?, "imported 2511 rows\n");
         }
         let reads = ["GET old:count", "GET old:formula", "PEXPIRETIME old:formula", "JSON.GET old:document"];
-        let more = ["HGETALL old:hash", "ZSCAN old:ranked 0", "EDGE.SCAN old:graph 0", "SMEMBERS old:many"];
+        let more = [
+            "HGETALL old:hash",
+            "ZSCAN old:ranked 0",
+            "EDGE.SCAN old:graph 0",
+            "STOCK.GET old:stock",
+            "SMEMBERS old:many",
+        ];
         for read in reads.into_iter().chain(more) {
             let copy = read.replace("old:", &format!("{format}old:"));
             assert_eq!(client.run(copy.as_str()).await?, client.run(read).await?, "{copy}");

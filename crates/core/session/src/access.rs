@@ -139,7 +139,11 @@ pub(crate) struct Action<'a> {
 
 impl Action<'_> {
     pub fn of(command: &Command) -> Self {
-        let access = if command.is_write { "write" } else { "read" };
+        let access = match command.group() {
+            "admin" => "dangerous",
+            _ if command.is_write => "write",
+            _ => "read",
+        };
         Self { name: command.name, subcommand: b"", categories: [access, command.group()] }
     }
 

@@ -3,9 +3,9 @@
 use std::pin::Pin;
 use std::sync::Arc;
 
-use cellmesh_crdt::{CellId, Knowledge, Position};
+use cellmesh_crdt::{CellId, Knowledge, Position, Vector};
 use cellmesh_map::Change;
-use cellmesh_mesh::{Fleet, ProposalError};
+use cellmesh_mesh::{Fleet, ProposalError, Shortage};
 use serde_json::{Map, Value};
 
 /// A result that comes later. Sessions poll it themselves, so it must not need a runtime's thread.
@@ -38,6 +38,11 @@ pub trait Host: Send + Sync {
 
     /// Says that `MULTI` has run here on a key with a hash tag, which the balancer must then keep whole.
     fn note_transaction(&self, position: Position);
+
+    /// Asks the cells in reach for stock, and ends with the writes that hand it over. Unless the host does that, none do.
+    fn fetch_stock(&self, _shortage: Shortage) -> Pending<Option<Vector>> {
+        Box::pin(async { None })
+    }
 
     /// Asks for saved writes to be sent on at once, because a client waits for that.
     fn hurry(&self);

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
-use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier, Vector};
 use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, Mesh, Proof, ProposalError, RoundsConfig, Ticket,
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, Mesh, Proof, ProposalError, RoundsConfig, Shortage, Ticket,
     UNSENT_WRITES_KNOWN_AFTER, View,
 };
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
@@ -53,6 +53,7 @@ enum Input {
     Verdict(Ticket, Outcome),
     Transaction(Position),
     Hold(String),
+    Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
 /// A cheap handle to the cell's map and routing view.
@@ -126,6 +127,7 @@ impl MeshHandle {
             syncing: BTreeMap::new(),
             wants: BTreeMap::new(),
             callers: BTreeMap::new(),
+            shortages: BTreeMap::new(),
         };
         // The first client then finds the disk's map, and learns which ranges are still loading.
         driver.step(Vec::new());
@@ -184,6 +186,13 @@ impl MeshHandle {
         map()
             .and_then(|map| self.fleet().objection_to_retiring(&map, &cell))
             .map_or(Ok(()), |objection| Err(objection.into()))
+    }
+
+    /// Asks the cells in reach for stock, and returns the writes that hand it over.
+    pub async fn fetch_stock(&self, shortage: Shortage) -> Option<Vector> {
+        let (caller, grants) = oneshot::channel();
+        self.inputs.send(Input::Shortage(shortage, caller)).ok();
+        grants.await.ok()?
     }
 
     /// Says that sessions have been given this view.
@@ -261,6 +270,7 @@ struct Driver {
     syncing: BTreeMap<CellId, Arc<Connection>>,
     wants: BTreeMap<CellId, Want>,
     callers: BTreeMap<Ticket, oneshot::Sender<Outcome>>,
+    shortages: BTreeMap<u64, oneshot::Sender<Option<Vector>>>,
 }
 
 impl Driver {
@@ -317,6 +327,9 @@ impl Driver {
                 Input::Committed(map) => self.mesh.handle_committed(map),
                 Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
                 Input::Transaction(position) => self.mesh.handle_transaction(position),
+                Input::Shortage(shortage, caller) => {
+                    self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
+                }
                 Input::Hold(what) => self.mesh.handle_tag(&what),
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
@@ -334,6 +347,12 @@ impl Driver {
             self.set_admission();
         }
         effects.into_iter().for_each(|effect| self.perform(effect));
+        for (id, grants) in self.mesh.ended_shortages() {
+            self.shortages.remove(&id).map(|caller| caller.send(grants));
+        }
+        if self.mesh.take_urgency() {
+            self.syncer.hurry();
+        }
         self.publish_fleet();
         // Raft must have the map before it hears that no cell has a later one.
         self.canvassed.send_replace(self.mesh.canvassed());

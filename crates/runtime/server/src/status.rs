@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use cellmesh_ahead::ReadAhead;
-use cellmesh_crdt::{CellId, Knowledge, Position};
+use cellmesh_crdt::{CellId, Knowledge, Position, Vector};
 use cellmesh_map::Change;
-use cellmesh_mesh::{Fleet, Loss, ProposalError};
+use cellmesh_mesh::{Fleet, Loss, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{Host, Pending};
 use cellmesh_sync::Status;
@@ -125,6 +125,11 @@ impl Host for CellHost {
 
     fn note_transaction(&self, position: Position) {
         self.mesh.note_transaction(position);
+    }
+
+    fn fetch_stock(&self, shortage: Shortage) -> Pending<Option<Vector>> {
+        let mesh = self.mesh.clone();
+        Box::pin(async move { mesh.fetch_stock(shortage).await })
     }
 
     fn hurry(&self) {

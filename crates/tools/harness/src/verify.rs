@@ -182,6 +182,7 @@ fn read(kind: &str, key: &[u8], cursor: &str) -> Command {
         "set" => scan("SSCAN"),
         "zset" => scan("ZSCAN"),
         "graph" => scan("EDGE.SCAN"),
+        "stock" => on_key("STOCK.SHARES", key),
         "ReJSON-RL" => on_key("JSON.GET", key),
         _ => on_key("GET", key),
     }

@@ -132,6 +132,7 @@ fn read(row: &Row, cursor: &[u8]) -> Request {
     match row.kind {
         Kind::String => request(&[b"GET", row.key]),
         Kind::Json => request(&[b"JSON.GET", row.key]),
+        Kind::Stock => request(&[b"STOCK.SHARES", row.key]),
         Kind::Hash => scan(b"HSCAN"),
         Kind::Set => scan(b"SSCAN"),
         Kind::Zset => scan(b"ZSCAN"),
@@ -144,6 +145,11 @@ fn write_rows<'a>(blank: Row<'a>, reply: &'a Reply, output: Output) -> Result<Op
     let width = match blank.kind {
         Kind::String | Kind::Json => {
             return reply.as_bytes().map_or(Ok(()), |value| output(Row { value: Some(value), ..blank })).map(|()| None);
+        }
+        Kind::Stock => {
+            let shares = reply.as_list().into_iter().flatten().filter_map(Reply::as_integer);
+            let total = shares.map(i128::from).sum::<i128>().max(0).to_string();
+            return output(Row { value: Some(total.as_bytes()), ..blank }).map(|()| None);
         }
         Kind::Set => 1,
         Kind::Hash | Kind::Zset => 2,

@@ -24,12 +24,13 @@ pub(crate) enum Kind {
     Set,
     Zset,
     Graph,
+    Stock,
 }
 
 impl Kind {
     /// Reads a row's type, or what `TYPE` replies.
     pub(crate) fn parse(name: &str) -> Option<Self> {
-        let all = [Self::String, Self::Json, Self::Hash, Self::Set, Self::Zset, Self::Graph];
+        let all = [Self::String, Self::Json, Self::Hash, Self::Set, Self::Zset, Self::Graph, Self::Stock];
         all.into_iter().find(|kind| is_named(name, kind.name())).or((name == "ReJSON-RL").then_some(Self::Json))
     }
 
@@ -41,13 +42,14 @@ impl Kind {
             Self::Set => "set",
             Self::Zset => "zset",
             Self::Graph => "graph",
+            Self::Stock => "stock",
         }
     }
 
     /// The columns that it uses beside the key, the type, the expiry and the encoding.
     fn columns(self) -> &'static [&'static str] {
         match self {
-            Self::String | Self::Json => &["value"],
+            Self::String | Self::Json | Self::Stock => &["value"],
             Self::Hash => &["member", "value"],
             Self::Set => &["member"],
             Self::Zset => &["member", "score"],
@@ -114,7 +116,7 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
     let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
     let is_counter = is_named(&type_name, "counter");
     let kind = Kind::parse(&type_name).or(is_counter.then_some(Kind::String)).with_context(|| {
-        format!("the type {type_name:?} is none of string, counter, json, hash, set, zset and graph")
+        format!("the type {type_name:?} is none of string, counter, json, hash, set, zset, graph and stock")
     })?;
     let used = || kind.columns().iter().chain(&["key", "type", "expires_at_ms", "encoding"]);
     if let Some(name) =
@@ -154,6 +156,12 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
         }
         (Kind::Json, _) => request(&[b"JSON.SET", &key, b"$", checked_json(&value)?]),
         (Kind::Hash, _) => request(&[b"HSET", &key, &member, &value]),
+        (Kind::Stock, _) => {
+            let total = if is_encoded { String::from_utf8(value)? } else { numbers.count("value", record)? };
+            ensure!(total.parse::<i64>().is_ok_and(|total| total >= 0), "stock is a whole number, and not negative");
+            ensure!(record.get("expires_at_ms").is_none(), "stock cannot expire");
+            request(&[b"STOCK.ADD", &key, total.as_bytes(), b"NX"])
+        }
         (Kind::Set, _) => request(&[b"SADD", &key, &member]),
         (Kind::Zset, _) => request(&[b"ZADD", &key, score()?.as_bytes(), &member]),
         (Kind::Graph, _) => {

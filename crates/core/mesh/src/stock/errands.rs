@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Dot, Key, Position, Vector, probe};
 use cellmesh_map::{Map, Member, Range};
-use cellmesh_replica::{Access, Executed};
+use cellmesh_replica::{Access, Executed, Lsn};
 use cellmesh_types::stock::{self, Holder, Need, Site, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +52,8 @@ pub(super) struct Shortages {
     open: BTreeMap<u64, (Shortage, Stage)>,
     last_id: u64,
     pub ended: Vec<(u64, Option<Vector>)>,
-    /// Whether a client waits for writes that were made here, or that pass through.
-    pub is_urgent: bool,
+    /// A client waits for writes up to this place in the log.
+    pub urgent: Option<Lsn>,
 }
 
 impl Shortages {
@@ -200,7 +200,7 @@ impl Mesh {
             let grant = self.with_stock(key, Access::Upkeep, hand_over).and_then(|written| written.dot);
             errand.grants.extend(grant);
         }
-        self.stock.shortages.is_urgent = true;
+        self.stock.shortages.urgent = Some(self.replica.appended());
         match errand.way.last().map(|(cell, _)| cell.clone()) {
             Some(next) if self.peers.contains_key(&next) => self.send_stock(&next, Message::Bring(errand)),
             None if self.own_shortage(&errand).is_some() => {

@@ -45,7 +45,7 @@ impl Stock {
     }
 
     pub fn watches_replica(&self) -> bool {
-        self.prover.is_waiting()
+        self.prover.is_waiting() || self.shortages.urgent.is_some()
     }
 
     pub fn forget(&mut self, cell: &CellId) {
@@ -65,9 +65,9 @@ impl Mesh {
         std::mem::take(&mut self.stock.shortages.ended)
     }
 
-    /// Whether, since the last call, a client has come to wait for writes that this cell is to send on.
+    /// Whether writes that a client waits for have been saved since the last call, and should be sent at once.
     pub fn take_urgency(&mut self) -> bool {
-        std::mem::take(&mut self.stock.shortages.is_urgent)
+        self.stock.shortages.urgent.take_if(|lsn| *lsn <= self.replica.synced()).is_some()
     }
 
     pub(crate) fn tend_stock(&mut self) {

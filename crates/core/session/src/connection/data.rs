@@ -42,6 +42,14 @@ impl Session {
         if self.is_local(&positions) {
             let executor = &self.service.executor;
             match executor.run_command(command, args, &keys, command.is_write || self.ahead.is_seen, now) {
+                // This cell's own home waits for stock from other cells.
+                Ok(executed)
+                    if executed.value.is_error()
+                        && command.may_concern_stock()
+                        && !executor.view.load().linked.is_empty() =>
+                {
+                    self.is_diverted = true;
+                }
                 Ok(executed) => {
                     if let Some(dot) = executed.dot {
                         self.replies.depend_on(executor.answered.note(&executor.cell, dot, &positions, &self.table));

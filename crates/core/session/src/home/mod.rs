@@ -4,6 +4,7 @@ mod logins;
 mod own;
 mod preload;
 mod readiness;
+mod stock;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -19,11 +20,12 @@ use logins::Logins;
 pub use own::OwnHome;
 use preload::Preload;
 use readiness::Readiness;
+use stock::{Fetches, Supply};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
-use crate::work::{Caller, Ran, Stop, Work};
+use crate::work::{Caller, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
 
 /// Changes to the map that one link may have waiting.
@@ -41,6 +43,7 @@ pub struct Home {
     outbox: Outbox,
     preload: Preload,
     logins: Logins,
+    stock: Fetches,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
     changes: Vec<(u64, Pending<Reply>)>,
@@ -62,6 +65,7 @@ impl Home {
             is_own: false,
             preload: Preload::default(),
             logins: Logins::default(),
+            stock: Fetches::default(),
             changes: Vec::new(),
             must_look_again: false,
         }
@@ -146,7 +150,7 @@ impl Home {
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
         let result = match readiness::check((&asked, run), reader, &self.inbox, &self.service.executor, waker, now) {
-            Readiness::Ready(keys) => self.run(run, &keys, batch, now),
+            Readiness::Ready(keys) => self.run(run, &keys, batch, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked),
@@ -186,7 +190,14 @@ impl Home {
 
     /// The answer, unless it comes later. It may show these keys from ahead of a backlog.
     #[inline]
-    fn run(&mut self, run: &Run<Work>, keys: &[Blob], batch: &mut Batch, now: Now) -> Result<Option<Answer>, Stop> {
+    fn run(
+        &mut self,
+        run: &Run<Work>,
+        keys: &[Blob],
+        batch: &mut Batch,
+        (reader, waker): (u64, &Waker),
+        now: Now,
+    ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
         let user = run.login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
         let caller = Caller { cell: &self.peer, is_trusted, user };
@@ -194,6 +205,11 @@ impl Home {
         let answer = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
                 let ran = executor.run_request(request, caller, now)?;
+                match ran.reply.is_error().then(|| self.stock.poll(run, reader, executor, waker, now)) {
+                    Some(Supply::Coming) => return Err(Stop::Busy),
+                    Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),
+                    _ => {}
+                }
                 add(batch, ran, |reply, message| reply.write(protocol, message))
             }
             Work::Change(args) if !executor.is_field() => {
@@ -209,6 +225,10 @@ impl Home {
                 executor.permit(caller, None, |user| user.check_key(key, false, false))?;
                 return self.propose(run.number, Change::Join(Position::of(key))).map(|()| None);
             }
+            // A transaction cannot be tried and taken back.
+            Work::Script(_) if self.stock.poll(run, reader, executor, waker, now) == Supply::Coming => {
+                return Err(Stop::Busy);
+            }
             work => {
                 batch.shows_more = true;
                 batch.has_walked |= matches!(work, Work::Scan(_));
@@ -217,6 +237,7 @@ impl Home {
                 })
             }
         };
+        self.stock.forget(run.number);
         batch.shows_more |= !keys.is_empty();
         keys.iter().for_each(|key| batch.fetched.join(&executor.ahead.knowledge_of(key)));
         Ok(Some(answer))

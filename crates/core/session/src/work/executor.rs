@@ -74,7 +74,7 @@ pub(crate) struct Holding {
 #[derive(Debug)]
 pub(crate) enum Stop {
     NotServed,
-    /// The disk is behind. The same work can be tried again in a moment.
+    /// The disk is behind, or stock is on its way. The same work can be tried again in a moment.
     Busy,
     /// The text of an error reply.
     Failed(String),
@@ -152,8 +152,10 @@ impl Executor {
         sees_ahead: bool,
         now: Now,
     ) -> Result<Executed<Reply>, Refusal> {
-        let run = |locked: &mut [&mut dyn Key]| command.run(args, locked);
+        let run = |locked: &mut [&mut dyn Key]| self.run_here(command, args, locked);
         let mut executed = match sees_ahead && self.ahead.is_active() {
+            // A withdrawal must not be saved without the fetched writes that pay for it.
+            true if command.is_of_stock() => self.ahead.execute(keys, access(command.is_write), now, |it, _| run(it)),
             true => self.ahead.execute_plain(keys, access(command.is_write), now, run),
             false => self.replica.execute(keys, access(command.is_write), now, |locked, _| run(locked)),
         }?;
@@ -161,6 +163,14 @@ impl Executor {
             executed.value = self.oversized(executed.dot.is_some());
         }
         Ok(executed)
+    }
+
+    #[inline]
+    fn run_here(&self, command: &Command, args: &[&[u8]], locked: &mut [&mut dyn Key]) -> Reply {
+        match command.may_concern_stock() {
+            true => command.run_at(&**self.view.load(), args, locked),
+            false => command.run(args, locked),
+        }
     }
 
     /// What stands in for a reply that is too large. Any other error would say that nothing was written.
@@ -172,6 +182,9 @@ impl Executor {
 
     /// Runs the job of one of this cell's own sessions. It fails only with [`Stop::NotServed`] or [`Stop::Busy`].
     pub fn run_own(&self, job: &Job, protocol: Protocol, now: Now) -> Result<Outcome, Stop> {
+        if job.is_write && self.lacking_stock(&job.work, now).is_some() {
+            return Err(Stop::Busy);
+        }
         match self.run(&job.work, Caller { cell: &self.cell, is_trusted: true, user: None }, protocol, now) {
             Ok(Ran { reply, lsn, dot, .. }) => Ok(Outcome::Done { reply, lsn, written: job.written(&self.cell, dot) }),
             Err(Stop::Failed(reason)) => Ok(Outcome::Failed(Failure::Refused(reason))),
@@ -288,7 +301,8 @@ impl Executor {
             let recorders = locked.iter_mut().map(|key| Recorder::new(*key));
             let mut locked: BTreeMap<&[u8], Recorder> = keys.iter().copied().zip(recorders).collect();
             let mut reply_bytes = 0;
-            let replies = steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(&mut locked)));
+            let replies =
+                steps.into_iter().map(|step| step.map_or_else(|reply| reply, |call| call.run(self, &mut locked)));
             // Every step runs, but replies past the limit are not kept.
             let mut replies: Vec<_> = replies
                 .filter(|reply| {
@@ -349,11 +363,13 @@ impl Executor {
 
 impl<'a> Call<'a> {
     /// Runs the command on its own keys among those of a script.
-    fn run(self, locked: &mut BTreeMap<&'a [u8], Recorder>) -> Reply {
+    fn run(self, executor: &Executor, locked: &mut BTreeMap<&'a [u8], Recorder>) -> Reply {
         let mut own: SmallVec<[_; 2]> = self.keys.iter().filter_map(|name| locked.remove(name)).collect();
-        let reply = self
-            .command
-            .run(&self.args, &mut SmallVec::<[_; 2]>::from_iter(own.iter_mut().map(|key| key as &mut dyn Key)));
+        let reply = executor.run_here(
+            self.command,
+            &self.args,
+            &mut SmallVec::<[_; 2]>::from_iter(own.iter_mut().map(|key| key as &mut dyn Key)),
+        );
         own.iter_mut().for_each(|key| key.end_command(self.command));
         locked.extend(self.keys.into_iter().zip(own));
         reply

@@ -3,6 +3,7 @@
 mod answered;
 mod executor;
 mod scan;
+mod stock;
 mod tokens;
 
 pub(crate) use answered::{Answered, UNKNOWN, Writes};
@@ -15,6 +16,7 @@ use cellmesh_types::Command;
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
+pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
 use xxhash_rust::xxh3::Xxh3;
 

@@ -1,14 +1,17 @@
 //! The `STOCK` commands, and what other commands may do to a stock key.
 
+use std::collections::BTreeMap;
+
 use cellmesh_crdt::CellId;
 use cellmesh_resp::Reply;
 
-use super::ledger::Till;
-use super::{Need, Site};
+use super::ledger::{self, Till};
+use super::{Need, Site, UNIT};
 use crate::arguments::{Args, integer, keyword};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
+use crate::kind::Kind;
 
 pub(crate) const COMMANDS: &[Command] = &[
     Command::write_many("stock.add", -3, KeyLayout::First, add),
@@ -78,10 +81,14 @@ fn get(keys: &mut Keys, args: Args) -> Outcome {
     with_till(keys, args[0], |till| Ok(Reply::Array(vec![reply(till.total()), reply(till.share())])))
 }
 
+/// It needs no site, so it also works on a backup.
 fn shares(keys: &mut Keys, args: Args) -> Outcome {
-    let (core, fields) = with_till(keys, args[0], |till| Ok(till.shares()))?;
+    let (core, fields) = keys.with(args[0], |entry| {
+        entry.expect(Kind::Stock)?;
+        Outcome::Ok(entry.read(UNIT, |unit, closings| Some(ledger::shares(unit, closings))).unwrap_or_default())
+    })?;
     let all = [(CORE.into(), core)].into_iter().chain(fields);
-    Ok(Reply::Map(all.map(|(cell, share)| (Reply::bulk(cell.as_str().as_bytes()), reply(share))).collect()))
+    Ok(Reply::Array(all.flat_map(|(cell, share)| [Reply::bulk(cell.as_str().as_bytes()), reply(share)]).collect()))
 }
 
 /// Refuses a stock key to a write of another family. It could make stock appear, or take it from under a dark cell.
@@ -120,7 +127,7 @@ impl Command {
     /// What the cell must have of each stock key before it runs these commands, in this order.
     pub fn stock_needs<'a>(calls: impl IntoIterator<Item = (&'a Self, &'a [&'a [u8]])>) -> Vec<(&'a [u8], Need)> {
         // For each key: the most that has been drawn at any point, and how much is drawn now.
-        let (mut drawn, mut needs) = (std::collections::BTreeMap::<_, (i64, i64)>::new(), Vec::new());
+        let (mut drawn, mut needs) = (BTreeMap::<_, (i64, i64)>::new(), Vec::new());
         for (command, args) in calls {
             let (key, step) = match (command.name, args) {
                 ("stock.take", [_, key, text]) | ("stock.give", [_, key, _, text]) => (key, integer(text)),

@@ -86,6 +86,13 @@ pub(crate) fn is_visible(unit: &Unit, closings: &[Closing]) -> bool {
     !unit.versions(ASSIGNMENT).is_empty() || Ledger { unit, closings }.purses().next().is_some()
 }
 
+/// The core's share, and each field cell's that is not zero.
+pub(super) fn shares(unit: &Unit, closings: &[Closing]) -> (i128, Balances<CellId>) {
+    let ledger = Ledger { unit, closings };
+    let of_fields = ledger.purses().filter(|(purse, _)| !ledger.is_of_core(purse));
+    (ledger.core_share(), of_fields.map(|(purse, balance)| (purse.holder.cell().clone(), balance)).sorted().collect())
+}
+
 /// Each purse that is below zero or that an old disk has put in doubt: its cell, the amount, and a write to it.
 pub(crate) fn overdrafts<'a>(unit: &'a Unit, closings: &'a [Closing]) -> Vec<(String, String, &'a Version)> {
     let (ledger, mut found) = (Ledger { unit, closings }, Vec::new());
@@ -136,15 +143,6 @@ impl<'t, 'e> Till<'t, 'e> {
         self.read(|ledger, own, place| match own.holder {
             Holder::Home(..) => ledger.core_share(),
             Holder::Field(_) => ledger.balance(place),
-        })
-    }
-
-    /// The core's share, and then each field cell's that is not zero.
-    pub(super) fn shares(&mut self) -> (i128, Vec<(CellId, i128)>) {
-        self.read(|ledger, _, _| {
-            let of_fields = ledger.purses().filter(|(purse, _)| !ledger.is_of_core(purse));
-            let of_fields = of_fields.map(|(purse, balance)| (purse.holder.cell().clone(), balance));
-            (ledger.core_share(), of_fields.sorted().collect())
         })
     }
 

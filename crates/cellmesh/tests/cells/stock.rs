@@ -1,0 +1,166 @@
+//! Stock on real cells: nothing is issued twice, and what is in reach can be issued.
+
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use cellmesh_harness::{Cluster, Command, Cut};
+use cellmesh_resp::Reply;
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use crate::data::{placement, start_unbalanced};
+use crate::start;
+
+async fn reply(cluster: &Cluster, cell: &str, command: &str) -> Result<String> {
+    cluster.connect(cell).await?.show(command).await
+}
+
+async fn is_short(cluster: &Cluster, cell: &str, command: &str) -> Result<bool> {
+    Ok(reply(cluster, cell, command).await?.starts_with("SHORT"))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -> Result<()> {
+    let cluster = &start(3, 2).await?;
+    cluster.run("core-1", "STOCK.ADD blankets 100").await?;
+    assert_eq!(cluster.run("core-2", "STOCK.GIVE blankets field-1 40").await?, "60");
+    assert_eq!(cluster.run("field-2", "STOCK.TAKE blankets 5").await?, "0");
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 55, field-1, 40]").await?;
+    assert_eq!(cluster.run("core-3", "STOCK.GIVE blankets field-2 30").await?, "25");
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 40, field-2, 30]").await?;
+
+    for (ship, left) in [("field-1", "20"), ("field-2", "10")] {
+        cluster.relay.isolate(ship, Cut::Reset);
+        assert!(is_short(cluster, ship, "STOCK.TAKE blankets 80").await?);
+        assert_eq!(cluster.run(ship, "STOCK.TAKE blankets 20").await?, left);
+    }
+    assert!(is_short(cluster, "core-1", "STOCK.TAKE blankets 26").await?);
+    assert!(reply(cluster, "core-1", "DEL blankets").await?.starts_with("ERR a stock key"));
+
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 20, field-2, 10]").await?;
+    assert!(is_short(cluster, "field-1", "STOCK.TAKE blankets 56").await?);
+    assert_eq!(cluster.run("field-1", "MESH ONCE order-1 STOCK.TAKE blankets 52").await?, "0");
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 0, field-2, 3]").await?;
+    let transaction = ["MULTI", "STOCK.TAKE blankets 1", "STOCK.TAKE blankets 2", "EXEC"].map(Command::from);
+    let replies = cluster.connect("core-2").await?.pipeline(&transaction).await?;
+    assert_eq!(replies[3], Reply::Array(vec![2.into(), 0.into()]));
+
+    cluster.run("core-1", "STOCK.ADD blankets 4").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 4]").await?;
+    assert_eq!(cluster.run("core-3", "DEL blankets").await?, "1");
+    cluster.wait_for_reply_everywhere("EXISTS blankets", "0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_cores_share_is_issued_once_by_homes_that_are_cut_apart_and_follows_a_move() -> Result<()> {
+    let cluster = &start_unbalanced(4, 0, 2).await?;
+    let (slot, homes, others) = placement(cluster, "rice").await?;
+    cluster.run(&homes[0], "STOCK.ADD rice 100").await?;
+    assert_eq!(cluster.run(&homes[1], "STOCK.TAKE rice 10").await?, "90");
+    cluster.wait_for_reply_everywhere("STOCK.GET rice", "[90, 90]").await?;
+    cluster.relay.isolate(&homes[1], Cut::Reset);
+    let mut issued = 0;
+    for home in &homes {
+        while !is_short(cluster, home, "STOCK.TAKE rice 20").await? {
+            issued += 20;
+        }
+    }
+    assert_eq!(issued, 80);
+
+    cluster.relay.heal();
+    cluster.move_to_other_homes(&homes[0], slot).await?;
+    cluster.wait_for_reply_everywhere("STOCK.GET rice", "[10, 10]").await?;
+    // A home's purse passes on only once it has left.
+    cluster.wait_for_reply(&others[1], "STOCK.TAKE rice 6", "4").await?;
+    cluster.wait_for_reply_everywhere("STOCK.GET rice", "[4, 4]").await?;
+    assert_eq!(cluster.run(&homes[0], "STOCK.TAKE rice 4").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_ship_issues_nothing_until_it_has_caught_up() -> Result<()> {
+    let cluster = &start(3, 1).await?;
+    cluster.run("field-1", "STOCK.ADD tents 50").await?;
+    let backup = cluster.back_up("field-1").await?;
+    cluster.wait_for_reply("field-1", "STOCK.TAKE tents 40", "10").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 10]").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.restore("field-1", &backup).await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET tents", "[50, 50]").await?;
+    assert!(reply(cluster, "field-1", "STOCK.TAKE tents 1").await?.starts_with("SHORT this cell's disk is a copy"));
+
+    cluster.relay.heal();
+    cluster.wait_for_reply("field-1", "STOCK.GET tents", "[10, 10]").await?;
+    cluster.wait_for_reply("field-1", "STOCK.TAKE tents 1", "9").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    assert_eq!(cluster.run("field-1", "STOCK.TAKE tents 9").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reclaimed_share_that_was_issued_twice_shows_as_a_conflict() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("field-1", "STOCK.ADD kits 50").await?;
+    cluster.wait_for_reply("core-1", "STOCK.GET kits", "[50, 0]").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    cluster.run("field-1", "STOCK.TAKE kits 30").await?;
+    assert!(reply(cluster, "core-1", "STOCK.RECLAIM kits field-1").await?.contains("retire it first"));
+    cluster.change_map("core-1", "MESH RETIRE field-1 FORCE").await?;
+    assert_eq!(cluster.run("core-1", "STOCK.RECLAIM kits field-1").await?, "50");
+    assert_eq!(cluster.run("core-1", "STOCK.TAKE kits 50").await?, "0");
+
+    cluster.change_map("core-1", "MESH ADMIT field-1").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "STOCK.GET kits", "[-30, -30]").await?;
+    let conflicts = cluster.run("core-1", "MESH CONFLICTS kits").await?;
+    ensure!(conflicts.contains(r#""path":"field-1""#) && conflicts.contains(r#""value":"-30""#), "{conflicts}");
+    ensure!(cluster.run("core-1", "MESH CONFLICTS").await?.contains("kits"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_at_every_cell_issue_no_more_than_there_is_through_cuts_crashes_and_a_move() -> Result<()> {
+    const TOTAL: i64 = 3_000;
+    let cluster = &start_unbalanced(4, 2, 2).await?;
+    let (slot, homes, _) = placement(cluster, "water").await?;
+    cluster.run("core-1", format!("STOCK.ADD water {TOTAL}")).await?;
+    let (issued, unsure, is_over) = (&AtomicI64::new(0), &AtomicI64::new(0), &AtomicBool::new(false));
+    let client = async |cell: String| {
+        while !is_over.load(Ordering::Relaxed) {
+            sleep(Duration::from_millis(10)).await;
+            let Ok(mut client) = cluster.connect(&cell).await else { continue };
+            match client.call("STOCK.TAKE water 3").await {
+                Ok(Reply::Integer(left)) => {
+                    assert!(left >= 0);
+                    issued.fetch_add(3, Ordering::Relaxed);
+                }
+                Ok(Reply::Error(text)) if !text.starts_with("UNCERTAIN") => {}
+                _ => _ = unsure.fetch_add(3, Ordering::Relaxed),
+            }
+        }
+    };
+    let faults = async {
+        let outcome = async {
+            for cell in [&homes[0], "field-1", &homes[1]] {
+                cluster.relay.isolate(cell, Cut::Reset);
+                sleep(Duration::from_millis(400)).await;
+                cluster.kill(cell).await?;
+                cluster.relay.heal();
+                cluster.serve(cell).await?;
+            }
+            cluster.move_to_other_homes("core-1", slot).await?;
+            cluster.wait_for_reply_everywhere("STOCK.GET water", "[0, 0]").await
+        };
+        let outcome = outcome.await;
+        is_over.store(true, Ordering::Relaxed);
+        outcome
+    };
+    tokio::join!(faults, join_all(cluster.names().into_iter().map(client))).0?;
+    let [issued, unsure] = [issued, unsure].map(|count| count.load(Ordering::Relaxed));
+    assert!(issued <= TOTAL && issued + unsure >= TOTAL, "{issued} were issued, and perhaps {unsure} more");
+    assert_eq!(cluster.run("core-1", "MESH CONFLICTS water").await?, "[]");
+    Ok(())
+}

@@ -1,0 +1,50 @@
+# Stock that cannot be issued twice
+
+## Problem
+
+Two dark ships each issued 80 of 100 blankets. A bounded counter (Balegas and others, 2015) divides the rights among replicas. It
+assumes that each share has one writer that never forgets. Here the core's share has three homes that change, and disks are restored.
+
+## What is stored
+
+| option | verdict |
+| --- | --- |
+| The paper's matrix, one record for each cell | A restored disk forks its record, and the maximum of two forks hides the overdraft. One record for each run grows with restarts. |
+| A number for each purse, all in one unit (chosen) | Forks add up, rounds fold the runs and drop empty purses, and a frame cannot bring a take without what paid for it. |
+
+Resetting a purse when it reaches zero would free its space sooner. It was dropped on paper: two forks that each take everything
+would both reset, and show no overdraft.
+
+## The core's share
+
+| option | verdict |
+| --- | --- |
+| One issuing home, replaced through the map | A take must reach a majority before its reply, or the successor issues it again. The interface says that a take within the share waits for no link. |
+| A purse for each home, by name | A home that leaves cannot hand its purse over: it has no index of stock keys, and a ship's gift may arrive days later. |
+| Seats that the map passes from leaver to joiner | Clean, but it changes the stored map. |
+| A purse for each listing, and the oldest home inherits ended ones (chosen) | Nothing is stored for it. The price is that a dead home's part is out of use until it returns or is removed. |
+
+There is one heir because the oldest home changes only when its listing ends. That is not quite enough. A move away and back lists a
+cut-off home anew while it goes on issuing under its old map. So the heir first hears from every home, joining ones too, under a map that
+has the change. Spreading each `STOCK.ADD` over the homes was weighed: one dead home would then always lock a third, not sometimes all.
+
+`STOCK.RECLAIM` only marks a purse as the core's. Moving the amount would double it when two depots reclaim at once.
+
+## Restored disks
+
+Serving needs one replica's word. Issuing needs that of every replica that may have the cell's last takes: all homes, and its
+neighbours. For a home the field cells are such replicas too, but waiting for them would freeze the core's stock for as long as any
+ship is dark. The surviving homes cannot tell "it crashed" from "it was cut off with a ship, issued, and crashed", so this is the third case in
+the manual. Field cells are waited for only when there is no other home.
+
+## Asking
+
+Forwarding reaches only homes, and stock may be at another ship. So an errand walks the replicas on the control lane, which no backlog
+delays. It collects offers on the way out and hands stock over on the way back. Handing over on the way out saves nothing, and a take that
+fails would leave the core's stock on a ship. The grant itself travels as an ordinary write, and is read ahead of a backlog.
+
+## The model
+
+`crates/core/mesh/tests/mesh/stock.rs` runs real meshes, replicas and commands on a made-up network: 500 steps of takes, gifts, errands,
+crashes, cuts, moves, splits, restores and new disks for each seed. After each step no purse may be below zero at any of the seven
+cells. At the end one cell must be able to take exactly what is left. 400 seeds passed.
