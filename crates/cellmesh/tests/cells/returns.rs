@@ -1,7 +1,7 @@
 //! A cell that was away: what its return costs, and what it says beforehand that it will cost.
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Command, Cut, Reply, ReplyExt, Shape, command};
 use serde_json::Value;
 
 use crate::data::{noise, placement, run_all, run_when_ready};
@@ -53,11 +53,17 @@ async fn a_return_after_a_move_and_restarts_reads_what_changed_and_not_what_is_h
     cluster.wait_until_caught_up().await?;
 
     for cell in ["ship", &others[0]] {
-        let read = command!["MGET", pallet(19), pallet(20), pallet(69), pallet(119), pallet(169)];
-        assert_eq!(cluster.run(cell, read).await?, "[new, old, nil, new, nil]");
+        let reads = Vec::from_iter((0..HELD).map(|index| command!["GET", pallet(index)]));
+        for (index, reply) in cluster.connect_local(cell).await?.pipeline(&reads).await?.into_iter().enumerate() {
+            let right = match index {
+                0..20 | 100..120 => Reply::bulk("new"),
+                50..70 | 150..170 => Reply::Null,
+                _ => Reply::bulk("old"),
+            };
+            assert_eq!(reply, right, "{} at {cell}", pallet(index));
+        }
         assert_eq!(cluster.run(cell, "SMISMEMBER {east}:crew 19 20 119 20019 20119").await?, "[0, 1, 0, 1, 1]");
         assert_eq!(cluster.run(cell, "SCARD {east}:crew").await?, HELD.to_string());
-        assert_eq!(cluster.run(cell, "DBSIZE").await?, (HELD - 40 + 1).to_string());
         let swept = status(&cluster, cell).await?["swept_units"].as_u64().context("it has no swept_units")?;
         assert!((40..500).contains(&swept), "{cell} read {swept} units");
     }
@@ -71,15 +77,13 @@ async fn check_backlog(held: impl Iterator<Item = Command>, dark: impl Iterator<
     let backlog = async || status(&cluster, "ship").await?["backlog_bytes"].as_u64().context("it has no backlog_bytes");
     run_all(&cluster, "ship", held).await?;
     cluster.wait_until_caught_up().await?;
-    // A dark cell counts from its last look at the link, and it looks once a second.
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
     cluster.relay.isolate("ship", Cut::Reset);
     run_all(&cluster, "ship", dark).await?;
+    let count = || async { Some(backlog().await?).filter(|bytes| *bytes > 0).context("it is 0") };
+    cluster.wait_for("a count", count).await?;
     cluster.stop("ship").await?;
     cluster.serve("ship").await?;
-    let foreseen =
-        cluster.wait_for("a count", || async { Some(backlog().await?).filter(|it| *it > 0).context("it is 0") });
-    let foreseen = foreseen.await?;
+    let foreseen = cluster.wait_for("a count after the restart", count).await?;
 
     let before = cluster.relay.traffic("ship").sent_bytes;
     let sent = || cluster.relay.traffic("ship").sent_bytes - before;
@@ -97,6 +101,23 @@ async fn check_backlog(held: impl Iterator<Item = Command>, dark: impl Iterator<
         );
     }
     cluster.wait_for("no backlog", || async { (backlog().await? == 0).then_some(()).context("there is one") }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_that_goes_dark_before_any_write_counts_each_burst() -> Result<()> {
+    let cluster = start_with_ship(1).await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    for burst in 1..=2 {
+        let set = |index| command!["SET", pallet(burst * 10_000 + index), noise(burst * 10_000 + index, 2000)];
+        run_all(&cluster, "ship", (0..5000).map(set)).await?;
+        let is_counted = || async {
+            let bytes = status(&cluster, "ship").await?["backlog_bytes"].as_u64().unwrap_or(0) as usize;
+            ensure!((burst * 6_000_000..burst * 9_000_000).contains(&bytes), "it counts {bytes} bytes");
+            Ok(())
+        };
+        cluster.wait_for("the count", is_counted).await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

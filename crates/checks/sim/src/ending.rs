@@ -105,6 +105,8 @@ impl World {
             format!("serves {:?} of {held:?}; attached: {}", view.served, view.attached)
         } else if &known & &held != known {
             format!("keeps {known:?}, but holds only {held:?}")
+        } else if process.replica.journal_faults() > 0 {
+            "has a write that its journal lacks".to_owned()
         } else if let Some((peer, _)) = lagging {
             format!("does not report its link to cell {peer} as caught up")
         } else {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, Spans};
+use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, Spans};
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 
@@ -58,6 +58,9 @@ pub struct Replica {
     pub(crate) was_flushed: AtomicBool,
     /// The latest time of another cell's write that was near enough to this cell's clock.
     pub(crate) adopted_time_ms: AtomicU64,
+    /// Where the check of the journal goes on, and how often it has failed.
+    pub(crate) audited_to: Mutex<Border>,
+    pub(crate) journal_faults: AtomicU64,
     pub(crate) swept_units: Arc<AtomicU64>,
     pub(crate) fresh_names: AtomicU64,
     pub(crate) busy: AtomicBool,
@@ -117,6 +120,9 @@ impl Replica {
             trimming: Mutex::default(),
             was_flushed: AtomicBool::new(false),
             adopted_time_ms: AtomicU64::new(0),
+            // A random start, so that a cell that often restarts does not check only the start of the ring.
+            audited_to: Mutex::new(Border::before(Position(actor.0.reverse_bits()))),
+            journal_faults: AtomicU64::new(0),
             swept_units: Arc::default(),
             fresh_names: AtomicU64::new(0),
             busy: AtomicBool::new(false),
@@ -158,6 +164,11 @@ impl Replica {
     /// What the journals of changes take in the store, before compression.
     pub fn journal_bytes(&self) -> u64 {
         self.stored.lock().journals.bytes()
+    }
+
+    /// How often the journal was found to lack a write that the rows have. It is a bug, after which sweeps scan.
+    pub fn journal_faults(&self) -> u64 {
+        self.journal_faults.load(Ordering::Relaxed)
     }
 
     /// How many units have been read to find what other cells lack.

@@ -172,14 +172,19 @@ impl Replica {
         if self.has_unstored_drop(span) {
             self.write_back()?;
         }
-        let (stored, codec) = (self.stored.lock().clone(), self.cache.backing.codec.clone());
+        let stored = self.stored.lock().clone();
         self.health.check_readable()?;
-        Ok(Snapshot {
+        Ok(self.snapshot_of(stored))
+    }
+
+    pub(crate) fn snapshot_of(&self, stored: Arc<Stored>) -> Snapshot {
+        let (codec, health) = (self.cache.backing.codec.clone(), self.health.clone());
+        Snapshot {
             history_position: stored.history_position,
             stored,
             codec,
-            health: self.health.clone(),
+            health,
             swept_units: self.swept_units.clone(),
-        })
+        }
     }
 }

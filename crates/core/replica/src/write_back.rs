@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Border, Knowledge};
 
-use crate::journal::{Before, Journals};
+use crate::journal::{self, Before, Journals};
 use crate::log::entry::Head;
 use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
@@ -69,7 +69,10 @@ impl Replica {
         let dropped = Vec::from_iter(dropped.map(|(positions, _)| Border::around(positions.clone())));
         dropped.iter().for_each(|span| batch.clear_items(row_key::span(span)));
         let (stored, backing) = (self.stored.lock().clone(), &self.cache.backing);
+        let is_unsound = !journal::audit(&self.snapshot_of(stored.clone()), &mut self.audited_to.lock())?;
+        self.journal_faults.fetch_add(is_unsound.into(), Ordering::Relaxed);
         let before = Before {
+            is_unsound,
             store: &*backing.store,
             codec: &backing.codec,
             knowledge: &stored.knowledge,

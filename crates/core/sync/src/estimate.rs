@@ -10,7 +10,7 @@ use crate::wire::{Effort, FirstKnown, Packer};
 /// A unit of more weight is mostly payload, and packs quite unlike the others.
 const LIGHT_WEIGHT_MAX: usize = 1 << 10;
 /// No more than this is read of the heavy ones.
-const READ_WEIGHT_MAX: usize = 1 << 20;
+const READ_WEIGHT_MAX: usize = 512 << 10;
 
 /// About the bytes on a link for all that a cell that knows `theirs` lacks of a snapshot, within the span.
 pub fn backlog_bytes(replica: &Replica, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
@@ -73,5 +73,5 @@ fn packed_bytes(keys: Vec<KeyDelta>, removals: Removals) -> usize {
     let upto = dots.chain(removals.named.iter().map(|removal| removal.dot)).collect();
     let keys = KeyDelta::merge(removals.deltas(), keys);
     let frame = Frame { keys, removals, ..Frame::rise(RING.clone(), Vector::default(), upto) };
-    Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Usual).len()
+    Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Strong).len()
 }

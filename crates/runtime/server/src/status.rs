@@ -29,7 +29,7 @@ pub(crate) struct CellHost {
 }
 
 impl CellHost {
-    fn describe_disk(&self) -> [(&str, Value); 10] {
+    fn describe_disk(&self) -> [(&str, Value); 11] {
         let replica = self.storage.replica();
         let health = replica.health();
         let free_bytes = rustix::fs::statvfs(&self.data_path).ok().map(|space| space.f_bavail * space.f_frsize);
@@ -42,6 +42,7 @@ impl CellHost {
             ("knowledge_bytes", json!(replica.knowledge_bytes())),
             ("stored_bytes", json!(replica.bytes_in(Position(0)..=Position(u64::MAX)))),
             ("journal_bytes", json!(replica.journal_bytes())),
+            ("journal_faults", json!(replica.journal_faults())),
             ("swept_units", json!(replica.swept_units())),
             ("cache_bytes", json!(replica.cache_bytes())),
         ]

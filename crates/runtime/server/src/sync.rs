@@ -44,6 +44,8 @@ struct State {
     rate_limits: BTreeMap<CellId, u64>,
     priorities: Vec<(Span, i64)>,
     core_cells: usize,
+    /// What core cells confirmed over links that have ended.
+    once_confirmed: Knowledge,
     connections: BTreeMap<CellId, Arc<Connection>>,
 }
 
@@ -148,6 +150,15 @@ impl Syncer {
         covering.map(|(peer, _)| peer.clone()).collect()
     }
 
+    /// All that any core cell has confirmed since this cell started.
+    pub(crate) fn confirmed_by_core(&self) -> Knowledge {
+        let mut confirmed = self.0.state.read().once_confirmed.clone();
+        for connection in self.connections().iter().filter(|it| it.socket.peer_tier() == Tier::Core) {
+            confirmed.join(&connection.link.confirmed());
+        }
+        confirmed
+    }
+
     /// The state of each link that is up.
     pub fn status(&self) -> BTreeMap<CellId, Status> {
         let (state, replica) = (self.0.state.read(), self.0.storage.replica());
@@ -202,7 +213,11 @@ impl Handler for Syncer {
     }
 
     fn link_down(&self, socket: &cellmesh_net::Link) {
-        if let Some(connection) = self.0.state.write().connections.remove(socket.peer()) {
+        let mut state = self.0.state.write();
+        if let Some(connection) = state.connections.remove(socket.peer()) {
+            if socket.peer_tier() == Tier::Core {
+                state.once_confirmed.join(&connection.link.confirmed());
+            }
             connection.wake(Half::Send);
             connection.wake(Half::Receive);
         }

@@ -1,12 +1,13 @@
 //! What this cell has for homes that it has no link to. A link reports its own backlog, but in the dark there is none.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use cellmesh_crdt::{Knowledge, Packed, Spans, Tier, Vector};
+use cellmesh_crdt::{Knowledge, Packed, Span, Spans, Vector};
+use cellmesh_map::Range;
 use cellmesh_mesh::View;
 use cellmesh_replica::{Note, Refusal, Replica};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -17,7 +18,7 @@ const COPIED: &[u8] = b"server/copied";
 /// The least time between two looks, and so about how far the count and the note may be behind.
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// After each look it rests this many times as long, since a look may read the journals of all that the cell holds.
-const REST_PER_LOOK: u32 = 30;
+const REST_PER_LOOK: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Copied(#[serde(with = "Packed")] Knowledge);
@@ -28,43 +29,54 @@ pub(crate) fn copied(replica: &Replica) -> Result<Option<Knowledge>, Refusal> {
 }
 
 /// A handle to the count.
-#[derive(Clone, Default)]
-pub(crate) struct Unsent(Arc<AtomicU64>);
+#[derive(Clone)]
+pub(crate) struct Unsent {
+    /// The spans that were dark at the last look, each with its bytes.
+    counts: Arc<Mutex<Vec<(Span, u64)>>>,
+    view: watch::Receiver<Arc<View>>,
+}
 
 struct Counter {
     storage: Storage,
     syncer: Syncer,
     /// What any core cell has confirmed.
     copied: Option<Knowledge>,
+    /// Whether the last look missed writes that had yet to reach the store.
+    is_store_behind: bool,
 }
 
 impl Unsent {
     pub fn start(storage: &Storage, syncer: &Syncer, view: watch::Receiver<Arc<View>>) -> Self {
-        let unsent = Self::default();
-        tokio::spawn(
-            unsent.clone().keep_up(Counter { storage: storage.clone(), syncer: syncer.clone(), copied: None }, view),
-        );
+        let unsent = Self { counts: Arc::default(), view };
+        let counter =
+            Counter { storage: storage.clone(), syncer: syncer.clone(), copied: None, is_store_behind: false };
+        tokio::spawn(unsent.clone().keep_up(counter));
         unsent
     }
 
-    /// About the bytes that it will take on a link.
+    /// About the bytes that it will take on a link. What has a link again is left to that link.
     pub fn bytes(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        let counts = self.counts.lock().clone();
+        let dark = if counts.is_empty() { Spans::new() } else { dark_spans(&self.view.borrow().clone()) };
+        counts.iter().filter(|(span, _)| dark.overlaps(span)).map(|(_, bytes)| bytes).sum()
     }
 
-    async fn keep_up(self, mut counter: Counter, mut view: watch::Receiver<Arc<View>>) -> Option<()> {
+    async fn keep_up(self, mut counter: Counter) -> Option<()> {
+        let mut view = self.view.clone();
         let (mut published, mut confirmed) = (counter.storage.watch_published(), counter.syncer.changed());
         loop {
             let (started, seen) = (Instant::now(), view.borrow_and_update().clone());
-            let bytes;
-            (bytes, counter) = tokio::task::spawn_blocking(move || (counter.look(&seen), counter)).await.ok()?;
+            let counts;
+            (counts, counter) = tokio::task::spawn_blocking(move || (counter.look(&seen), counter)).await.ok()?;
             // A disk that fails says so itself, and the last count stands.
-            bytes.into_iter().for_each(|bytes| self.0.store(bytes, Ordering::Relaxed));
+            counts.into_iter().for_each(|counts| *self.counts.lock() = counts);
             let rested = Instant::now() + started.elapsed() * REST_PER_LOOK;
-            tokio::select! {
-                changed = published.changed() => changed.ok()?,
-                changed = confirmed.changed() => changed.ok()?,
-                changed = view.changed() => changed.ok()?,
+            if !counter.is_store_behind {
+                tokio::select! {
+                    changed = published.changed() => changed.ok()?,
+                    changed = confirmed.changed() => changed.ok()?,
+                    changed = view.changed() => changed.ok()?,
+                }
             }
             tokio::time::sleep_until(rested.max(Instant::now() + LOOK_GAP).into()).await;
             published.mark_unchanged();
@@ -73,19 +85,28 @@ impl Unsent {
     }
 }
 
+/// What the cell holds and other homes keep too, none of which it has a link to.
+fn dark_spans(view: &View) -> Spans {
+    let Some(map) = &view.map else { return Spans::new() };
+    let is_dark = |range: &&Range| {
+        let mut homes = range.active_homes().filter(|home| **home != view.cell).peekable();
+        homes.peek().is_some() && !homes.any(|home| view.linked.contains(home))
+    };
+    map.ranges_over(&map.held_by(&view.cell)).filter(is_dark).map(Range::span).collect()
+}
+
 impl Counter {
-    fn look(&mut self, view: &View) -> Result<u64, Refusal> {
-        let Some(map) = &view.map else { return Ok(0) };
-        let (held, mut dark) = (map.held_by(&view.cell), Spans::new());
-        for range in map.ranges_over(&held) {
-            let homes = || range.active_homes().filter(|home| **home != view.cell);
-            if homes().next().is_some() && !homes().any(|home| view.linked.contains(home)) {
-                dark.insert(range.span());
-            }
-        }
+    fn look(&mut self, view: &View) -> Result<Vec<(Span, u64)>, Refusal> {
         let (copied, replica) = (self.update_copied(view)?, self.storage.replica());
-        let bytes_in = |span| cellmesh_sync::backlog_bytes(replica, &replica.stored_snapshot(span)?, span, &copied);
-        dark.iter().map(bytes_in).sum()
+        let (known, mut counts) = (replica.published().knowledge, Vec::new());
+        self.is_store_behind = false;
+        for span in dark_spans(view) {
+            let snapshot = replica.stored_snapshot(&span)?;
+            self.is_store_behind |= !snapshot.knowledge().covers_all(&known.within(&span));
+            let bytes = cellmesh_sync::backlog_bytes(replica, &snapshot, &span, &copied)?;
+            counts.push((span, bytes));
+        }
+        Ok(counts)
     }
 
     fn update_copied(&mut self, view: &View) -> Result<Knowledge, Refusal> {
@@ -102,9 +123,8 @@ impl Counter {
                 }
             },
         };
-        let (before, connections) = (copied.clone(), self.syncer.connections());
-        let to_cores = connections.iter().filter(|connection| connection.socket.peer_tier() == Tier::Core);
-        to_cores.for_each(|connection| copied.join(&connection.link.confirmed()));
+        let before = copied.clone();
+        copied.join(&self.syncer.confirmed_by_core());
         if copied != before {
             let value = postcard::to_stdvec(&Copied(copied.clone())).expect("knowledge always encodes");
             // A full disk refuses it. The next start then counts a little too much.

@@ -13,6 +13,7 @@
 //! follows the data in its span. What it drops raises its *floor*: the marks are complete for any peer that covers the
 //! floor, and other peers are swept. So nothing waits for a dark cell, and a mark too many only costs a look.
 
+mod audit;
 mod difference;
 mod mark;
 mod page;
@@ -27,6 +28,7 @@ use std::ops::Range;
 use cellmesh_crdt::{Blob, Border, Knowledge, Removal, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::audit::audit;
 pub use self::difference::{ChangedKeys, Difference};
 use self::mark::Mark;
 pub use self::sample::Sample;
@@ -133,6 +135,8 @@ pub(crate) struct Before<'a> {
     pub knowledge: &'a Knowledge,
     /// Whether it was flushed since the last batch.
     pub was_flushed: bool,
+    /// Whether the written marks were found to be wrong.
+    pub is_unsound: bool,
     /// The spans that the batch empties first.
     pub dropped: &'a [Span],
     pub limits: JournalLimits,
@@ -152,7 +156,12 @@ impl Journals {
         let mut next = self.clone();
         let mut upkeep = Upkeep { before, batch, leaves_made: &mut next.leaves_made, sizes: &sizes, is_changed: false };
         for (journal, share, marks, mut floor) in [
-            (&mut next.written, WRITTEN_SHARE, written, Knowledge::default()),
+            (
+                &mut next.written,
+                WRITTEN_SHARE,
+                written,
+                if before.is_unsound { known.clone() } else { Knowledge::default() },
+            ),
             (&mut next.removed, REMOVED_SHARE, removals.marks, removals.floor),
         ] {
             if journal.leaves.is_empty() {

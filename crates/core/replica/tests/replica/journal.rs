@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
+use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, Border, Knowledge, Position, RING, Removal, Spans, Vector};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Config, JournalLimits, Snapshot};
@@ -106,8 +107,29 @@ fn the_journals_hide_no_write_and_no_removal_whatever_their_limits() {
                 own.crash(random.random(), 10 + round);
             }
             check(&own, &pasts[random.random_range(0..pasts.len())], &removals, random.random_range(1..20));
+            assert_eq!(own.journal_faults(), 0);
         }
     }
+}
+
+#[test]
+fn a_journal_that_lacks_a_write_is_found_out_and_no_longer_trusted() {
+    let (own, other) = (Cell::new(1), Cell::new(2));
+    own.put("first", "", "value");
+    other.merge_all(&own.frames());
+    other.put("key", "theirs", "value");
+    let before = known(&other);
+    own.put("key", "own", "value");
+    own.merge_all(&other.frames());
+    planted::plant(Some(Bug::UnjournaledWrite));
+    assert_eq!(changed_keys(&snapshot(&own), &before, 10).0.is_empty(), planted::ENABLED);
+    planted::plant(None);
+    for _ in 0..4 {
+        own.put("later", "", "value");
+        own.write_back().expect("the store is written");
+    }
+    assert_eq!(own.journal_faults(), u64::from(planted::ENABLED));
+    assert_eq!(changed_keys(&snapshot(&own), &before, 10).0, ["key".into(), "later".into()].into());
 }
 
 /// Limits under which the share of the data is all that counts.

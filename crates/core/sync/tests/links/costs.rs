@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellmesh_replica::{Config, JournalLimits};
 use cellmesh_sync::Pace;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -11,6 +12,14 @@ use crate::oracle::Change;
 
 pub const NO_HISTORY: usize = 20_000;
 pub const LONG_HISTORY: usize = 64 << 20;
+
+/// Journals that keep only their share of the data, so that few removals make a sweep compare.
+pub const SMALL_JOURNALS: JournalLimits = JournalLimits { bytes_min: 0, leaf_bytes_max: 256, pages_max: 3 };
+
+/// Two cells with no history, and with journals that soon forget.
+pub fn forgetful_pair() -> Net {
+    Net::with(2, Config { history_bytes: NO_HISTORY, shards: 4, journal: SMALL_JOURNALS, ..Config::default() })
+}
 
 /// Writes values that do not compress, and returns their bytes.
 pub fn fill(net: &mut Net, cell: usize, prefix: &str, keys: usize, value_bytes: usize) -> usize {
@@ -54,6 +63,23 @@ fn a_sweep_costs_what_changed_and_not_what_is_held() {
     net.catch_up();
     assert!(net.counters(0, 1).chunks_sent > 0);
     assert!(net.take_bytes() < floor_bytes + 30_000 / 4);
+    assert!(net.cells[0].replica.swept_units() < 30_000 + 300, "more was read than the filling and the changes");
+}
+
+#[test]
+fn a_comparison_is_not_bound_by_round_trips() {
+    let mut net = forgetful_pair();
+    (net.config.compared_items_max, net.config.share_bytes_min) = (1000, 16 << 10);
+    fill(&mut net, 0, "key", 60_000, 1);
+    net.connect(0, 1);
+    net.catch_up();
+    net.cut(0, 1);
+    (0..60_000).step_by(12).for_each(|index| net.write(0, &format!("key:{index}"), Change::Clear));
+    net.delay = Duration::from_millis(300);
+    net.connect(0, 1);
+    let took = net.catch_up();
+    assert!(net.cells[0].replica.swept_units() > 60_000 + 50_000);
+    assert!(took < Duration::from_secs(15), "55 chunks, of which the first credit holds two, took {took:?}");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use cellmesh_ahead::Mode;
 use cellmesh_crdt::{Border, Position, Spans};
+use cellmesh_replica::JournalLimits;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sync::{Config, Pace};
 use itertools::Itertools;
@@ -12,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+use crate::costs::SMALL_JOURNALS;
 use crate::net::{Net, TICK, everything};
 use crate::oracle::Change;
 
@@ -22,7 +24,7 @@ fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(random).expect("there are choices")
 }
 
-fn shrunken_net(random: &mut StdRng) -> Net {
+fn shrunken_net(random: &mut StdRng, journal: JournalLimits) -> Net {
     let replica_config = cellmesh_replica::Config {
         shards: 2,
         history_bytes: pick(random, &[1, 3_000, 30_000, 1 << 20]),
@@ -30,6 +32,7 @@ fn shrunken_net(random: &mut StdRng) -> Net {
         payload_apart_bytes_min: pick(random, &[1, 20, 1000]),
         piece_units_max: pick(random, &[1, 3, 256]),
         segment_bytes_min: 4096,
+        journal,
         ..Default::default()
     };
     let mut net = Net::with(CELLS, replica_config);
@@ -79,9 +82,9 @@ fn read(net: &Net, random: &mut StdRng, cell: usize) {
 }
 
 /// With `reads_ahead`, every backlog is announced at once, and clients read all along.
-fn run(seed: u64, reads_ahead: bool) {
+fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
     let random = &mut StdRng::seed_from_u64(seed);
-    let mut net = shrunken_net(random);
+    let mut net = shrunken_net(random, journal);
     if reads_ahead {
         (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 10 * TICK);
         (0..CELLS).for_each(|cell| net.restart(cell, MemoryDisk::default()));
@@ -146,10 +149,15 @@ pub fn run_seeds(seeds: u64, run: impl Fn(u64) + Sync + RefUnwindSafe) {
 
 #[test]
 fn replicas_hold_what_they_know_and_converge() {
-    run_seeds(60, |seed| run(seed, false));
+    run_seeds(60, |seed| run(seed, false, cellmesh_replica::Config::default().journal));
+}
+
+#[test]
+fn replicas_converge_when_their_journals_keep_next_to_nothing() {
+    run_seeds(60, |seed| run(seed, false, SMALL_JOURNALS));
 }
 
 #[test]
 fn reads_ahead_show_just_what_was_fetched() {
-    run_seeds(60, |seed| run(seed, true));
+    run_seeds(60, |seed| run(seed, true, cellmesh_replica::Config::default().journal));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Actor, Position, Spans};
 use cellmesh_replica::memory::Fault;
 
-use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
+use crate::costs::{LONG_HISTORY, NO_HISTORY, fill, forgetful_pair};
 use crate::net::{Net, everything, tag};
 use crate::oracle::Change;
 
@@ -32,12 +32,13 @@ fn a_catch_up_that_is_cut_again_and_again_never_starts_over() {
 
 #[test]
 fn chunks_do_not_wait_behind_one_whose_removals_are_still_sought() {
-    let mut net = Net::new(2, NO_HISTORY);
+    let mut net = forgetful_pair();
     fill(&mut net, 0, "{east}", 500, 10);
     net.connect(0, 1);
     net.catch_up();
     net.cut(0, 1);
     (0..20).for_each(|index| net.write(0, &format!("{{east}}:{index}"), Change::Clear));
+    net.cells[0].replica.write_back().expect("the store is written");
     let floor_bytes = fill(&mut net, 0, "{west}", 100, 4000);
     net.delay = Duration::from_secs(1);
     net.take_bytes();

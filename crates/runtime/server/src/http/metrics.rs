@@ -18,7 +18,7 @@ use super::visitor::{Failure, Visitor};
 /// A metric's name, the field that it is read from, its type and its help.
 type Metric = (&'static str, &'static str, MetricType, &'static str);
 
-const OF_CELL: [Metric; 21] = [
+const OF_CELL: [Metric; 22] = [
     ("map_version", "map_version", Gauge, "The newest map that the cell has heard."),
     ("attached", "attached", Gauge, "1 if the cell is linked for all that it holds."),
     ("caught_up", "caught_up", Gauge, "1 if it also knows of no backlog."),
@@ -28,6 +28,7 @@ const OF_CELL: [Metric; 21] = [
     ("damaged_spans", "damaged_spans", Gauge, "Spans that wait to be refilled after damage."),
     ("stored_bytes", "stored_bytes", Gauge, "About how much the store holds."),
     ("journal_bytes", "journal_bytes", Gauge, "What the journals of changes take beside that."),
+    ("journal_faults", "journal_faults", Counter, "Checks that found a write missing from a journal: a bug."),
     ("swept_units", "swept_units", Counter, "Strings, members and documents read to find what other cells lack."),
     ("disk_free_bytes", "disk_free_bytes", Gauge, "Room on the file system of the data folder."),
     ("cache_bytes", "cache_bytes", Gauge, "Memory of the key cache."),
