@@ -52,6 +52,9 @@ impl Limits {
         if script.seed.is_multiple_of(3) {
             sync.oversize_bytes = 100 + (script.seed / 3 % 200) as usize;
         }
+        if script.seed % 5 < 2 {
+            sync.patched_bytes_min = 1;
+        }
         // A receipt that holders are spared outlives one home, but not two.
         let losses =
             script.steps.iter().filter(|step| matches!(step.action, Action::Wipe | Action::Restore | Action::Retire));

@@ -32,6 +32,8 @@ pub struct Config {
     pub batch_bytes_max: usize,
     /// A unit of more weight crosses in pieces, which other frames pass and a cut does not lose.
     pub oversize_bytes: usize,
+    /// In a backlog, a payload of this size may cross as its difference from the peer's own.
+    pub patched_bytes_min: usize,
     /// A backlog's batch of this many bytes on the wire is packed and unpacked in the [`Background`](crate::Background).
     pub heavy_wire_bytes: usize,
     /// The most items that a sweep compares in one batch, and that a receiver scans for removals in one step.
@@ -72,6 +74,7 @@ impl Default for Config {
             batch_bytes_min: 32 << 10,
             batch_bytes_max: 1 << 20,
             oversize_bytes: 128 << 10,
+            patched_bytes_min: 512,
             heavy_wire_bytes: 8 << 10,
             compared_items_max: 1 << 16,
             share_bytes_min: 1 << 20,

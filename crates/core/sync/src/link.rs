@@ -265,6 +265,7 @@ impl Link {
             }
             ToSender::HoldWriters(time) if self.config.is_in_core => send::Event::HoldWriters(time),
             ToSender::HoldWriters(_) => return Err(Malformed("only a core cell may hold another's writers")),
+            ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
             ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
         }))
     }

@@ -110,11 +110,13 @@ impl Peer {
         self.flights.push_back(flight);
     }
 
-    /// Notes the size of the last batch, now that it is packed.
-    pub fn note_packed(&mut self, wire_bytes: usize) {
-        if let Some(flight) = self.flights.pop_back() {
+    /// Notes the size of a batch, now that it is packed.
+    pub fn note_packed(&mut self, batch: u64, wire_bytes: usize) {
+        let index = batch.checked_sub(self.batches_confirmed);
+        if let Some(flight) = index.and_then(|index| self.flights.get_mut(index as usize)) {
             self.credit_used_bytes -= flight.credit_bytes();
-            self.launch(Flight { wire_bytes, ..flight });
+            flight.wire_bytes = wire_bytes;
+            self.credit_used_bytes += flight.credit_bytes();
         }
     }
 

@@ -7,19 +7,23 @@ use std::io::{self, Read, Seek};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Position, Spans, probe};
+use cellmesh_crdt::{Border, Position, Spans};
 use cellmesh_replica::Replica;
 
+use super::bases::Bases;
 use crate::difference::{self, Signature};
 use crate::spool::{Partial, Reserved, Spool};
 use crate::wire::{Delivery, FirstKnown, Malformed, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, Unpacker};
 use crate::{Background, Error};
 
+/// What one system call copies.
+const COPIED_BYTES: usize = 256 << 10;
 /// More than the longest key, with the start of a unit's name.
 const NAME_BYTES_MAX: usize = 128 << 10;
 
 pub(super) struct Intake {
     unpacker: Unpacker,
+    pub bases: Bases,
     spool: Arc<Spool>,
     /// Those that wait for a response.
     offers: VecDeque<Offer>,
@@ -37,8 +41,8 @@ struct Arriving {
 
 impl Intake {
     pub fn new(spool: Arc<Spool>) -> Self {
-        let (unpacker, offers, arriving, reserved) = Default::default();
-        Self { unpacker, spool, offers, arriving, reserved }
+        let (unpacker, bases, offers, arriving, reserved) = Default::default();
+        Self { unpacker, bases, spool, offers, arriving, reserved }
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
@@ -48,6 +52,10 @@ impl Intake {
 
     pub fn has_offers(&self) -> bool {
         !self.offers.is_empty()
+    }
+
+    pub fn owes_a_response(&self) -> bool {
+        self.has_offers() || self.bases.has_questions()
     }
 
     /// Responds to the next offer, if there is room for it. A signature shows data, so only `wanted` spans get one.
@@ -104,31 +112,38 @@ impl Intake {
         self.reserved.retain(|(number, _)| *number >= batches);
     }
 
-    /// The frames of the next batch, or none if its one frame came out wrong and must be rejected.
-    pub fn unpack(&mut self, delivery: &Delivery, first_known: &FirstKnown) -> Result<Option<Vec<Parcel>>, Error> {
+    /// The frames of the next batch, but none for one that came out wrong and must be rejected.
+    pub fn unpack(
+        &mut self,
+        delivery: &Delivery,
+        number: u64,
+        first_known: &FirstKnown,
+    ) -> Result<Vec<Option<Parcel>>, Error> {
         let Some(Piece { offer, runs, then }) = &delivery.piece else {
-            return Ok(Some(self.unpacker.unpack(&delivery.batch, first_known)?));
+            return Ok(match &self.bases.take(number)[..] {
+                [] => self.unpacker.unpack(&delivery.batch, first_known)?.into_iter().map(Some).collect(),
+                bases => self.unpacker.unpack_patched(&delivery.batch, bases, first_known)?,
+            });
         };
         let given = self.unpacker.decompress(&delivery.batch)?;
         let unknown = Malformed("a piece belongs to no offer");
         let Arriving { partial, left_bytes, .. } = self.arriving.get_mut(offer).ok_or(unknown)?;
-        *left_bytes -= difference::apply(runs, &given, &mut partial.basis, &mut partial.arrived, *left_bytes)?;
+        let mut out = io::BufWriter::with_capacity(COPIED_BYTES, &mut partial.arrived);
+        *left_bytes -= difference::apply(runs, &given, &mut partial.basis, &mut out, *left_bytes)?;
+        out.into_inner().map_err(io::Error::from)?;
         if *then == Then::More {
-            return Ok(Some(Vec::new()));
+            return Ok(Vec::new());
         }
-        let Arriving { mut partial, bytes, weight, .. } = self.arriving.remove(offer).ok_or(unknown)?;
+        let Arriving { mut partial, left_bytes, bytes, weight } = self.arriving.remove(offer).ok_or(unknown)?;
         let Then::Done(checksum) = then else {
             self.spool.shelve(partial);
-            return Ok(Some(Vec::new()));
+            return Ok(Vec::new());
         };
-        let mut whole = Vec::with_capacity(bytes);
+        let mut whole = vec![0; bytes - left_bytes as usize];
         partial.arrived.rewind()?;
-        partial.arrived.read_to_end(&mut whole)?;
-        if difference::checksum(&whole) != *checksum {
-            probe!("sync: a block matched falsely");
-            return Ok(None);
-        }
-        Ok(Some(vec![Parcel::from_bytes(&whole, weight)?]))
+        partial.arrived.read_exact(&mut whole)?;
+        let is_right = difference::checksum(&whole) == *checksum;
+        Ok(vec![is_right.then(|| Parcel::from_bytes(&whole, weight)).transpose()?])
     }
 }
 

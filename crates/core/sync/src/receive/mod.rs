@@ -3,6 +3,7 @@
 //! Frames over any one place are merged in order. While a chunk waits for evidence of its removals, those elsewhere go
 //! ahead, so that many chunks share the round trips and a cut loses only those that wait.
 
+mod bases;
 mod credit;
 mod intake;
 mod merging;
@@ -12,8 +13,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Closing, Frame, Knowledge, Now, Span, Spans};
+use cellmesh_crdt::{Closing, Frame, Knowledge, Now, Span, Spans, probe};
 use cellmesh_replica::{Lsn, Replica, Source};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::credit::Credit;
@@ -158,11 +160,11 @@ impl Receiver {
 
     /// Polls, unless there are frames to merge.
     pub fn poll_lightly(&mut self, replica: &Replica, now: Now) -> Result<Option<Step>, Error> {
-        let is_light = self.held.is_empty() && self.packed.is_empty() && !self.intake.lock().has_offers();
+        let is_light = self.held.is_empty() && self.packed.is_empty() && !self.intake.lock().owes_a_response();
         is_light.then(|| self.poll(Vec::new(), replica, now)).transpose()
     }
 
-    /// Responds to one offer. One that must wait for room is looked at again.
+    /// Responds to one offer and one question. An offer that must wait for room is looked at again.
     fn respond(&mut self, replica: &Replica, now: Duration, step: &mut Step) -> Result<(), Error> {
         let mut intake = self.intake.lock();
         let response = intake.respond(&self.wanted, now, replica, &*self.share.threads_for(true))?;
@@ -171,6 +173,11 @@ impl Receiver {
         }
         if let Some((id, response)) = response {
             step.send(Lane::Control, &Message::ToSender(ToSender::Response(id, response)));
+        }
+        let bytes_max = 2 * self.share.bytes(&self.config);
+        if let Some((batch, answer)) = intake.bases.answer(&self.wanted, now.subsec_micros(), bytes_max, replica)? {
+            step.send(Lane::Control, &Message::ToSender(ToSender::Answer(batch, answer)));
+            intake.bases.has_questions().then(|| step.again_at(now));
         }
         Ok(())
     }
@@ -191,6 +198,7 @@ impl Receiver {
                     held.search.handle_evidence(evidence);
                 }
             }
+            Event::Message(ToReceiver::Question(question)) => self.intake.lock().bases.handle_question(question)?,
             Event::Message(ToReceiver::Offer(offer)) => self.intake.lock().handle_offer(offer)?,
             Event::Message(ToReceiver::Backlog(backlog)) => {
                 if backlog.bytes == 0 {
@@ -289,7 +297,9 @@ impl Receiver {
     /// Unpacks the next batch. Returns whether there was one.
     fn unpack(&mut self, now: Duration, step: &mut Step) -> Result<bool, Error> {
         let Some((batch, came_at)) = self.next_packed(now, step) else { return Ok(false) };
-        let parcels = self.threads_for(&batch).get(|| self.intake.lock().unpack(&batch, &self.first_known))?;
+        let parcels = self
+            .threads_for(&batch)
+            .get(|| self.intake.lock().unpack(&batch, self.batches_unpacked, &self.first_known))?;
         self.hold(parcels, &batch, now - came_at);
         // A piece leaves nothing to merge.
         if self.held.is_empty() && !self.packed.is_empty() {
@@ -318,18 +328,19 @@ impl Receiver {
         let Some((batch, came_at)) = is_last.then(|| self.next_packed(now.uptime, step)).flatten() else {
             return self.merge_batch(replica, now, step);
         };
-        let (intake, first_known) = (self.intake.clone(), self.first_known.clone());
+        let (intake, number, first_known) = (self.intake.clone(), self.batches_unpacked, self.first_known.clone());
         let (parcels, attempt) = self
             .threads_for(&batch)
-            .beside(|| intake.lock().unpack(&batch, &first_known), || self.merge_batch(replica, now, step));
+            .beside(|| intake.lock().unpack(&batch, number, &first_known), || self.merge_batch(replica, now, step));
         self.hold(parcels?, &batch, now.uptime - came_at);
         // The new frames need not wait.
         attempt.map(|attempt| if matches!(attempt, Attempt::Waiting) { Attempt::Continued } else { attempt })
     }
 
-    fn hold(&mut self, parcels: Option<Vec<Parcel>>, packed: &Delivery, waited: Duration) {
-        if parcels.is_none() {
-            self.answer(ToSender::Reject(FrameId { batch: self.batches_unpacked, index: 0 }));
+    fn hold(&mut self, parcels: Vec<Option<Parcel>>, packed: &Delivery, waited: Duration) {
+        for index in parcels.iter().positions(Option::is_none) {
+            probe!("sync: a block matched falsely");
+            self.answer(ToSender::Reject(FrameId { batch: self.batches_unpacked, index }));
         }
         let held_before = self.held.len();
         // The sender spends credit on its fingerprints too. Unless they earn more, round trips bind a comparison.
@@ -338,7 +349,8 @@ impl Receiver {
             summaries.fold(packed.batch.bytes.len(), |bytes, summary| bytes.saturating_add(summary.kept_bytes()));
         let (batch, mut peer) = (self.batches_unpacked, self.peer.lock());
         self.batches_unpacked += 1;
-        for (index, parcel) in parcels.into_iter().flatten().enumerate() {
+        for (index, parcel) in parcels.into_iter().enumerate() {
+            let Some(parcel) = parcel else { continue };
             peer.hear(batch, &parcel.frame);
             let (search, weight) = (Search::new(parcel.summary), weight::of_frame(&parcel.frame));
             let (id, closings) = (FrameId { batch, index }, parcel.closings);

@@ -9,8 +9,10 @@ use cellmesh_replica::Replica;
 use super::chunk::{self, Chunk, Room};
 use super::level::Means;
 use super::outlet::{Load, Sealed};
+use super::unpacked::Asked;
 use super::{Sender, expected};
 use crate::spans::overlay;
+use crate::wire::{Effort, Patches};
 use crate::{Error, Lane, Path, Step, weight};
 
 /// How many times as long a batch may be when the cell is short of processors.
@@ -27,7 +29,10 @@ impl Sender {
         now: Duration,
         step: &mut Step,
     ) -> Result<Option<Load>, Error> {
-        if !self.has_backlog() || self.peer.lock().credit_used_bytes() >= credit_bytes {
+        let weight_per_second = self.outlet.bytes_per_second(path) as f64 / self.outlet.wire_bytes_per_weight();
+        let has_room =
+            self.unpacked.has_room(weight_per_second, path.round_trip, self.share.bytes(&self.config), &self.config);
+        if !self.has_backlog() || !has_room || self.peer.lock().credit_used_bytes() >= credit_bytes {
             self.share.set_pressing(None);
             return Ok(None);
         }
@@ -85,7 +90,7 @@ impl Sender {
         let load = if sweeps { self.load_chunks(replica, weight_max)? } else { self.load_tail(weight_max, unswept) };
         // On a disk that takes no writes the snapshot may stay behind history, and the sweep then finds nothing.
         step.again_at(if load.is_empty() && sweeps { now + self.config.retry } else { now });
-        let mut load = self.set_aside(load, replica, step);
+        let mut load = self.set_aside(load, weight_max, replica, step);
         load.is_sweep = sweeps;
         load.add_closings(replica);
         Ok(Some(load).filter(|load| !load.is_empty()))
@@ -173,38 +178,55 @@ impl Sender {
     }
 
     pub(super) fn seal(&mut self, load: Load) -> Sealed {
-        let (batch, flight) = load.seal(&mut self.told);
-        self.peer.lock().launch(flight);
+        let mut peer = self.peer.lock();
+        let (batch, flight) = load.seal(peer.batches_sent(), &mut self.told);
+        peer.launch(flight);
         batch
     }
 
-    /// Packs and sends the batch that was last sealed, and does something else meanwhile.
+    /// Asks what the peer has of a backlog's values, where bytes are worth a round trip.
+    pub(super) fn ask_about(&mut self, batch: &Sealed, path: Path, now: Duration, step: &mut Step) -> Option<Asked> {
+        let are_bytes_scarce = self.config.pace.bytes_are_dear || self.outlet.effort() >= Effort::Usual;
+        let is_backlog = self.has_backlog() || batch.is_sweep || batch.weight >= self.config.batch_bytes_min;
+        // On a long link the first batch goes whole, which gets the connection up to speed while the others wait.
+        let is_first = self.unpacked.is_empty() && self.has_backlog() && self.outlet.is_drained(path, now);
+        let may_wait = !is_first || path.round_trip < self.config.batch_time;
+        (are_bytes_scarce && is_backlog).then(|| self.unpacked.ask(batch, may_wait, &self.config, step)).flatten()
+    }
+
+    /// Packs and sends the next batch, and does something else meanwhile.
     pub(super) fn send<T>(
         &mut self,
-        batch: Sealed,
+        (batch, asked): (Sealed, Option<Asked>),
         replica: &Replica,
         now: Duration,
         step: &mut Step,
         meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
-        let Sealed { parcels, piece, weight, is_sweep } = batch;
+        let Sealed { number, mut parcels, piece, weight, is_sweep } = batch;
         let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
         let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;
         let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
         let first_known = self.first_known.clone();
         let is_window = !is_sweep && piece.is_none();
-        let pack = || match piece {
-            Some((piece, given)) => packer.pack_piece(piece, given, effort),
-            None => packer.pack(&{ parcels }, &first_known, effort),
+        let asked_bytes = asked.as_ref().map(|asked| asked.bytes);
+        let pack = || match (piece, asked) {
+            (Some((piece, given)), _) => (packer.pack_piece(piece, given, effort), 0),
+            (None, Some(Asked { places, answer: Some(answer), .. })) if !answer.signatures.is_empty() => {
+                let (patches, saved_bytes) = Patches::make(&mut parcels, &places, answer);
+                (packer.pack_patched(&{ parcels }, patches, &first_known, effort), saved_bytes)
+            }
+            (None, _) => (packer.pack(&{ parcels }, &first_known, effort), 0),
         };
-        let threads = self.share.threads_for(is_backlog && is_large);
-        let (message, other) =
+        let threads = self.share.threads_for(is_backlog && (is_large || asked_bytes.is_some()));
+        let ((message, saved_bytes), other) =
             threads.minding(self, pack, |sender| meanwhile(sender, step), |sender| sender.read_history(replica));
         self.outlet.packer = packer;
+        asked_bytes.inspect(|asked_bytes| self.unpacked.note_saving(saved_bytes, *asked_bytes));
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
         self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_window { message.len() } else { 0 });
-        self.peer.lock().note_packed(message.len());
+        self.peer.lock().note_packed(number, message.len());
         step.messages.push((Lane::Bulk, message));
         other
     }

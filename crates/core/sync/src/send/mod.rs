@@ -15,6 +15,7 @@ mod sweep;
 mod tail;
 mod throttle;
 mod timer;
+mod unpacked;
 mod window;
 
 use std::sync::Arc;
@@ -25,18 +26,19 @@ use cellmesh_replica::{Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
-use self::outlet::{Load, Outlet, Sealed};
+use self::outlet::{Load, Outlet};
 use self::oversize::Oversize;
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
 use self::throttle::{Facts, Throttle};
 use self::timer::WindowTimer;
+use self::unpacked::Unpacked;
 use crate::budget::Share;
 use crate::peer::Peer;
 use crate::sketch::{Evidence, Need};
 use crate::spans::{Priorities, entries_within, within, without};
-use crate::wire::{FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
+use crate::wire::{Answer, FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
 use crate::{Config, Error, Lane, Pace, Path, Step};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
@@ -58,6 +60,7 @@ pub(crate) enum Event {
     Rejected(Span),
     Need(FrameId, Need),
     Response(u64, Response),
+    Answer(u64, Answer),
     HoldWriters(Duration),
 }
 
@@ -80,8 +83,8 @@ pub(crate) struct Sender {
     timer: WindowTimer,
     throttle: Throttle,
     outlet: Outlet,
-    /// A sweep's last batch, which is packed while the next is scanned.
-    unpacked: Option<Sealed>,
+    /// Batches that wait for an answer, or to be packed while the next is scanned.
+    unpacked: Unpacked,
     /// At equal priority, the tail and the sweep take turns.
     sweep_is_next: bool,
     /// So do frames and the pieces of oversize ones.
@@ -109,7 +112,7 @@ impl Sender {
             oversize: Oversize::default(),
             timer: WindowTimer::default(),
             throttle: Throttle::default(),
-            unpacked: None,
+            unpacked: Unpacked::default(),
             sweep_is_next: false,
             piece_is_next: false,
             history_seen: 0,
@@ -177,16 +180,22 @@ impl Sender {
         let is_full = self.tail.weight() >= self.share.bytes(&self.config);
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
         let load_next = |sender: &mut Self, step: &mut Step| sender.try_to_load(replica, path, credit_bytes, now, step);
-        let load = match self.unpacked.take() {
+        let blocked_until = self.outlet.blocked_until(&self.config, path, now);
+        let load = match blocked_until.is_none().then(|| self.unpacked.pop_ready()).flatten() {
             Some(batch) => self.send(batch, replica, now, &mut step, load_next)?,
             None => load_next(self, &mut step)?,
         };
         if let Some(batch) = load.map(|load| self.seal(load)) {
-            if batch.is_sweep && self.outlet.is_fast(&self.config, path) {
-                self.unpacked = Some(batch);
+            let asked = self.ask_about(&batch, path, now, &mut step);
+            let is_overlapped = batch.is_sweep && self.outlet.is_fast(&self.config, path);
+            if asked.is_some() || is_overlapped || !self.unpacked.is_empty() {
+                self.unpacked.push(batch, asked);
             } else {
-                self.send(batch, replica, now, &mut step, |_, _| ());
+                self.send((batch, None), replica, now, &mut step, |_, _| ());
             }
+        }
+        if self.unpacked.has_ready() {
+            step.again_at(blocked_until.unwrap_or(now));
         }
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
@@ -201,7 +210,7 @@ impl Sender {
             if now >= rest_at {
                 self.outlet.rest();
                 let empty = self.seal(Load::default());
-                self.send(empty, replica, now, &mut step, |_, _| ());
+                self.send((empty, None), replica, now, &mut step, |_, _| ());
             } else {
                 step.again_at(rest_at);
             }
@@ -227,7 +236,7 @@ impl Sender {
     }
 
     fn has_backlog(&self) -> bool {
-        self.tail.queue.weight() > 0 || !self.sweep.is_done() || self.unpacked.is_some() || !self.oversize.is_empty()
+        self.tail.queue.weight() > 0 || !self.sweep.is_done() || !self.unpacked.is_empty() || !self.oversize.is_empty()
     }
 
     /// The peer bounds what it must hold, and this end the fingerprints that it must keep.
@@ -272,6 +281,7 @@ impl Sender {
                 ask(span, step);
             }
             Event::Response(id, response) => self.oversize.handle_response(id, response, step),
+            Event::Answer(batch, answer) => self.unpacked.handle_answer(batch, answer),
             Event::HoldWriters(time) => self.throttle.handle_request(time, replica, now),
             Event::Need(id, need) => {
                 let mut peer = self.peer.lock();

@@ -94,15 +94,16 @@ impl Load {
     }
 
     /// Raises the knowledge by all that the batch tells. From here on it counts as sent.
-    pub fn seal(self, told: &mut Knowledge) -> (Sealed, Flight) {
+    pub fn seal(self, number: u64, told: &mut Knowledge) -> (Sealed, Flight) {
         let Self { parcels, sent, weight, piece, is_sweep } = self;
         sent.iter().for_each(|frame| told.raise(&frame.span, &frame.upto));
-        (Sealed { parcels, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
+        (Sealed { number, parcels, piece, weight, is_sweep }, Flight { frames: sent, weight, wire_bytes: 0 })
     }
 }
 
 /// A batch that has its number, and only remains to be packed.
 pub(super) struct Sealed {
+    pub number: u64,
     pub parcels: Vec<Parcel>,
     pub piece: Option<(Piece, Vec<u8>)>,
     pub weight: usize,
@@ -168,6 +169,11 @@ impl Outlet {
     pub fn note_path(&mut self, path: Path) {
         let queued_bytes = if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes };
         self.level.note_path(queued_bytes, path.round_trip);
+    }
+
+    /// Whether nothing has been sent for so long that the link has drained.
+    pub fn is_drained(&self, path: Path, now: Duration) -> bool {
+        path.queued_bytes == 0 && (self.last_batch_at.is_zero() || now > self.last_batch_at + path.round_trip)
     }
 
     pub fn effort(&self) -> Effort {

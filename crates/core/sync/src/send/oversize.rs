@@ -124,9 +124,16 @@ impl Oversize {
 
 impl Sender {
     /// Takes the oversize frames out of a load.
-    pub(super) fn set_aside(&mut self, load: Load, replica: &Replica, step: &mut Step) -> Load {
+    pub(super) fn set_aside(&mut self, load: Load, weight_max: usize, replica: &Replica, step: &mut Step) -> Load {
         let bytes_max = self.config.oversize_bytes;
-        if !load.frames().any(|frame| has_long_border(frame) || oversize_spans(frame, bytes_max).next().is_some()) {
+        let (load_weight, long_weight) = (load.weight(), 3 * weight_max + bytes_max);
+        // One that was left uncut for its transactions may take far longer than a batch should.
+        let goes_whole = |frame: &Frame| {
+            let has_only_small_units = || oversize_spans(frame, bytes_max).next().is_none();
+            has_long_border(frame)
+                || (load_weight > long_weight && weight::of_frame(frame) > long_weight && has_only_small_units())
+        };
+        if !load.frames().any(|frame| goes_whole(frame) || oversize_spans(frame, bytes_max).next().is_some()) {
             return load;
         }
         let (mut rest, mut taken) = (Load::default(), Spans::new());
@@ -134,7 +141,7 @@ impl Sender {
             let frame = &parcel.frame;
             let spans = Spans::from_iter(oversize_spans(frame, bytes_max));
             // A chunk's summary speaks of all its span.
-            if has_long_border(frame) || (parcel.summary.is_some() && !spans.is_empty()) {
+            if (goes_whole(frame) && !taken.overlaps(&frame.span)) || (parcel.summary.is_some() && !spans.is_empty()) {
                 taken.insert(frame.span.clone());
                 self.offer(parcel, sent, replica, step);
             } else if parcel.summary.is_some() || (spans.is_empty() && !taken.overlaps(&frame.span)) {

@@ -54,7 +54,7 @@ impl Sender {
         let theirs = |span: &Span| expected(&self.peer, &self.told, span);
         // A replica that cannot be read has stopped, and the sweep says so.
         let unswept_bytes = self.sweep.size_left(replica, theirs).unwrap_or(0);
-        let weight = (self.tail.queue.weight() + self.oversize.left_bytes()) as f64;
+        let weight = (self.tail.queue.weight() + (self.oversize.left_bytes() + self.unpacked.weight())) as f64;
         let bytes = unswept_bytes + (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
         Backlog { bytes, milliseconds: bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path) }
     }

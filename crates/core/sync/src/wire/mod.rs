@@ -10,6 +10,7 @@ mod frames;
 mod items;
 mod meter;
 mod oversize;
+mod patches;
 mod recent;
 mod removals;
 #[cfg(test)]
@@ -17,7 +18,7 @@ mod tests;
 mod vectors;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Knowledge, Packed, Span, Spans};
+use cellmesh_crdt::{Blob, Knowledge, Packed, Span, Spans};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
 use meter::short_list;
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
+pub(crate) use patches::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Patches, Question, diff};
 
 use crate::receipts::Page;
 use crate::sketch::{Evidence, Need};
@@ -93,6 +95,13 @@ impl Packer {
         self.compress(None, &columns, effort)
     }
 
+    /// The same for a batch that the receiver keeps bases for.
+    pub fn pack_patched(&mut self, parcels: &[Parcel], patches: Patches, first: &FirstKnown, effort: Effort) -> Bytes {
+        self.codec.first_known = first.clone();
+        let columns = Vec::from_iter(patches.into_columns().into_iter().chain(self.codec.encode(parcels)));
+        self.compress(None, &columns, effort)
+    }
+
     pub fn pack_piece(&mut self, piece: Piece, given: Vec<u8>, effort: Effort) -> Bytes {
         self.compress(Some(piece), &[Column(given)], effort)
     }
@@ -115,6 +124,25 @@ impl Unpacker {
         self.codec.first_known = first.clone();
         let bytes = self.decompress(batch)?;
         self.codec.decode(&bytes)
+    }
+
+    /// Reads what [`Packer::pack_patched`] made. A frame that came out wrong is none.
+    pub fn unpack_patched(
+        &mut self,
+        batch: &Batch,
+        bases: &[Blob],
+        first: &FirstKnown,
+    ) -> Result<Vec<Option<Parcel>>, Malformed> {
+        self.codec.first_known = first.clone();
+        let bytes = self.decompress(batch)?;
+        let mut input = Cursor(&bytes);
+        let (patches, mut parcels) = (Patches::read(&mut input)?, self.codec.decode(input.0)?);
+        let wrong = patches.apply(&mut parcels, bases)?;
+        Ok(parcels
+            .into_iter()
+            .enumerate()
+            .map(|(index, parcel)| wrong.binary_search(&index).is_err().then_some(parcel))
+            .collect())
     }
 
     pub fn decompress(&mut self, batch: &Batch) -> Result<Vec<u8>, Malformed> {
@@ -150,6 +178,8 @@ pub(crate) enum ToSender {
     Need(FrameId, Need),
     /// The answer to the [`Offer`] with this id.
     Response(u64, Response),
+    /// The answer to the [`Question`] about this batch.
+    Answer(u64, Answer),
 }
 
 /// What a sending half says, besides batches.
@@ -163,6 +193,7 @@ pub(crate) enum ToReceiver {
     Backlog(Backlog),
     /// This frame is too large for a batch.
     Offer(Offer),
+    Question(Question),
 }
 
 /// A message's bytes.

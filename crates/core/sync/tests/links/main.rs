@@ -10,6 +10,7 @@ mod moves;
 mod net;
 mod oracle;
 mod oversize;
+mod patches;
 mod receipts;
 mod recovery;
 mod throttle;

@@ -1,0 +1,158 @@
+//! Batches that are made but not yet packed, and whether it pays to ask the peer what it has of their values.
+//!
+//! A sender cannot tell a new document from one that was saved again, and has no old versions. Asking costs a batch a
+//! round trip, so many are asked about at once. Where that saves little, only a few values are, and nothing waits.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, probe};
+
+use super::outlet::Sealed;
+use crate::wire::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Message, Parcel, Question, ToReceiver, diff};
+use crate::{Config, Lane, Step};
+
+/// Batches wait for answers while that saves this share of the values' bytes.
+const SAVING_MIN: f64 = 0.125;
+/// The same once the link has stood idle because the batches that waited had filled its memory.
+const SAVING_MIN_WHEN_CRAMPED: f64 = 0.5;
+/// What each batch leaves of the estimate before it.
+const SAVING_KEPT: f64 = 0.75;
+/// Otherwise so many values are asked about, in one of so many batches.
+const SAMPLE_UNITS: usize = 8;
+const BATCHES_PER_SAMPLE: u64 = 4;
+/// So many batches may wait before the link's rate is known.
+const WAITING_BATCHES_MIN: usize = 16;
+
+pub(super) struct Unpacked {
+    batches: VecDeque<(Sealed, Option<Asked>)>,
+    /// The values of the last sample, with their batch's number, until the answer comes.
+    sample: Option<(u64, Vec<Blob>)>,
+    /// The share of the values' bytes that asking lately saved, or would have.
+    saving: f64,
+    is_cramped: bool,
+}
+
+/// What was asked about a batch.
+pub(super) struct Asked {
+    /// The places of the values among the batch's versions, and their bytes in all.
+    pub places: Vec<usize>,
+    pub bytes: usize,
+    pub answer: Option<Answer>,
+}
+
+/// A unit's largest payload.
+struct Value {
+    place: usize,
+    key: Blob,
+    unit: Blob,
+    payload: Blob,
+}
+
+impl Default for Unpacked {
+    /// The first batches ask, since a short backlog would be over before a sample came back.
+    fn default() -> Self {
+        Self { batches: VecDeque::new(), sample: None, saving: 2.0 * SAVING_MIN, is_cramped: false }
+    }
+}
+
+impl Unpacked {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.batches.iter().map(|(batch, _)| batch.weight).sum()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.batches.front().is_some_and(|(_, asked)| asked.as_ref().is_none_or(|asked| asked.answer.is_some()))
+    }
+
+    pub fn pop_ready(&mut self) -> Option<(Sealed, Option<Asked>)> {
+        self.has_ready().then(|| self.batches.pop_front()).flatten()
+    }
+
+    pub fn push(&mut self, batch: Sealed, asked: Option<Asked>) {
+        self.batches.push_back((batch, asked));
+    }
+
+    /// Whether another batch may be made. Enough wait to fill the link twice over while an answer comes, since all
+    /// later frames wait behind them.
+    pub fn has_room(
+        &mut self,
+        weight_per_second: f64,
+        round_trip: Duration,
+        share_bytes: usize,
+        config: &Config,
+    ) -> bool {
+        if self.batches.iter().all(|(_, asked)| asked.is_none()) {
+            return self.batches.is_empty();
+        }
+        let needed = 2.0 * weight_per_second * (round_trip + config.batch_time).as_secs_f64();
+        let (weight, needed) = (self.weight(), (needed as usize).max(WAITING_BATCHES_MIN * config.batch_bytes_min));
+        self.is_cramped |= weight >= share_bytes && !self.has_ready();
+        weight < needed.min(share_bytes)
+    }
+
+    /// Asks the peer about a batch's values. Returns what was asked, if the batch is to wait for the answer.
+    pub fn ask(&mut self, batch: &Sealed, may_wait: bool, config: &Config, step: &mut Step) -> Option<Asked> {
+        let is_awaited = self.saving >= if self.is_cramped { SAVING_MIN_WHEN_CRAMPED } else { SAVING_MIN };
+        let is_sampled = self.sample.is_none() && batch.number.is_multiple_of(BATCHES_PER_SAMPLE);
+        if !if is_awaited { may_wait } else { is_sampled } {
+            return None;
+        }
+        let values = values(&batch.parcels, config.patched_bytes_min);
+        let stride = if is_awaited { 1 } else { values.len().div_ceil(SAMPLE_UNITS).max(1) };
+        let values = Vec::from_iter(values.into_iter().step_by(stride).take(ASKED_UNITS_MAX));
+        if values.is_empty() {
+            return None;
+        }
+        let units = values.iter().map(|value| (value.key.clone(), value.unit.clone())).collect();
+        step.send(
+            Lane::Control,
+            &Message::ToReceiver(ToReceiver::Question(Question::new(batch.number, is_awaited, units))),
+        );
+        if !is_awaited {
+            self.sample = Some((batch.number, values.into_iter().map(|value| value.payload).collect()));
+            return None;
+        }
+        probe!("sync: a batch waited to hear what the peer has");
+        let (places, bytes) = (values.iter().map(|value| value.place), values.iter().map(|value| value.payload.len()));
+        Some(Asked { places: places.collect(), bytes: bytes.sum(), answer: None })
+    }
+
+    pub fn handle_answer(&mut self, number: u64, answer: Answer) {
+        if let Some((_, payloads)) = self.sample.take_if(|(sampled, _)| *sampled == number) {
+            let saved = payloads.iter().zip(answer.signatures).filter_map(|(payload, signature)| {
+                diff(payload, signature, answer.seed).map(|(_, given)| payload.len() - given.len())
+            });
+            self.note_saving(saved.sum(), payloads.iter().map(|payload| payload.len()).sum());
+        } else if let Some((_, Some(asked))) = self.batches.iter_mut().find(|(batch, _)| batch.number == number) {
+            asked.answer = Some(answer);
+        }
+    }
+
+    pub fn note_saving(&mut self, saved_bytes: usize, asked_bytes: usize) {
+        self.saving = self.saving * SAVING_KEPT + saved_bytes as f64 / asked_bytes.max(1) as f64 * (1.0 - SAVING_KEPT);
+    }
+}
+
+/// The values of at least this size, in the order of the batch.
+fn values(parcels: &[Parcel], bytes_min: usize) -> Vec<Value> {
+    let (mut values, mut place) = (Vec::new(), 0);
+    for delta in parcels.iter().flat_map(|parcel| &parcel.frame.keys) {
+        for unit in &delta.units {
+            let versions = || unit.parts.iter().flat_map(|part| &part.versions);
+            if let Some((index, largest)) = versions().enumerate().max_by_key(|(_, version)| version.payload.len())
+                && largest.payload.len() >= bytes_min
+                && delta.key.len() + unit.name.len() <= ASKED_NAME_BYTES_MAX
+            {
+                let (key, unit, payload) = (delta.key.clone(), unit.name.clone(), largest.payload.clone());
+                values.push(Value { place: place + index, key, unit, payload });
+            }
+            place += versions().count();
+        }
+    }
+    values
+}

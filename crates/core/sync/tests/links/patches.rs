@@ -1,0 +1,119 @@
+//! Values that were saved again with little changed cross as differences, and new ones cost no more for it.
+
+use std::time::Duration;
+
+use crate::net::Net;
+use crate::oversize::noise;
+
+const DOCUMENTS: usize = 1000;
+const DOCUMENT_BYTES: usize = 5000;
+/// With the first, history has the writes, and with the second they are swept.
+const HISTORIES: [usize; 2] = [64 << 20, 1];
+
+/// A document with one field as this writer leaves it, of a length of its own.
+fn document(index: usize, writer: usize) -> Vec<u8> {
+    let (mut text, at) = (noise(index as u64, DOCUMENT_BYTES), (index * 37 + writer * 1000) % (DOCUMENT_BYTES - 10));
+    if writer > 0 {
+        text.splice(at..at + 10, noise(writer as u64, 8 + writer));
+    }
+    text
+}
+
+fn save_all(net: &mut Net, cell: usize, indexes: impl Iterator<Item = usize>, writer: usize) {
+    indexes.for_each(|index| net.set(cell, &format!("shipment:{index}"), &document(index, writer)));
+}
+
+/// A chain of cells on links of 2 Mbit/s and 600 ms, which all have the documents and are then cut off.
+fn apart(cells: usize, history_bytes: usize) -> Net {
+    let mut net = Net::new(cells, history_bytes);
+    (net.config.pace.bytes_are_dear, net.bytes_per_second) = (true, 50_000_000);
+    save_all(&mut net, 0, 0..DOCUMENTS, 0);
+    merge(&mut net);
+    (1..cells).for_each(|cell| net.cut(cell - 1, cell));
+    (net.bytes_per_second, net.delay) = (250_000, Duration::from_millis(300));
+    net
+}
+
+/// Returns the bytes in both directions, as a share of all the documents', and the time.
+fn merge(net: &mut Net) -> (f64, Duration) {
+    (1..net.cells.len()).for_each(|cell| net.connect(cell - 1, cell));
+    let time = net.catch_up();
+    (net.take_bytes() as f64 / (DOCUMENTS * DOCUMENT_BYTES) as f64, time)
+}
+
+#[test]
+fn documents_saved_many_times_cross_as_differences_also_through_a_home() {
+    for history_bytes in HISTORIES {
+        let mut net = apart(3, history_bytes);
+        (1..4).for_each(|writer| save_all(&mut net, 0, 0..DOCUMENTS, writer));
+        let (share, _) = merge(&mut net);
+        assert!(share / 2.0 < 0.09, "{share}");
+    }
+}
+
+#[test]
+fn so_they_do_when_both_ends_have_replaced_the_version_that_they_shared() {
+    let mut net = apart(2, 1);
+    (0..2).for_each(|cell| save_all(&mut net, cell, 0..DOCUMENTS, cell + 1));
+    let (share, _) = merge(&mut net);
+    assert!(share / 2.0 < 0.13, "{share}");
+}
+
+#[test]
+fn a_write_between_the_answer_and_the_batch_spoils_nothing() {
+    let mut net = apart(2, 1);
+    save_all(&mut net, 0, 0..DOCUMENTS, 1);
+    net.connect(0, 1);
+    for index in 0..DOCUMENTS {
+        net.set(1, &format!("shipment:{index}"), b"replaced");
+        net.tick();
+    }
+    net.catch_up();
+    assert_eq!(net.counters(0, 1).frames_rejected, 0);
+}
+
+#[test]
+fn new_documents_and_wholly_new_versions_lose_next_to_nothing() {
+    for first in [DOCUMENTS, 0] {
+        let [whole, asking] = [usize::MAX, 512].map(|patched_bytes_min| {
+            let mut net = apart(2, 1);
+            net.config.patched_bytes_min = patched_bytes_min;
+            for index in first..first + DOCUMENTS {
+                net.set(0, &format!("shipment:{index}"), &document(index + DOCUMENTS, 0));
+            }
+            merge(&mut net)
+        });
+        assert!(asking.0 < whole.0 * 1.005 && asking.1 < whole.1.mul_f64(1.035), "{asking:?} against {whole:?}");
+    }
+}
+
+#[test]
+fn asking_begins_again_when_saved_documents_follow_new_ones() {
+    let mut net = apart(2, 1);
+    (0..300).for_each(|index| net.set(0, &format!("{{new}}:{index}"), &document(index + DOCUMENTS, 0)));
+    save_all(&mut net, 0, 0..DOCUMENTS, 1);
+    net.connect(0, 1);
+    net.link(0, 1).set_priorities(&[(crate::net::tag("new"), 1)]);
+    net.catch_up();
+    let bytes = net.take_bytes();
+    assert!(bytes < (300 + DOCUMENTS / 5) * DOCUMENT_BYTES, "{bytes}");
+}
+
+#[test]
+fn a_block_that_matches_falsely_is_caught_and_the_value_is_sent_again() {
+    let mut net = apart(2, 1);
+    net.delay = crate::net::TICK;
+    // Every third block differs, and one in 65,536 of those has the hash of the block that it replaces.
+    for round in 1.. {
+        for index in 0..DOCUMENTS {
+            let mut text = document(index, 0);
+            text.iter_mut().skip(30).step_by(3 * 140).for_each(|byte| *byte = byte.wrapping_add(round));
+            net.set(0, &format!("shipment:{index}"), &text);
+        }
+        merge(&mut net);
+        if net.counters(0, 1).frames_rejected > 0 {
+            break;
+        }
+        net.cut(0, 1);
+    }
+}
