@@ -30,11 +30,22 @@ would make the cancelling wrong. Both objections are to a cancelling *increment*
 | The taker writes the opposite amount | It cancels again after the next restore, and is wrong after a `SET`. |
 | Each token's increment is a run of its own, named by the token | No receipts needed, and each read of a hot counter adds up a week of runs. |
 | Each side voids the write that it lacks, and reads break the tie | No cell ever shows both. But the write that counts can change later, and a cell that decides after a fold would void the second too. |
-| A *void* that names one write of one run, in a fixed order (chosen) | Any number of cells make the same item. A cut hides it with its increment, and a fold takes both in. |
+| A *void* that names writes of one run, in a fixed order (chosen) | Any number of cells make the same item. A cut hides it with its increment, and a fold takes both in. |
 
 A receipt goes ahead of its write, which may then be lost. So the first write in the order must have arrived before another
 is void for good. The first version simply waited for that, and one of the two sides then showed both for a moment, or for
 as long as the key was only read ahead. Now that side makes a void at once that names its twin, and holds only beside it.
+
+At first a void named one write. An outbox that was sent again then left one for each order until the next fold, ten days later:
+
+| 50,000 repeats on one counter | merge | a `GET` afterwards | metadata |
+| --- | --- | --- | --- |
+| a void for each write, settled one by one | 16 s | 63 ms | 3.2 MB |
+| a void for each stretch of a run, settled together (chosen) | 6 s | too short to time | 122 B |
+
+Those are single runs on three homes and a holder, on a busy machine. A stretch needs the run's state before each write in
+the receipt, since a cut may fall inside it. Repeats that alternate with fresh increments still leave one void each. If only
+some of a stretch's twins arrive, they show twice until the end of that frame's merge.
 
 If a `SET` or `DEL` had seen either run, both are void. Otherwise the order would come off the new count a second time.
 
@@ -49,6 +60,13 @@ A trap that was found on paper: a token is free again after 7 days, while a home
 longer. A second, lawful use would have been voided, which is a lost write. So receipts carry the minute, and writes between 7
 days and a year apart are no repeats. Further apart, a clock is wrong. They also carry 16 bits of the command's hash.
 
+## A receipt that stayed behind
+
+The simulator doubled an increment in 1 of 300 timings of an old case. A link sent the receipts that its knowledge covered
+at the start of their position. But a fetched key that is merged raises the knowledge over that key alone. A home that passed
+such a key on sent the write without its receipt, and its peer then counted as having both. A receipt is now sent if any part
+of its position has the write, and skipped only if all of it does at the peer. A test that builds this state fails without the change.
+
 ## Resuming
 
 Receipts were sent from the peer's knowledge on, which rises only with the writes behind them. So 60,000 of them started
@@ -56,4 +74,4 @@ over at each cut, and nothing ever crossed a link that stayed up for less than 8
 the receipts are complete, and the receiver tells the next link. That is kept in memory: a restart costs one more pass.
 
 Pages are also stored by column and compressed. Those 60,000 increments of 100 keys took 1.9 MB, at 32 B a receipt, and
-now take 0.5 MB with their effects (one run, bytes at the relay). That is little more than the 8 B of each fingerprint.
+now take 0.65 MB with their effects (one run, bytes at the relay). Of those 11 B, 8 are the fingerprint and 2.5 the run's state.

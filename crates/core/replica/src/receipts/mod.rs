@@ -260,7 +260,7 @@ impl Replica {
         let mut unread = self.receipt_stretches(&Knowledge::default(), known, None);
         std::iter::from_fn(move || {
             let page = (!unread.is_empty()).then(|| self.read_receipts(&mut unread, PAGE_RECEIPTS))?;
-            Some(page.map(|page| page.into_iter().filter(|receipt| receipt.is_in(known)).collect()))
+            Some(page.map(|page| page.into_iter().filter(|receipt| receipt.may_be_in(known)).collect()))
         })
     }
 

@@ -1,6 +1,6 @@
 //! A receipt, and the three notes that it is stored as.
 
-use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Position};
+use cellmesh_crdt::{Actor, Blob, Border, CellId, Dot, Knowledge, Position, Span};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -179,9 +179,18 @@ impl Receipt {
         ]
     }
 
-    /// Whether the knowledge covers its write.
+    /// Whether the knowledge may cover its write. A key that was fetched is known further than the rest of its position.
+    pub fn may_be_in(&self, knowledge: &Knowledge) -> bool {
+        knowledge.pieces(&self.span()).iter().any(|(_, known)| known.has(self.dot))
+    }
+
+    /// Whether the knowledge surely covers its write.
     pub fn is_in(&self, knowledge: &Knowledge) -> bool {
-        knowledge.at(&Border::before(self.position)).has(self.dot)
+        knowledge.least(&self.span()).has(self.dot)
+    }
+
+    fn span(&self) -> Span {
+        Border::around(self.position..=self.position)
     }
 
     /// The bytes of its keys and their effects.

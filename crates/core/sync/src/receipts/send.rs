@@ -108,7 +108,7 @@ impl ReceiptSender {
         // A backlog's receipts are read once for all its spans. A window pays only for those that it has.
         let spans = match step.backlog {
             true => peer.wanted.clone(),
-            false => peer.frames_from(first_batch).map(|frame| from_whole_position(&frame.span)).collect(),
+            false => peer.frames_from(first_batch).map(|frame| whole_positions(&frame.span)).collect(),
         };
         self.goal = known.over(spans.iter());
         self.told.join(&peer.confirmed.over(spans.iter()));
@@ -205,7 +205,7 @@ impl ReceiptSender {
             Plan::Spare(spared) if Some(receipt.token.taker) != self.holder => spared,
             _ => &self.told,
         };
-        receipt.is_in(&self.goal) && !receipt.is_in(settled)
+        receipt.may_be_in(&self.goal) && !receipt.is_in(settled)
     }
 }
 
@@ -213,7 +213,8 @@ fn spans_of(knowledge: &Knowledge) -> impl Iterator<Item = &Span> {
     knowledge.iter().map(|(span, _)| span)
 }
 
-/// A receipt counts as lying at the start of its position.
-fn from_whole_position(span: &Span) -> Span {
-    span.start.position().map_or(Border::End, Border::before)..span.end.clone()
+/// A receipt belongs to all of its position.
+fn whole_positions(span: &Span) -> Span {
+    let cut_position = span.end.position().filter(|position| span.end != Border::before(*position));
+    span.start.position().map_or(Border::End, Border::before)..cut_position.map_or(span.end.clone(), Border::after)
 }

@@ -1,10 +1,10 @@
-//! Which receipts of a hot key a holder is sent.
+//! Which receipts a peer is sent.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use cellmesh_crdt::Position;
-use cellmesh_replica::{Access, TokenId};
+use cellmesh_crdt::{Border, Frame, Position};
+use cellmesh_replica::{Access, Source, TokenId};
 
 use crate::net::Net;
 
@@ -66,4 +66,31 @@ fn a_write_has_a_receipt_at_each_of_more_keys_than_one_message_holds() {
     let keys = Vec::from_iter((0..50).map(|index| format!("stock:{index}")));
     write(&mut net, &Vec::from_iter(keys.iter().map(String::as_bytes)), HOME, 0..3);
     assert!(keys.iter().all(|key| count(&net, SECOND_HOME, key.as_bytes(), HOME, 0..3) == 3));
+}
+
+#[test]
+fn a_key_that_was_merged_on_its_own_is_passed_on_with_its_receipts() {
+    const THIRD_HOME: usize = 2;
+    let mut net = Net::new(3, 64 << 20);
+    write(&mut net, &[b"stock"], HOME, 0..1);
+    let [home, second] = [HOME, SECOND_HOME].map(|cell| net.cells[cell].replica.clone());
+    // As a fetch brings it.
+    home.receipts_in(&home.published().knowledge).for_each(|page| second.add_receipts(&page.unwrap()).unwrap());
+    let span = Border::around_key(Position::of(b"stock"), b"stock");
+    for record in home.history(home.published().history.start, usize::MAX).unwrap() {
+        let (base, upto) = (record.before.clone(), record.after.clone());
+        let frame = Frame {
+            span: span.clone(),
+            base,
+            upto,
+            swept: false,
+            keys: record.keys.clone(),
+            removals: Default::default(),
+        };
+        second.accept(&frame, Source(1), net.clock()).unwrap();
+    }
+    net.connect(SECOND_HOME, THIRD_HOME);
+    net.run(Duration::from_secs(3));
+    assert!(net.cells[THIRD_HOME].replica.latest(&span).0.least(&span).has(home.last_dot()));
+    assert_eq!(count(&net, THIRD_HOME, b"stock", HOME, 0..1), 1);
 }
