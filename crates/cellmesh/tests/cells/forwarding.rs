@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command, render};
 use futures_util::future::try_join_all;
-use tokio::time::sleep;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
 
 use crate::data::{Crates, placement, run_all, start_unbalanced};
 use crate::plan;
@@ -20,14 +21,23 @@ async fn with_a_write_at_one_home(cluster: &Cluster) -> Result<(String, String, 
     for (index, home) in homes.iter().enumerate() {
         homes[..index].iter().for_each(|other| cluster.relay.separate(home, other, Cut::Reset));
     }
-    let mut writer = cluster.connect(&others[0]).await?;
+    for home in &homes {
+        let is_cut_off = || async {
+            let status: Value = serde_json::from_str(&cluster.run(home, "MESH STATUS").await?)?;
+            let mut links = status["links"].as_array().into_iter().flatten();
+            ensure!(!links.any(|link| link["up"] == true && homes.iter().any(|home| link["cell"] == **home)));
+            Ok(())
+        };
+        cluster.wait_for("the homes to lose each other", is_cut_off).await?;
+    }
+    let (mut writer, mut holders) = (cluster.connect(&others[0]).await?, Vec::new());
     writer.run("SET {k}:a new").await?;
     for home in homes {
-        if cluster.connect_local(&home).await?.show("GET {k}:a").await? == "new" {
-            return Ok((others[0].clone(), home, writer));
-        }
+        let is_new = cluster.connect_local(&home).await?.show("GET {k}:a").await? == "new";
+        holders.extend(is_new.then_some(home));
     }
-    bail!("no home has the write")
+    let [home] = &holders[..] else { bail!("the write is at {holders:?}") };
+    Ok((others[0].clone(), home.clone(), writer))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -38,6 +48,8 @@ async fn a_home_that_dies_silently_ends_only_the_sessions_that_saw_its_last_writ
     earlier.run("GET {k}:a").await?;
     let (_, home, writer) = with_a_write_at_one_home(&cluster).await?;
     cluster.pause(&home)?;
+    // The signal takes a moment to stop all its threads.
+    while timeout(Duration::from_millis(200), cluster.run(&home, "PING")).await.is_ok() {}
     assert_eq!(earlier.show("GET {k}:a").await?, "old");
     let (_requests, mut replies) = writer.split();
     ensure!(replies.next().await.is_err(), "the idle writer is closed without asking");

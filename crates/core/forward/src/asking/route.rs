@@ -253,7 +253,7 @@ impl Route {
         now: Duration,
     ) -> Option<Loss> {
         let span = self.stretch.span();
-        for (peer, sight) in findings.sights.iter_mut().filter(|(_, sight)| sight.serves) {
+        for (peer, sight) in findings.sights.iter_mut().filter(|(peer, _)| **peer != HERE) {
             // It also has the keys that it has read ahead.
             peers[*peer].link.iter().for_each(|link| sight.known.join(&link.shown.within(&span)));
         }

@@ -42,6 +42,8 @@ pub(super) struct Router<W> {
     /// Until when some request that is in flight may be overdue.
     overdue_until: Option<Duration>,
     census: Arc<Census>,
+    /// Where this cell's own replica has shown something that is lost.
+    lost_here: BTreeSet<Stretch>,
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
     has_news: bool,
     next_look: Duration,
@@ -64,6 +66,7 @@ impl<W: Work> Router<W> {
             waiting,
             direct,
             overdue_until: None,
+            lost_here: BTreeSet::new(),
             census,
             has_news,
             next_look,
@@ -299,7 +302,7 @@ impl<W: Work> Router<W> {
         self.touched.push(id);
         let session = self.sessions.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
         if id <= self.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
-            session.lost.push(Stretch::RING);
+            session.lost.extend(&self.lost_here);
         }
         session.user = user;
         session.begin_submission();
@@ -389,6 +392,7 @@ impl<W: Work> Router<W> {
         let firsts = route.debt.sources.iter().filter_map(|peer| Some((*peer, self.peers[*peer].reports.cut(loss)?)));
         let firsts = Vec::from_iter(firsts);
         let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
+        self.lost_here.extend((last_local > 0).then_some(route.stretch));
         self.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
         let has_seen = |session: &&mut Session<W>| {
             session.id <= last_local || firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first))
@@ -397,7 +401,7 @@ impl<W: Work> Router<W> {
         ended.sort_unstable_by_key(|session| session.id);
         for session in ended {
             probe!("session: a session is ended");
-            session.lost.push(if session.id <= last_local { Stretch::RING } else { route.stretch });
+            session.lost.push(route.stretch);
             session.mailbox.end();
             // This goes before the lower need on the session's stream.
             session.withdraw(&mut self.peers);

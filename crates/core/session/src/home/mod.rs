@@ -182,7 +182,11 @@ impl Home {
         let (executor, span) = (&self.service.executor, stretch.span());
         // Requests may be waiting until another replica has what this one does.
         executor.host.hurry();
-        let (known, lsn) = executor.replica.latest(&span);
+        let (mut known, lsn) = executor.replica.latest(&span);
+        if self.is_own {
+            // Any other cell has been told of the fetched keys that its clients were shown.
+            known.join(&executor.ahead.knowledge(&span));
+        }
         batch.lsn = batch.lsn.max(lsn);
         let serves = executor.view.load().served.gaps(&span).next().is_none();
         batch.answers.push((number, Answer::Probed(Sight { serves, known, fetchable: executor.ahead.goal(&span) })));
