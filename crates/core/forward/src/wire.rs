@@ -99,6 +99,8 @@ pub struct Run<W> {
     pub(crate) flight: u32,
     /// Whether it may be held, or is refused unless it can run at once.
     pub may_wait: bool,
+    /// Whether it is a write that waits for the need only if it also reads.
+    pub is_spared: bool,
     /// The index of its user, if the asking cell is not trusted to have checked that.
     pub login: Option<u16>,
     /// Whether the reply is to be RESP3.

@@ -86,6 +86,7 @@ impl<W: Work> Link<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
+            is_spared: request.is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
             work: &request.job.work,

@@ -47,6 +47,9 @@ pub(super) struct Route {
     pub earlier_writers: Vec<(PeerIndex, Actor)>,
     /// Whether requests wait until those in reach have said it.
     pub awaits_writers: bool,
+    /// Whether a field cell had paid for the range before the present debt arose. Writes to held keys must not wait on
+    /// a link, so they wait for that debt only in a session that has seen it.
+    pub spares_writes: bool,
     /// The last session that may have run commands on the range by itself.
     pub last_local_session: SessionId,
 }
@@ -66,6 +69,7 @@ impl Route {
             words,
             earlier_writers,
             awaits_writers: false,
+            spares_writes: false,
             last_local_session: 0,
         }
     }
@@ -167,6 +171,7 @@ impl Route {
 
     /// Owes what a replica other than the server has shown.
     pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Peers<W>, now: Duration) {
+        self.spares_writes |= peers.is_field && self.is_local();
         self.debt.raise(shown, peers.next_number());
         self.survey.note_change(now);
         self.pay(peers);
@@ -194,6 +199,7 @@ impl Route {
             self.debt.sources.extend(server);
             self.survey.forget_goals();
             self.owe(&shown, peers, now);
+            self.spares_writes = false;
         }
     }
 

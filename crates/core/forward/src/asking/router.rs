@@ -317,9 +317,11 @@ impl<W: Work> Router<W> {
                 made_at,
                 may_wait,
                 gives_up_at: None,
+                is_spared: false,
                 is_usual: false,
             };
             if matches!(request.job.goal, Goal::Ask(_)) {
+                session.has_asked_by_name |= !request.job.positions.is_empty();
                 self.direct.push(request);
                 self.has_news = true;
             } else if !session.queue.is_empty() {

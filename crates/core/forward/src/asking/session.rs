@@ -34,6 +34,8 @@ pub(super) struct Request<W> {
     pub may_wait: bool,
     /// When a write that has been withdrawn for its deadline stops waiting to be sent back.
     pub gives_up_at: Option<Duration>,
+    /// Whether it is to run whatever the need, unless it reads.
+    pub is_spared: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
 }
@@ -63,6 +65,8 @@ pub(super) struct Session<W> {
     /// Where it may have seen more than any cell in reach has.
     pub lost: Vec<Stretch>,
     pub has_given_up: bool,
+    /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
+    pub has_asked_by_name: bool,
     /// Why the first request in the queue has not left.
     pub obstacle: Failure,
     flight: Flight,
@@ -78,7 +82,7 @@ fn sector(position: Position) -> usize {
 
 impl<W: Work> Session<W> {
     pub fn new(id: SessionId, user: Arc<dyn Login>, mailbox: Arc<Mailbox>) -> Self {
-        let (queue, outcomes, lost, flight, has_given_up, is_turned_back) = Default::default();
+        let (queue, outcomes, lost, flight, has_given_up, has_asked_by_name, is_turned_back) = Default::default();
         let (obstacle, stamps) = (Failure::Behind, Box::new([0; _]));
         Self {
             id,
@@ -88,6 +92,7 @@ impl<W: Work> Session<W> {
             outcomes,
             lost,
             has_given_up,
+            has_asked_by_name,
             obstacle,
             flight,
             last_flight_id: 0,
@@ -169,6 +174,8 @@ impl<W: Work> Session<W> {
         }
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
+        request.is_spared =
+            request.job.is_write && !self.has_asked_by_name && indexes.iter().all(|it| routes.list[*it].spares_writes);
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);

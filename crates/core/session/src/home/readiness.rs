@@ -35,7 +35,7 @@ pub(super) fn check(
     waker: &Waker,
     now: Now,
 ) -> Readiness {
-    let need = inbox.need(asked.stream);
+    let need = inbox.need(asked.stream).filter(|_| !run.is_spared || !run.work.reads().keys.is_empty());
     if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() {
         return Readiness::Ready(Vec::new());
     }

@@ -26,7 +26,7 @@ fn run_at_once(world: &mut World, client: Client, commands: &str) -> String {
 }
 
 #[test]
-fn a_recalled_token_holds_up_only_its_own_key() {
+fn a_recalled_token_holds_up_only_its_own_session_and_reads_of_its_key() {
     let mut world = World::new();
     let [home, _] = world.homes("{new}k");
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR {new}k"), "1");
@@ -34,19 +34,19 @@ fn a_recalled_token_holds_up_only_its_own_key() {
     hold(&mut world, "{new}");
     let (repeater, other) = (world.connect(FIELD), world.connect(FIELD));
     assert_eq!(world.run(repeater, "MESH ONCE t INCR {new}k"), "1");
-    world.send(repeater, "GET {new}k");
+    world.send(repeater, "INCR {new}k");
     world.pass(STEP * 100);
-    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "1");
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j; INCRBY {new}k 10"), "1; 10");
     split_between(&mut world, ["{new}j", "{new}k"]);
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
 
     assert_eq!(world.take(repeater), "");
     world.replicate(home, FIELD);
-    assert_eq!(world.receive(repeater, 1), "1");
+    assert_eq!(world.receive(repeater, 1), "12");
 }
 
 #[test]
-fn a_home_that_returns_with_an_answered_write_holds_up_only_that_key() {
+fn a_home_that_returns_with_an_answered_write_holds_up_only_reads_of_that_key() {
     let mut world = World::new();
     let [home, _] = world.homes("{new}k");
     let (writer, other) = (world.connect(FIELD), world.connect(FIELD));
@@ -57,14 +57,14 @@ fn a_home_that_returns_with_an_answered_write_holds_up_only_that_key() {
 
     world.rejoin(home);
     let later = world.connect(FIELD);
-    world.send(later, "INCR {new}k");
+    world.send(later, "GET {new}k");
     world.pass(world.config.forward.wait_max / 2);
     assert!(world.is_closed(writer));
-    assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "2");
+    assert_eq!(run_at_once(&mut world, other, "INCR {new}j; INCRBY {new}k 10"), "2; 10");
     split_between(&mut world, ["{new}j", "{new}k"]);
     assert_eq!(run_at_once(&mut world, other, "INCR {new}j"), "3");
     world.replicate(home, FIELD);
-    assert_eq!(world.receive(later, 1), "2");
+    assert_eq!(world.receive(later, 1), "11");
 }
 
 #[test]
