@@ -1,50 +1,68 @@
 # What is promised, and what checks it
 
-The list was drawn up from the requirements and the docs, before reading the product's code, and then compared
-with the fault suite. *Suite* means a check of every recorded request under load and faults. Bold marks what the suite did
-not check before 0.2.0. A name with `::` is a test on real cells, which tries one case.
+The list was drawn up afresh for 0.3.0 from the requirements, the interface and the docs, without reading the product's
+code, and then compared with the fault suite. *Suite* means a check of every recorded request under load and faults. Bold
+marks what the suite did not check before 0.3.0. A name with `::` is a test on real cells, which tries one case.
 
 | promise | checked by |
 | --- | --- |
 | A saved write survives kills, restarts, pauses, cuts, splits, moves and drains | suite `saved_writes_survive` |
+| **It survives the runbook for removing a depot, on a slow link** | suite, fault `removal`; `leaving::` |
 | It survives power loss, since the reply follows the sync | the suite with `--against`, on machines with slow disks |
-| After `WAIT 1` it survives the loss of one disk | suite `saved_writes_survive` |
-| All replicas give one value within 60 s, and it is the merge of the saved writes | suite `replicas_agree`; `merge_table::` for each rule |
-| A removal or an expiry stays, **also that of a large key; a long life or `PERSIST` changes no read** | suite `removals_stay` |
-| **An assignment to a counter takes the increments that it saw, and no others** | suite, on keys that are reset |
-| An increment counts once: whole numbers, fields, scores, **floats and numbers in documents** | suite `increments_count_once` |
-| `MESH ONCE` applies once across crashes and moves, **and across a restored or emptied disk** | the same |
-| **A repeat gets the first reply** | suite `repeats_get_the_first_reply` |
-| A session sees its writes, and never an older state than it has read | suite `sessions_see_their_past` |
+| After `WAIT 1` it survives the loss of one disk, **whichever connection asked** | suite `saved_writes_survive`; `waiting::` for restarts |
+| `RETIRE` refuses a cell with unsent writes, and a forced loss shows in `lost_writes` | `leaving::` |
+| All replicas give one value within 60 s, and it is the merge of the saved writes. They agree on deadlines and conflicts | suite `replicas_agree`; `merge_table::` for each rule |
+| A removal or an expiry stays. An assignment to a counter takes the increments that it saw, and no others | suite `removals_stay` |
+| **A longer life keeps the old data, and what was added past the old deadline** | suite, fault `longer-lives`; `longer_lives::` |
+| An increment of any kind counts once, **also for clients that time out at 3 or 5 s and send it again** | suite `increments_count_once`; `make clients` |
+| `MESH ONCE` applies once across crashes, moves, lost disks **and restores in the dark**. A repeat gets the first reply | the same, and `repeats_get_the_first_reply` |
+| A token belongs to its user and its command. A rerun that is no increment shows as a conflict | `tokens::` |
+| A session sees its writes, and never an older state than it has read, in every read mode | suite `sessions_see_their_past` |
 | It sees the answered writes of the cell's other connections | suite `pools_see_answered_writes` |
-| **A pipeline's commands on one key run in order** | suite `pipelines_run_in_order` |
-| **`MESH ONCE` on a transaction, and `WAIT` after a repeat** | suite, as requests |
-| **Sessions keep their guarantees under `LOCAL` reads, and in commands that span tags** | the same |
-| **`NOREPLICA` and `UNCERTAIN` are said only when something was lost or out of reach** | suite `errors_are_truthful`, in rounds with only changes of the map |
-| **Replicas agree on deadlines and conflicts** | suite `replicas_agree` |
-| **`MULTI` is whole at the cell that runs it, also after a crash** | suite `transactions_are_whole` |
-| A dark cell serves all that it holds, also after a restart | suite `held_keys_are_served` |
+| A pipeline's commands on one key run in order | suite `pipelines_run_in_order` |
+| `MULTI` is whole at the cell that runs it, **and works on one tag however that was split** | suite `transactions_are_whole`, `errors_are_truthful` |
+| A dark cell serves all that it holds, also after a restart. No write to a held key is refused | suite `held_keys_are_served` |
 | A refused write is not applied, and an uncertain one at most once | suite `refused_means_not_applied` |
-| An empty or old disk catches up before it answers, and never says "no such key" for want of data | suite: each read owes all that replicas last agreed on |
+| `NOREPLICA` and `UNCERTAIN` are said only when something was lost or out of reach, **and a move refuses nothing** | suite `errors_are_truthful`, `moves_refuse_nothing` |
+| **Each `MERGED` read shows what has been in reach for 60 s, and each `STRICT` one for 5 s a link**, or it is `BEHIND` | suite `reads_are_fresh` |
+| Every request is answered with a reply that the interface allows, **within 4 s** | suite `requests_are_answered`, `replies_make_sense`, `replies_come_in_time` |
+| A write that waits when its client hangs up never starts | `deadlines::` |
+| **Two seconds after a home dies, pools are served again** | suite `pools_outlive_a_home` |
+| An empty or old disk catches up before it answers, and never says "no such key" for want of data | suite: each read owes all that replicas last agreed on; `disks::` |
 | An empty or old disk does not vote | `an_old_disk_does_not_help_to_a_majority` |
-| **Behind a backlog a default read is right or counted, and a strict one right or refused** | suite `reads_are_right_or_counted` |
-| **Every request is answered**, with a reply that the interface allows | suite `requests_are_answered`, `replies_make_sense` |
-| **All of this holds in large collections, also for reads by score or incoming edge** | suite, on members of keys with over 16,000 |
-| **Counts and scans agree with the data** | suite `listings_are_complete` |
+| All of this holds in large collections. Counts and scans agree with the data | suite `listings_are_complete` |
+| A listing does not wait for a backlog, and a strict one is complete or refused | `read_modes::` |
+| A subscriber **at any cell** hears of each change **to any key**, or is closed | suite `subscribers_hear_of_changes` |
 | Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
-| **A cell that is retired and admitted within the horizon loses nothing, and a courier's file does no harm under load** | suite, as faults |
-| Commands reply as Redis does | 177 public cases, at a core and at a field cell |
+| A cell that is retired and admitted within the horizon loses nothing, and a courier's file does no harm | suite, as faults |
+| Stock is never issued twice | `stock::`, and a seeded model in `crates/core/mesh` |
+| Every linked core cell gives the same `MESH FLEET` | `fleet::` |
+| Commands reply as Redis does | public cases, at a core and at a field cell |
 | A full or damaged disk refuses clearly and loses no saved write that another cell has | `bad_disks::` |
 | Wrong clocks lose nothing | `clocks::` |
 | A copy older than the horizon doubles nothing, and lists what may be off | the simulator and the scenarios |
-| Backups, courier files, imports and exports are whole, and harmless twice | `operations::`, `transfer::`; **the suite restores backups made under load** |
-| A stolen field cell gets only its ranges | `stolen::` |
-| **A subscriber hears of each change or is closed** | suite `subscribers_hear_of_changes`, at field cells |
-| What 0.1.0 stored opens whole | `releases::` |
+| Backups, courier files, imports and exports are whole or fail, and are harmless twice | `operations::`, `transfer::`; the suite restores backups made under load |
+| A stolen field cell gets only its ranges, and no peer can pass a cell's memory budget | `stolen::`, `peers::` |
+| What 0.1.0 and 0.2.0 stored opens whole | `releases::` |
 
-The suite does not check which values `MESH CONFLICTS` lists, notifications at core cells, the order of `MESH PRIORITY`,
-that a write to a held key never waits on a link for less than 20 s, that the balancer keeps a transaction's tag whole, or
-that a forwarded transaction is whole to a concurrent reader. A client cannot tell which home ran that last one.
+The suite does not check which values `MESH CONFLICTS` lists, the order of `MESH PRIORITY`, that a write to a held key
+never waits on a link for less than 4 s, or that a forwarded transaction is whole to a concurrent reader. It judges the
+freshness of reads only while all cells are linked, and strict reads only from 10 s after a return.
+
+## How the checks for 0.3.0 were built
+
+| problem | options | chosen |
+| --- | --- | --- |
+| What was in reach of a read? | Follow every link's state through a storm, which the cells judge by their own timers. Or judge only rounds with one fault. | One fault to a round. A wrong guess about a link would either excuse a stale read or blame a right one. |
+| How many links are on a write's way? | One between homes and one for each end in the field. Or also one from the home to a core cell that forwards. | The second. The first flagged strict reads that were 5.2 s behind at a depot which may not have been a home, and a client cannot tell. |
+| A late reply on a crowded machine stopped the run, and hid later wrong answers | Drop the limit, or go on. | Promises about time fail the run and let it go on. |
+| A stock client's resend has no token, and the record has one mark for each write | Give each try a mark, which is not what clients do. Or send the same increment again, which base 4 shows. | The same increment, unless its cell was paused or killed: a double there is documented. |
+| New rounds would change what old seeds do | Mix them in, or append them. | They come after the first six, and only if they are enabled. |
+
+Three checks were wrong at first. A token that ran again after a restore keeps its second reply, a repeat of a token whose
+home is dead is rightly `UNCERTAIN`, and a backlog outlasts the moment at which its link gets its speed back.
+
+# The check of 0.2.0
 
 ## Tried once, with scripts that are not kept
 

@@ -7,7 +7,8 @@ use serde_json::Value;
 use crate::{cellmesh, plan, start};
 
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
-const FAULTS: &str = "faults --core 3 --copies 2 --field 2";
+/// Tests share the processors, so replies get the 20 s after which the suite calls a cell silent.
+const FAULTS: &str = "faults --core 3 --copies 2 --field 2 --slack 16s";
 
 /// Runs a subcommand with a planted bug, or with none, and returns its report.
 async fn report(arguments: &str, bug: &str) -> Result<Value> {
@@ -56,6 +57,15 @@ async fn the_drill_catches_a_doubled_increment() -> Result<()> {
 async fn every_promise_holds_in_a_short_run_of_faults() -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 30s"), "").await?;
     assert!(report["passed"] == true && report["requests"]["saved"].as_u64() > Some(1000), "{report:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_dead_home_a_restore_in_the_dark_and_longer_lives_lose_and_double_nothing() -> Result<()> {
+    for fault in ["dead-home", "dark-restore", "longer-lives"] {
+        let report = report(&format!("{FAULTS} --round 5s --duration 1ms --only {fault},move"), "").await?;
+        assert!(report["passed"] == true && report["faults"][fault] == 1, "{report:#}");
+    }
     Ok(())
 }
 

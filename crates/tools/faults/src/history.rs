@@ -20,10 +20,19 @@ pub struct Cell {
     pub holds: Vec<Tag>,
 }
 
+/// The modes of `MESH READS`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reads {
+    #[default]
+    Merged,
+    Strict,
+    Local,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// One connection to the cell with this index. It may have asked for `MESH READS STRICT`.
-    Session { cell: usize, opened: Time, is_strict: bool },
+    /// One connection to the cell with this index.
+    Session { cell: usize, opened: Time, reads: Reads },
     /// A read that gave the same at every replica, after a round.
     AllReplicas,
 }
@@ -62,6 +71,12 @@ pub struct Event {
     pub spans_tags: bool,
     pub sent: Time,
     pub answered: Time,
+    /// The longest that the client waited for one of its replies, from the sending or the reply before.
+    pub waited: Duration,
+    /// The connection broke before its pipeline was answered.
+    pub is_broken: bool,
+    /// It sends the token of an earlier request again.
+    pub is_repeat: bool,
     pub outcome: Outcome,
 }
 
@@ -69,7 +84,19 @@ impl Event {
     /// A request that was a command of its own.
     pub fn new(source: Source, action: Action, period: Range<Time>, outcome: Outcome) -> Self {
         let has_read = action == Action::Read;
-        Self { source, action, has_read, spans_tags: false, sent: period.start, answered: period.end, outcome }
+        let (sent, answered, waited) = (period.start, period.end, Duration::ZERO);
+        Self {
+            source,
+            action,
+            has_read,
+            spans_tags: false,
+            sent,
+            answered,
+            waited,
+            is_broken: false,
+            is_repeat: false,
+            outcome,
+        }
     }
 
     pub fn cell(&self) -> Option<usize> {
@@ -79,8 +106,11 @@ impl Event {
         }
     }
 
-    pub fn is_strict(&self) -> bool {
-        matches!(self.source, Source::Session { is_strict: true, .. })
+    pub fn reads(&self) -> Reads {
+        match self.source {
+            Source::Session { reads, .. } => reads,
+            Source::AllReplicas => Reads::Local,
+        }
     }
 
     pub fn is_saved(&self) -> bool {
@@ -99,8 +129,8 @@ impl Event {
 
     pub fn describe(&self, cells: &[Cell]) -> String {
         let source = match self.source {
-            Source::Session { cell, opened, is_strict } => {
-                format!("{} ({}session of {opened:.6?})", cells[cell].name, if is_strict { "strict " } else { "" })
+            Source::Session { cell, opened, reads } => {
+                format!("{} ({reads:?} session of {opened:.6?})", cells[cell].name)
             }
             Source::AllReplicas => "all replicas".to_owned(),
         };
@@ -131,26 +161,46 @@ pub struct Conditions {
     pub lost_disks: Vec<(usize, Range<Time>)>,
     /// A cell was starting or refilling, so it may have refused keys that it holds.
     pub outages: Vec<(usize, Range<Time>)>,
-    /// Every cell was running and linked.
+    /// A cell had a new or restored disk, and may not have had its tokens back.
+    pub new_disks: Vec<(usize, Range<Time>)>,
+    /// A cell was paused, ending or not running, so it answered nothing.
+    pub stops: Vec<(usize, Range<Time>)>,
+    /// A core cell was dead, and no other fault was on.
+    pub dead_homes: Vec<(usize, Range<Time>)>,
+    /// Every cell was running and linked, at full speed.
     pub calm: Vec<Range<Time>>,
     pub backlogs: Vec<Backlog>,
     /// Somebody else causes the faults, so a cell may be gone for any time.
     pub are_unknown: bool,
 }
 
-/// A cell came back with much to merge, and no other fault was on.
+/// A slow link had much to carry, and no other fault was on.
 #[derive(Clone, Debug)]
 pub struct Backlog {
-    /// From here on every cell could reach every other.
-    pub linked: Time,
-    /// A read in this period owes all writes from before `linked`, unless it is refused or counted as stale.
-    pub watched: Range<Time>,
-    /// How far the cells' `stale_reads` rose in that period, together.
-    pub counted_stale: u64,
+    /// When its first write was made.
+    pub began: Time,
+    /// Every cell could reach every other.
+    pub linked: Range<Time>,
 }
 
-impl Backlog {
-    pub fn watches(&self, event: &Event) -> bool {
-        self.watched.contains(&event.sent) && self.watched.contains(&event.answered)
+impl Conditions {
+    pub fn note_backlog(&mut self, began: Time, linked: Range<Time>) {
+        self.backlogs.push(Backlog { began, linked });
     }
+
+    /// The period in which every cell could reach every other, if the request lies within one.
+    pub fn linked_during(&self, event: &Event) -> Option<&Range<Time>> {
+        let mut periods = self.backlogs.iter().map(|backlog| &backlog.linked).chain(&self.calm);
+        periods.find(|period| period.contains(&event.sent) && period.contains(&event.answered))
+    }
+
+    pub fn was_stopped(&self, cell: usize, during: Range<Time>) -> bool {
+        self.stops.iter().any(|(other, stop)| *other == cell && stop.start < during.end && during.start < stop.end)
+    }
+}
+
+/// Closes the periods of `cell`, or of all cells, that were noted without an end.
+pub fn close(periods: &mut [(usize, Range<Time>)], cell: Option<usize>, now: Time) {
+    let own = periods.iter_mut().filter(|(other, _)| cell.is_none_or(|cell| cell == *other));
+    own.for_each(|(_, period)| period.end = period.end.min(now));
 }

@@ -7,6 +7,7 @@
 //! checker needs nothing else, and knows nothing of how cells merge.
 
 mod checker;
+mod copies;
 mod history;
 mod keys;
 mod listings;

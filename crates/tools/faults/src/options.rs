@@ -46,6 +46,9 @@ pub struct Options {
     /// How long a session waits for a reply before it connects again. It must outlast a pause, which is up to 6 s
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     pub reply_patience: Duration,
+    /// Add this to the time limits on replies and failovers, and to clients' timeouts, for a machine that is short of CPU
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    pub slack: Duration,
     /// The seed of the requests and faults. Timing still differs between runs
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

@@ -5,7 +5,7 @@ use std::iter;
 use cellmesh_harness::{Command, Reply, ReplyExt, command};
 use itertools::Itertools;
 
-use crate::keys::{Action, Key, Model, Tag};
+use crate::keys::{Action, Family, Key, Model, Tag};
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -45,6 +45,18 @@ impl Parcel {
         self.token.is_some() && !self.has_read()
     }
 
+    /// Whether the record can tell how often it ran, if a client sends it twice with no token.
+    pub fn shows_a_resend(&self) -> bool {
+        let shows = |Request { key, action }: &Request| match action {
+            Action::Add(element) => {
+                let makes_document = key.model == Model::DocumentCounter && *element == 0;
+                key.model.is_paired() || key.model.family() == Family::Increments && !makes_document
+            }
+            action => *action == Action::Read,
+        };
+        self.requests.iter().all(shows) && self.requests.iter().any(|request| request.action != Action::Read)
+    }
+
     pub fn has_read(&self) -> bool {
         self.requests.iter().any(|request| request.action == Action::Read)
     }
@@ -75,10 +87,13 @@ impl Parcel {
         commands
     }
 
+    pub fn command_count(&self) -> usize {
+        if self.packing == Packing::Transaction { self.requests.len() + 2 } else { 1 }
+    }
+
     /// Takes the replies to [`Parcel::commands`], and gives one for each request.
     pub fn unpack(&self, replies: impl Iterator<Item = Reply>) -> Vec<Reply> {
-        let count = if self.packing == Packing::Transaction { self.requests.len() + 2 } else { 1 };
-        let mut replies = replies.take(count).collect_vec();
+        let mut replies = replies.take(self.command_count()).collect_vec();
         if matches!(self.packing, Packing::Single | Packing::Union(_)) {
             return replies;
         }

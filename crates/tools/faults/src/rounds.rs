@@ -1,15 +1,15 @@
 //! Runs the rounds, and holds what their sessions and faults share.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use cellmesh_harness::{Client, Cluster, PATIENCE};
+use cellmesh_harness::{Client, Cluster, Findings, PATIENCE};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -19,10 +19,12 @@ use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::history::{Cell, Conditions, Event, Time};
+use crate::checker::Promise;
+use crate::copies::Confirmation;
+use crate::history::{Cell, Conditions, Event, Reads, Time, close};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
-use crate::session::{Habits, Session, Token};
+use crate::session::{Habits, Session, Token, Waiting};
 use crate::settle::Breach;
 use crate::subscribers::Subscription;
 use crate::workload::{PAIR_LANE, TURN_REQUESTS_MAX};
@@ -35,6 +37,8 @@ const WAITING_ONE_IN: usize = 4;
 const STRICT_ONE_IN: usize = 3;
 /// In any other round, one session in this many asks for local reads.
 const LOCAL_ONE_IN: usize = 5;
+/// At each cell, these sessions time out as go-redis and redis-py do.
+const STOCK_CLIENTS: [(usize, Duration); 2] = [(1, Duration::from_secs(3)), (2, Duration::from_secs(5))];
 
 pub struct Suite {
     pub options: Options,
@@ -44,9 +48,13 @@ pub struct Suite {
     pub is_loading: AtomicBool,
     /// By cell: the `MESH ONCE` requests that will be sent again if a disk is lost.
     pub tokens: Mutex<HashMap<usize, Vec<Token>>>,
-    pub repeats_answered: AtomicU64,
+    /// Of this round.
+    pub confirmations: Mutex<Vec<Confirmation>>,
     /// By cell, while it is open.
     pub subscriptions: Mutex<HashMap<usize, Subscription>>,
+    /// Counts that the record does not show.
+    tallies: Mutex<BTreeMap<&'static str, u64>>,
+    broken: Mutex<BTreeMap<Promise, Findings>>,
     start: Instant,
     supply: Mutex<Supply>,
     /// The keys used in this round.
@@ -57,12 +65,14 @@ pub struct Suite {
 struct Supply {
     lanes: HashMap<(Tag, usize), (Key, Element)>,
     keys: Vec<Key>,
+    /// Those that no session uses count down from the last number.
+    count_apart: u64,
     /// Differs between runs, so that they can share a cluster.
     first_number: u64,
 }
 
 /// Runs the suite on a fresh cluster of `program`, or on the one that the options name. It stops after the first round
-/// that breaks a promise.
+/// that gives a wrong answer.
 pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
     if !options.against.is_empty() {
         let identify = async |address: &String| {
@@ -93,10 +103,12 @@ impl Suite {
             conditions: Mutex::new(conditions),
             is_loading: AtomicBool::default(),
             tokens: Mutex::default(),
-            repeats_answered: AtomicU64::default(),
+            confirmations: Mutex::default(),
+            tallies: Mutex::default(),
+            broken: Mutex::default(),
             subscriptions: Mutex::default(),
             start: Instant::now(),
-            supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), first_number }),
+            supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), count_apart: 0, first_number }),
             touched: Mutex::default(),
         }))
     }
@@ -107,9 +119,9 @@ impl Suite {
         let mut breaches = Vec::new();
         let first_number = self.supply.lock().first_number;
         self.preload_large_collections(first_number).await?;
-        let holders = self.cells.iter().positions(|cell| !cell.holds.is_empty());
-        let _subscribers: JoinSet<_> = holders.map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
-        while breaches.is_empty() && self.now() < self.options.duration {
+        let _subscribers: JoinSet<_> =
+            (0..self.cells.len()).map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
+        while breaches.is_empty() && (report.rounds == 0 || self.now() < self.options.duration) {
             let began = self.now();
             self.load(report.rounds, nemesis.as_ref()).await?;
             cluster.map_or(Ok(()), Cluster::check_alive)?;
@@ -121,8 +133,8 @@ impl Suite {
             if breaches.is_empty() {
                 breaches = self.check_large_collections(stopped + self.options.patience).await;
             }
-            if breaches.is_empty() && self.conditions.lock().lost_disks.last().is_some_and(|(_, loss)| loss.end > began)
-            {
+            close(&mut self.conditions.lock().new_disks, None, self.now());
+            if breaches.is_empty() && self.conditions.lock().new_disks.last().is_some_and(|(_, new)| new.end > began) {
                 breaches = self.repeat_tokens().await?;
             }
         }
@@ -135,11 +147,11 @@ impl Suite {
         if breaches.is_empty() {
             breaches = self.check_scan(self.now() + self.options.patience).await;
         }
-        report.passed = breaches.is_empty();
-        breaches.into_iter().for_each(|(promise, words)| report.broken.entry(promise).or_default().add(words));
-        let backlogs = self.conditions.lock().backlogs.clone();
-        self.history.lock().values().flatten().for_each(|event| report.count(event, &backlogs));
-        report.requests.insert("answered on a second try with MESH ONCE", self.repeats_answered.load(Relaxed));
+        breaches.into_iter().for_each(|breach| self.note_breach(breach));
+        (report.broken, report.requests) = (self.broken.lock().clone(), self.tallies.lock().clone());
+        report.passed = report.broken.is_empty();
+        let conditions = self.conditions.lock().clone();
+        self.history.lock().values().flatten().for_each(|event| report.count(event, &conditions));
         report.faults = nemesis.map(|nemesis| nemesis.counts.into_inner()).unwrap_or_default();
         report.seconds = self.now().as_secs_f64();
         Ok(report)
@@ -148,7 +160,8 @@ impl Suite {
     async fn load(self: &Arc<Self>, round: usize, nemesis: Option<&Nemesis<'_>>) -> Result<()> {
         self.log(format_args!("round {}", round + 1));
         let weather = nemesis.map(|nemesis| nemesis.forecast(round));
-        if !matches!(weather, Some(Weather::DiskLoss(_))) {
+        let has_backlog = weather.is_some_and(Weather::has_backlog);
+        if !weather.is_some_and(Weather::loses_disk) {
             self.tokens.lock().clear();
         }
         self.is_loading.store(true, Relaxed);
@@ -158,10 +171,20 @@ impl Suite {
         let pause = Duration::from_secs_f64(requests_per_turn / f64::from(self.options.rate));
         let session = |index: usize| {
             let random = SmallRng::seed_from_u64(self.options.seed << 32 | (round * session_count + index) as u64);
+            let stock = STOCK_CLIENTS.iter().find(|(place, _)| *place == index % SESSIONS_PER_CELL);
             let habits = Habits {
-                waits_for_copies: index.is_multiple_of(WAITING_ONE_IN),
-                is_strict: weather == Some(Weather::Backlog) && index.is_multiple_of(STRICT_ONE_IN),
-                is_local: weather != Some(Weather::Backlog) && index.is_multiple_of(LOCAL_ONE_IN),
+                waiting: match index % (2 * WAITING_ONE_IN) {
+                    0 => Waiting::InPipeline,
+                    WAITING_ONE_IN => Waiting::OnAnotherConnection,
+                    _ => Waiting::Never,
+                },
+                reads: match has_backlog {
+                    true if index.is_multiple_of(STRICT_ONE_IN) => Reads::Strict,
+                    false if index.is_multiple_of(LOCAL_ONE_IN) => Reads::Local,
+                    _ => Reads::Merged,
+                },
+                resends_after: stock.map(|(_, timeout)| *timeout + self.options.slack),
+                keeps_connection: !index.is_multiple_of(2),
             };
             Session::new(Arc::clone(self), index / SESSIONS_PER_CELL, habits, random).run(pause)
         };
@@ -172,6 +195,7 @@ impl Suite {
         }
         self.is_loading.store(false, Relaxed);
         sessions.join_all().await;
+        self.mark_copied(&self.touched.lock().clone());
         Ok(())
     }
 
@@ -189,6 +213,22 @@ impl Suite {
         let session = |cell| Session::new(Arc::clone(self), cell, Habits::default(), SmallRng::seed_from_u64(0));
         try_join_all(tokens.into_iter().map(|(cell, tokens)| session(cell).repeat(tokens))).await?;
         Ok(self.check_round(began, self.now()).await)
+    }
+
+    /// Sends again the tokens that a field cell took in this round for keys that it holds.
+    pub async fn repeat_held_tokens(self: &Arc<Self>, cell: usize) -> Result<()> {
+        let mut tokens = self.tokens.lock().get(&cell).cloned().unwrap_or_default();
+        tokens.retain(|(parcel, _)| self.cells[cell].holds.contains(&parcel.requests[0].key.tag));
+        tokens.iter().for_each(|_| self.tally("tokens repeated after a restore in the dark"));
+        Session::new(Arc::clone(self), cell, Habits::default(), SmallRng::seed_from_u64(0)).repeat(tokens).await
+    }
+
+    pub fn tally(&self, what: &'static str) {
+        *self.tallies.lock().entry(what).or_default() += 1;
+    }
+
+    pub fn note_breach(&self, (promise, words): Breach) {
+        self.broken.lock().entry(promise).or_default().add(words);
     }
 
     pub fn now(&self) -> Time {
@@ -220,6 +260,13 @@ impl Suite {
         let (key, next) = supply.lane(tag, lane);
         *next += 1;
         (*key, *next - 1)
+    }
+
+    /// A new key that no session uses.
+    pub fn key_apart(&self, tag: Tag, model: Model) -> Key {
+        let mut supply = self.supply.lock();
+        supply.count_apart += 1;
+        Key { tag, model, number: supply.first_number + NUMBERS_PER_RUN - supply.count_apart }
     }
 
     /// Any key of the run so far with this tag, if a few draws find one.

@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::vec::IntoIter;
 
-use cellmesh_harness::{Command, PATIENCE, Replies, Reply, ReplyExt, Requests, command, render};
+use cellmesh_harness::{Client, Command, PATIENCE, Replies, Reply, ReplyExt, Requests, command, render};
 use itertools::Itertools;
 use rand::rngs::SmallRng;
 use tokio::time::{sleep, timeout};
 
-use crate::history::{Event, Outcome, Source, Time};
+use crate::copies::Confirmation;
+use crate::history::{Event, Outcome, Reads, Source, Time};
 use crate::keys::{Action, Key};
 use crate::parcel::{Parcel, Request};
 use crate::rounds::Suite;
@@ -23,19 +24,38 @@ const REFUSALS_MAX: usize = 200;
 /// A session keeps this many saved `MESH ONCE` requests. It sends them again on a new connection, or once it has them all.
 const SAVED_KEPT: usize = 8;
 
-type Connection = (Requests, Replies);
+struct Connection {
+    requests: Requests,
+    replies: Replies,
+    opened: Time,
+    /// For [`Waiting::OnAnotherConnection`].
+    other: Option<Client>,
+    /// How long each reply of the last pipeline took after the one before, and then how long none came.
+    waits: Vec<Duration>,
+    /// The client's timeout ended the last pipeline.
+    has_timed_out: bool,
+}
 
 /// A `MESH ONCE` request, with its replies if it was saved.
 pub type Token = (Parcel, Option<Vec<Reply>>);
 
+/// Where a session sends `WAIT` after each turn.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Waiting {
+    #[default]
+    Never,
+    InPipeline,
+    OnAnotherConnection,
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Habits {
-    /// Sends `WAIT` after each turn.
-    pub waits_for_copies: bool,
-    /// Asks for `MESH READS STRICT`.
-    pub is_strict: bool,
-    /// Asks for `MESH READS LOCAL`.
-    pub is_local: bool,
+    pub waiting: Waiting,
+    pub reads: Reads,
+    /// Hangs up when a reply takes this long, and sends its increments again with no token, as stock clients do.
+    pub resends_after: Option<Duration>,
+    /// Never closes its connection, however often it is refused, as in a pool.
+    pub keeps_connection: bool,
 }
 
 pub struct Session {
@@ -43,7 +63,7 @@ pub struct Session {
     cell: usize,
     workload: Workload,
     habits: Habits,
-    /// `MESH ONCE` requests whose answers were lost.
+    /// Requests whose answers were lost, and that will be sent again.
     unanswered: Vec<(Parcel, Vec<Event>)>,
     /// `MESH ONCE` requests that were saved, with their replies. The cell cannot know that these arrived.
     saved: Vec<Token>,
@@ -81,27 +101,46 @@ impl Session {
 
     async fn connect(&self) -> anyhow::Result<Connection> {
         let mut client = self.suite.connect(self.cell).await?;
-        if self.habits.is_strict {
-            client.run("MESH READS STRICT").await?;
-        } else if self.habits.is_local {
-            client.run("MESH READS LOCAL").await?;
+        let opened = self.suite.now();
+        match self.habits.reads {
+            Reads::Merged => {}
+            Reads::Strict => _ = client.run("MESH READS STRICT").await?,
+            Reads::Local => _ = client.run("MESH READS LOCAL").await?,
         }
-        Ok(client.split())
+        let other = match self.habits.waiting {
+            Waiting::OnAnotherConnection => Some(self.suite.connect(self.cell).await?),
+            _ => None,
+        };
+        let (requests, replies) = client.split();
+        Ok(Connection { requests, replies, opened, other, waits: Vec::new(), has_timed_out: false })
     }
 
     fn source(&self, opened: Time) -> Source {
-        Source::Session { cell: self.cell, opened, is_strict: self.habits.is_strict }
+        Source::Session { cell: self.cell, opened, reads: self.habits.reads }
     }
 
     async fn converse(&mut self, mut connection: Connection, pause: Duration) {
         let source = self.source(self.suite.now());
         let mut refusal_count = 0;
-        while self.suite.is_loading.load(Relaxed) && refusal_count < REFUSALS_MAX && self.unanswered.is_empty() {
+        while self.suite.is_loading.load(Relaxed) {
+            if self.habits.keeps_connection {
+                if self.send_again(&mut connection).await.is_err() {
+                    return;
+                }
+            } else if refusal_count >= REFUSALS_MAX || !self.unanswered.is_empty() {
+                return;
+            }
             let turn = self.workload.next_turn(&self.suite);
             let sent = self.suite.now();
             let (mut replies, is_copied) = self.send(&mut connection, turn.iter()).await;
             let answered = self.suite.now();
+            let is_broken = matches!(replies, Err(Outcome::Uncertain)) && !connection.has_timed_out;
+            // A client must expect that a cell which stops in mid-request runs a resend twice.
+            let resends =
+                connection.has_timed_out && !self.suite.conditions.lock().was_stopped(self.cell, sent..answered);
+            let mut waits = take(&mut connection.waits).into_iter();
             for parcel in turn {
+                let waited = waits.by_ref().take(parcel.command_count()).max().unwrap_or_default();
                 let own = replies.as_mut().map(|all| parcel.unpack(all));
                 let (has_read, spans_tags) = (parcel.has_read(), parcel.spans_tags());
                 let mut events = Vec::new();
@@ -112,9 +151,25 @@ impl Session {
                     };
                     refusal_count += usize::from(matches!(outcome, Outcome::Refused(_)));
                     self.workload.remember(request, &outcome);
-                    events.push(Event { source, action, has_read, spans_tags, sent, answered, outcome });
+                    events.push(Event {
+                        source,
+                        action,
+                        has_read,
+                        spans_tags,
+                        sent,
+                        answered,
+                        waited,
+                        is_broken,
+                        is_repeat: false,
+                        outcome,
+                    });
                 }
-                self.keep(parcel, events, own.ok());
+                if resends && parcel.token.is_none() && parcel.shows_a_resend() {
+                    self.suite.tally("timed out and sent again with no token");
+                    self.unanswered.push((parcel, events));
+                } else {
+                    self.keep(parcel, events, own.ok());
+                }
             }
             if replies.is_err() || (self.saved.len() >= SAVED_KEPT && self.repeat_saved(&mut connection).await.is_err())
             {
@@ -146,13 +201,18 @@ impl Session {
 
     /// A refusal of the second try says nothing about the first, so only success changes the outcome.
     async fn send_again(&mut self, connection: &mut Connection) -> Result<(), Outcome> {
+        if self.unanswered.is_empty() {
+            return Ok(());
+        }
         let (mut replies, is_copied) = self.send(connection, self.unanswered.iter().map(|(parcel, _)| parcel)).await;
         for (parcel, mut events) in take(&mut self.unanswered) {
             let own = replies.as_mut().map(|all| parcel.unpack(all));
             let is_saved = own.as_ref().is_ok_and(|own| !own.iter().any(Reply::is_error));
-            self.suite.repeats_answered.fetch_add(is_saved.into(), Relaxed);
+            if is_saved {
+                self.suite.tally("answered on a second try");
+            }
             for event in &mut events {
-                if is_saved {
+                if is_saved && event.action != Action::Read {
                     (event.outcome, event.answered) = (Outcome::Saved { is_copied }, self.suite.now());
                     // The first session was told `UNCERTAIN`, so it is owed nothing. This is a session of one request.
                     event.source = self.source(event.sent);
@@ -181,7 +241,8 @@ impl Session {
                     Ok((_, outcome)) => outcome,
                     Err(outcome) => (*outcome).clone(),
                 };
-                self.suite.record(key, Event::new(self.source(sent), action, sent..self.suite.now(), outcome));
+                let event = Event::new(self.source(sent), action, sent..self.suite.now(), outcome);
+                self.suite.record(key, Event { is_repeat: true, ..event });
             }
         }
         replies.map(drop)
@@ -193,25 +254,41 @@ impl Session {
         connection: &mut Connection,
         parcels: impl Iterator<Item = &Parcel>,
     ) -> (Result<IntoIter<Reply>, Outcome>, bool) {
-        let waits = self.habits.waits_for_copies;
-        let commands = parcels.flat_map(Parcel::commands).chain(waits.then(|| command!["WAIT", 1, 500])).collect_vec();
+        let waits = self.habits.waiting == Waiting::InPipeline;
+        let wait = || command!["WAIT", 1, 500];
+        let commands = parcels.flat_map(Parcel::commands).chain(waits.then(wait)).collect_vec();
+        let mut asked = self.suite.now();
         let mut replies = self.exchange(connection, &commands).await.map(Vec::into_iter);
-        let confirmation = replies.as_mut().ok().filter(|_| waits).and_then(IntoIter::next_back);
-        (replies, confirmation.as_ref().and_then(Reply::as_integer) >= Some(1))
+        let mut count = replies.as_mut().ok().filter(|_| waits).and_then(IntoIter::next_back);
+        if let Some(other) = connection.other.as_mut().filter(|_| replies.is_ok()) {
+            asked = self.suite.now();
+            count = other.call(wait()).await.ok();
+        }
+        let is_copied = count.as_ref().and_then(Reply::as_integer) >= Some(1);
+        if is_copied {
+            self.suite.confirmations.lock().push(Confirmation { cell: self.cell, opened: connection.opened, asked });
+        }
+        (replies, is_copied)
     }
 
     /// The replies, or else the outcome of every one of the commands.
     async fn exchange(
         &self,
-        (requests, replies): &mut Connection,
+        Connection { requests, replies, waits, has_timed_out, .. }: &mut Connection,
         commands: &[Command],
     ) -> Result<Vec<Reply>, Outcome> {
         let mut received = Vec::new();
         commands.iter().for_each(|command| requests.push(command));
+        waits.clear();
         let exchange = async {
+            let mut last = self.suite.now();
             requests.flush().await?;
             while received.len() < commands.len() {
-                received.push(replies.next().await?);
+                let reply = timeout(self.habits.resends_after.unwrap_or(Duration::MAX), replies.next()).await;
+                let before = std::mem::replace(&mut last, self.suite.now());
+                waits.push(last - before);
+                *has_timed_out = reply.is_err();
+                received.push(reply??);
             }
             anyhow::Ok(())
         };

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use crate::checker::{Checker, Promise, Violation};
-use crate::history::{Backlog, Event, Outcome, Source, Time};
+use crate::history::{Event, Outcome, Source, Time};
 use crate::keys::{Action, Key, Model};
 use crate::rounds::Suite;
 use crate::session::outcome;
@@ -26,29 +26,26 @@ impl Suite {
     /// Checks the requests to `keys`, which are all those used in the round that began at `began`.
     pub fn check_record(&self, keys: &[Key], began: Time) -> Vec<Breach> {
         let mut history = self.history.lock();
-        let (mut breaches, mut stale_reads) = (Vec::new(), Vec::new());
+        let mut breaches = Vec::new();
         for key in keys {
             let events = history.entry(*key).or_default();
             // The sort is stable, so the requests of one pipeline stay in order.
             events.sort_by_key(|event| event.sent);
-            match self.check_key(*key, events) {
-                Ok(stale) => {
-                    let of_this_round = stale.into_iter().map(|index| &events[index]).filter(|read| read.sent >= began);
-                    stale_reads.extend(of_this_round.map(|read| format!("{key}: {}", read.describe(&self.cells))));
-                }
-                Err(breach) => breaches.push(breach),
-            }
-        }
-        let backlog = self.conditions.lock().backlogs.last().filter(|backlog| backlog.linked >= began).cloned();
-        if let Some(Backlog { counted_stale, .. }) = backlog {
-            let tally = format!("{} default reads were stale, and {counted_stale} were counted", stale_reads.len());
-            self.log(format_args!("{tally}"));
-            if stale_reads.len() as u64 > counted_stale {
-                let examples = stale_reads.iter().take(CONTEXT_EVENTS_MAX).join("\n      ");
-                breaches.push((Promise::ReadsAreRightOrCounted, format!("{tally}, such as\n      {examples}")));
-            }
+            self.check_service(*key, &events[events.partition_point(|event| event.sent < began)..]);
+            breaches.extend(self.check_key(*key, events).err());
         }
         breaches
+    }
+
+    /// A late reply or a needless refusal leaves the data right, so the run goes on.
+    fn check_service(&self, key: Key, events: &[Event]) {
+        let checker = Checker { key, events, cells: &self.cells, conditions: &self.conditions.lock() };
+        for event in events {
+            if let Some(promise) = checker.check_service(event, self.options.slack) {
+                let words = format!("{key}: {}, after {:.3?}", event.describe(&self.cells), event.waited);
+                self.note_breach((promise, words));
+            }
+        }
     }
 
     /// Checks the transactions on those of `keys` that come in pairs.
@@ -149,10 +146,10 @@ impl Suite {
         let mut history = self.history.lock();
         let events = history.entry(key).or_default();
         events.push(event);
-        self.check_key(key, events).map(drop).inspect_err(|_| _ = events.pop())
+        self.check_key(key, events).inspect_err(|_| _ = events.pop())
     }
 
-    fn check_key(&self, key: Key, events: &[Event]) -> Result<Vec<usize>, Breach> {
+    fn check_key(&self, key: Key, events: &[Event]) -> Result<(), Breach> {
         let checker = Checker { key, events, cells: &self.cells, conditions: &self.conditions.lock() };
         checker.check().map_err(|violation| self.explain(key, events, &violation))
     }

@@ -1,4 +1,4 @@
-//! A subscriber at each field cell, which must hear of every change to a held key or be closed.
+//! A subscriber at each cell, which must hear of every change to any key or be closed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -54,7 +54,7 @@ impl Suite {
             let Some(change) = history.get(key).and_then(|events| last_sure_change(events)) else { continue };
             for (cell, Subscription { since, last_heard }) in &*subscriptions {
                 let (cell, heard) = (&self.cells[*cell], last_heard.get(&key.name()));
-                if cell.holds.contains(&key.tag) && *since < change.sent && heard < Some(&change.sent) {
+                if *since < change.sent && heard < Some(&change.sent) {
                     let (name, change) = (&cell.name, change.describe(&self.cells));
                     let words = format!("{key}: {name}, subscribed at {since:.3?}, last heard {heard:.3?}: {change}");
                     breaches.push((Promise::SubscribersHearOfChanges, words));

@@ -4,7 +4,8 @@
 //! sessions of that cell, and from the last time that all replicas agreed. A read must show all of that, and may show
 //! only what somebody sent.
 
-mod backlog;
+mod freshness;
+mod service;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -14,7 +15,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use serde::Serialize;
 
-use crate::history::{Cell, Conditions, Event, Outcome, Source, Time};
+pub use self::freshness::{MERGED_BOUND, STRICT_AFTER_RETURN};
+use crate::history::{Cell, Conditions, Event, Outcome, Reads, Source};
 use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Shown, each};
 
 /// A link that comes back is in use within this time.
@@ -36,11 +38,14 @@ pub enum Promise {
     RequestsAreAnswered,
     RepeatsGetTheFirstReply,
     TransactionsAreWhole,
-    ReadsAreRightOrCounted,
+    ReadsAreFresh,
     ListingsAreComplete,
     PipelinesRunInOrder,
     ErrorsAreTruthful,
     SubscribersHearOfChanges,
+    RepliesComeInTime,
+    PoolsOutliveAHome,
+    MovesRefuseNothing,
 }
 
 pub struct Violation {
@@ -81,24 +86,18 @@ pub struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    /// The first violation, if any. Otherwise, the indexes of the default reads that were stale behind a backlog.
-    pub fn check(&self) -> Result<Vec<usize>, Violation> {
-        let mut stale_reads = Vec::new();
+    /// The first violation, if any.
+    pub fn check(&self) -> Result<(), Violation> {
         // What each earlier request did or showed.
         let mut effects = Vec::with_capacity(self.events.len());
         let mut ranking = Ranking::default();
         for (index, event) in self.events.iter().enumerate() {
-            let duties = self.duties(event, &effects, None);
+            let duties = self.duties(event, &effects, |_| false);
             let known = duties.settled.join(duties.session).join(duties.pool).added;
             let verdict = match &event.outcome {
                 Outcome::Read(shown) => self.check_read(event, *shown, duties, &ranking).and_then(|()| {
                     self.check_order(index, *shown, duties.session)?;
-                    let verdict = self.check_behind_backlog(event, *shown, &effects, &ranking);
-                    if verdict.is_err() && !event.is_strict() {
-                        stale_reads.push(index);
-                        return Ok(());
-                    }
-                    verdict
+                    self.check_freshness(event, *shown, &effects, &ranking)
                 }),
                 Outcome::NoDocument => self.check_read(event, Shown::default(), duties, &ranking),
                 Outcome::Nonsense(_) => Err((Promise::RepliesMakeSense, "it is no legal reply", 0)),
@@ -107,6 +106,9 @@ impl Checker<'_> {
                 }
                 Outcome::Refused(text) if text.starts_with("NOREPLICA") && self.reaches_all(event) => {
                     Err((Promise::ErrorsAreTruthful, "every cell was in reach", 0))
+                }
+                Outcome::Refused(text) if text.starts_with("CROSSSLOT") && !event.spans_tags => {
+                    Err((Promise::ErrorsAreTruthful, "its keys have one tag", 0))
                 }
                 Outcome::Uncertain if self.reaches_all(event) => {
                     Err((Promise::ErrorsAreTruthful, "no link or cell was lost", 0))
@@ -136,11 +138,11 @@ impl Checker<'_> {
             ranking.place(effect.added, known);
             effects.push(effect);
         }
-        Ok(stale_reads)
+        Ok(())
     }
 
-    /// Writes that were saved before `also_before` count as settled too.
-    fn duties(&self, event: &Event, effects: &[Past], also_before: Option<Time>) -> Duties {
+    /// Saved writes that `is_owed` picks count as settled too.
+    fn duties(&self, event: &Event, effects: &[Past], is_owed: impl Fn(&Event) -> bool) -> Duties {
         let earlier = || self.events.iter().zip(effects.iter().copied());
         let is_settling = event.source == Source::AllReplicas;
         let last_settling = earlier().rev().find(|(other, _)| other.source == Source::AllReplicas);
@@ -155,7 +157,7 @@ impl Checker<'_> {
             } else if other.source == event.source {
                 duties.session = duties.session.join(effect);
             } else if other.is_saved() && !self.may_be_lost(other) {
-                if Some(other.answered) < settled_at.max(also_before) {
+                if Some(other.answered) < settled_at || is_owed(other) {
                     duties.settled = duties.settled.join(effect);
                 } else if self.shares_pool(other, event) {
                     duties.pool = duties.pool.join(effect);
@@ -230,7 +232,13 @@ impl Checker<'_> {
     }
 
     fn first_try_may_be_lost(&self, repeat: &Event) -> bool {
-        self.events.iter().any(|first| first.action == repeat.action && first.is_saved() && self.may_be_lost(first))
+        // A cell with a new disk may run the write again, and gives the reply to that from then on.
+        let may_have_run = |again: &Event| {
+            let mut new_disks = self.conditions.new_disks.iter();
+            again.is_repeat && new_disks.any(|(cell, new)| again.cell() == Some(*cell) && new.contains(&again.answered))
+        };
+        let mut tries = self.events.iter().filter(|other| other.action == repeat.action && other.sent <= repeat.sent);
+        tries.any(|other| other.is_saved() && self.may_be_lost(other) || may_have_run(other))
     }
 
     /// Whether `request` must see `write` because both went to one cell. A write that was forwarded may be out of reach.
@@ -241,8 +249,16 @@ impl Checker<'_> {
     }
 
     fn must_be_served(&self, event: &Event) -> bool {
-        // A strict read may be refused, and takes its transaction with it.
-        self.ran_at_its_cell(event) && !event.spans_tags && !(event.is_strict() && event.has_read)
+        // A read that has to wait for its key may be refused, and takes its transaction with it.
+        let may_wait = match event.reads() {
+            Reads::Strict => true,
+            Reads::Local => false,
+            Reads::Merged => self.conditions.backlogs.iter().any(|backlog| {
+                backlog.began + MERGED_BOUND <= event.answered + RELINK_TIME
+                    && event.sent < backlog.linked.end + RELINK_TIME
+            }),
+        };
+        self.ran_at_its_cell(event) && !event.spans_tags && !(may_wait && event.has_read)
     }
 
     fn ran_at_its_cell(&self, event: &Event) -> bool {

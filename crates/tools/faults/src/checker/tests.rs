@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::Promise::*;
 use super::*;
-use crate::history::Backlog;
 use crate::keys::Action::{Add, Clear, Read, Remove, Reset};
 use crate::keys::{Model, Tag};
 
@@ -16,7 +15,7 @@ const ALL: Source = Source::AllReplicas;
 const SAVED: Outcome = Outcome::Saved { is_copied: false };
 
 const fn session(cell: usize, opened_ns: u64) -> Source {
-    Source::Session { cell, opened: Duration::from_nanos(opened_ns), is_strict: false }
+    Source::Session { cell, opened: Duration::from_nanos(opened_ns), reads: Reads::Merged }
 }
 
 fn shows(elements: Elements) -> Outcome {
@@ -142,20 +141,54 @@ fn every_request_is_answered_and_a_repeat_as_at_first() {
 }
 
 #[test]
-fn behind_a_backlog_a_strict_read_is_right_and_a_default_one_is_tallied() {
-    let linked = Duration::from_millis(1500);
-    let backlogs = vec![Backlog { linked, watched: linked..Duration::MAX, counted_stale: 0 }];
-    let conditions = Conditions { backlogs, ..Conditions::default() };
-    let check = |reader, outcome| {
-        let steps = [(CORE, Add(0), SAVED), (CORE, Add(1), SAVED), (reader, Read, outcome)];
-        with_checker(&conditions, Model::Set, &steps, |checker| checker.check().map_err(|violation| violation.promise))
+fn a_read_shows_what_has_been_in_reach_for_as_long_as_its_mode_allows() {
+    let at = Duration::from_secs;
+    let mut conditions = Conditions::default();
+    conditions.note_backlog(at(0), at(100)..at(1000));
+    let check = |written, reads, read, outcome| {
+        let reader = Source::Session { cell: 1, opened: Duration::ZERO, reads };
+        let events = [
+            Event::new(CORE, Add(0), at(written)..at(written), SAVED),
+            Event::new(reader, Read, at(read)..at(read), outcome),
+        ];
+        let check = |checker: Checker<'_>| Checker { events: &events, ..checker }.check().err();
+        with_checker(&conditions, Model::Set, &[], check).map(|violation| violation.promise)
     };
-    let strict = Source::Session { cell: 1, opened: Duration::ZERO, is_strict: true };
-    assert_eq!(check(strict, shows(1)), Ok(vec![]));
-    assert_eq!(check(strict, Outcome::Refused("BEHIND".into())), Ok(vec![]));
-    assert_eq!(check(strict, shows(0)), Err(ReadsAreRightOrCounted));
-    assert_eq!(check(FIELD, shows(0)), Ok(vec![2]));
+    for (written, reads, owed) in
+        [(1, Reads::Merged, 160), (200, Reads::Merged, 260), (1, Reads::Strict, 110), (200, Reads::Strict, 210)]
+    {
+        assert_eq!(check(written, reads, owed - 1, shows(0)), None);
+        assert_eq!(check(written, reads, owed, shows(0)), Some(ReadsAreFresh));
+        assert_eq!(check(written, reads, owed, shows(1)), None);
+        assert_eq!(check(written, reads, owed, Outcome::Refused("BEHIND".into())), None);
+    }
+    assert_eq!(check(1, Reads::Local, 900, shows(0)), None);
+    assert_eq!(check(1, Reads::Merged, 30, Outcome::Refused("BEHIND".into())), Some(HeldKeysAreServed));
+    let strict = Source::Session { cell: 1, opened: Duration::ZERO, reads: Reads::Strict };
     assert_eq!(broken(&[(strict, Add(0), Outcome::Refused("BEHIND".into()))]), Some(HeldKeysAreServed));
+}
+
+#[test]
+fn a_running_cell_answers_in_time_and_outlives_a_home() {
+    let at = Duration::from_secs;
+    let conditions = Conditions {
+        stops: vec![(0, at(20)..at(30))],
+        dead_homes: vec![(2, at(100)..at(200))],
+        calm: vec![at(300)..at(400); 1],
+        ..Conditions::default()
+    };
+    let check =
+        |event: Event| with_checker(&conditions, Model::Set, &[], |checker| checker.check_service(&event, at(0)));
+    let slow =
+        |sent, waited| Event { waited: at(waited), ..Event::new(CORE, Read, at(sent)..at(sent + waited), shows(0)) };
+    assert_eq!([slow(1, 4), slow(1, 5), slow(19, 5)].map(check), [None, Some(RepliesComeInTime), None]);
+    let refused = |sent| Event::new(CORE, Read, at(sent)..at(sent), Outcome::Refused("BEHIND".into()));
+    assert_eq!(
+        [101, 102, 250, 350].map(refused).map(check),
+        [None, Some(PoolsOutliveAHome), None, Some(MovesRefuseNothing)]
+    );
+    let uncertain = |is_broken| Event { is_broken, outcome: Outcome::Uncertain, ..refused(150) };
+    assert_eq!([false, true].map(uncertain).map(check), [Some(PoolsOutliveAHome), None]);
 }
 
 #[test]

@@ -3,57 +3,51 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use cellmesh_harness::{Cluster, Cut, Shape, command};
+use cellmesh_harness::{Cut, Shape};
 use futures_util::future::try_join_all;
-use itertools::Itertools;
-use rand::distr::{Alphanumeric, SampleString};
 use tokio::time::sleep;
 
-use crate::history::Backlog;
-use crate::rounds::Suite;
+use super::ballast::Ballast;
+use super::{Fault, Nemesis};
+use crate::checker::{MERGED_BOUND, STRICT_AFTER_RETURN};
 
 const LINK: Shape = Shape { bytes_per_second: Some(500e3), round_trip: Duration::from_millis(60) };
-/// Values that each side writes, besides the load. They take the link about half a minute.
-const BALLAST_VALUES: usize = 1000;
-const BALLAST_VALUE_BYTES: usize = 20_000;
-/// How long cells may take to link up and announce the backlog.
-const GRACE: Duration = Duration::from_secs(10);
+/// The ballast takes this link two minutes.
+const LONG_LINK: Shape = Shape { bytes_per_second: Some(125e3), ..LINK };
 
-/// Cuts the cell with the index `field` off for half a round, and watches for as long once the grace is over.
-pub async fn cause(suite: &Suite, cluster: &Cluster, field: usize, cut: Cut) -> Result<()> {
-    let (name, half) = (&suite.cells[field].name, suite.options.round / 2);
-    cluster.relay.isolate(name, cut);
-    let ballast = async |cell: usize| {
-        let write = |(number, tag)| {
-            let value = Alphanumeric.sample_string(&mut rand::rng(), BALLAST_VALUE_BYTES);
-            command!["SET", format!("{tag}:faults:ballast:{cell}:{number}"), value]
+impl Nemesis<'_> {
+    /// Cuts a field cell off for half a round, and watches for as long once the bound on reads has passed: that on
+    /// strict reads, or for a long backlog that on default ones.
+    pub(super) async fn cause_backlog(&self, fault: Fault) -> Result<()> {
+        let (suite, relay) = (self.suite, &self.cluster.relay);
+        let (field, cut) = (self.any_field(), self.pick(&[Cut::Reset, Cut::Stall, Cut::BlackHole]));
+        let (name, half, began) = (self.name(field), suite.options.round / 2, suite.now());
+        self.announce(fault, &format!("{name} ({cut:?})"));
+        relay.isolate(name, cut);
+        let keys = |cell: usize| {
+            let tags = suite.cells[field].holds.iter().cycle();
+            tags.enumerate().map(move |(number, tag)| format!("{tag}:faults:ballast:{cell}:{number}"))
         };
-        let writes = (0..BALLAST_VALUES).zip(suite.cells[field].holds.iter().cycle()).map(write).collect_vec();
-        let mut client = suite.connect(cell).await?;
-        // A refusal only shortens the backlog.
-        for batch in writes.chunks(50) {
-            client.pipeline(batch).await?;
+        let writes = try_join_all([0, field].map(|cell| Ballast::write(suite, cell, keys(cell))));
+        let (ballast, ()) = tokio::join!(writes, sleep(half));
+        let ballast = ballast?;
+        let is_long = fault == Fault::LongBacklog;
+        relay.shape(name, if is_long { LONG_LINK } else { LINK });
+        relay.rejoin(name);
+        let linked = suite.now();
+        suite.log(format_args!("{name} is back"));
+        let end = linked + half + if is_long { MERGED_BOUND } else { STRICT_AFTER_RETURN };
+        if is_long {
+            // Bulk readers at both ends, and at a cell that never left.
+            sleep(MERGED_BOUND).await;
+            let bystander = if field + 1 < suite.cells.len() { field + 1 } else { field - 1 };
+            let readers = [(&ballast[0], field), (&ballast[1], 0), (&ballast[1], bystander)];
+            try_join_all(readers.map(|(ballast, cell)| ballast.read_until(suite, cell, end))).await?;
         }
-        anyhow::Ok(())
-    };
-    let (ballast, ()) = tokio::join!(try_join_all([0, field].map(ballast)), sleep(half));
-    ballast?;
-    cluster.relay.shape(name, LINK);
-    cluster.relay.rejoin(name);
-    let linked = suite.now();
-    suite.log(format_args!("{name} is back"));
-    sleep(GRACE).await;
-    let (stale_before, start) = (stale_reads(suite).await?, suite.now());
-    sleep(half).await;
-    let (watched, counted_stale) = (start..suite.now(), stale_reads(suite).await? - stale_before);
-    suite.conditions.lock().backlogs.push(Backlog { linked, watched, counted_stale });
-    cluster.relay.shape(name, Shape::default());
-    suite.log(format_args!("end of Backlog {name}"));
-    Ok(())
-}
-
-/// A forwarded read is counted at its home, so only the sum says anything.
-async fn stale_reads(suite: &Suite) -> Result<u64> {
-    let ask = async |cell| anyhow::Ok(suite.connect(cell).await?.status().await?.stale_reads);
-    Ok(try_join_all((0..suite.cells.len()).map(ask)).await?.into_iter().sum())
+        sleep(end.saturating_sub(suite.now())).await;
+        suite.conditions.lock().note_backlog(began, linked..end);
+        relay.shape(name, Shape::default());
+        suite.log(format_args!("end of {fault:?} {name}"));
+        Ok(())
+    }
 }

@@ -1,10 +1,18 @@
 //! Causes the faults, and notes those that bear on what is promised.
 
 mod backlog;
+mod ballast;
+mod lives;
+mod losses;
 mod operator;
+mod weather;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,7 +27,9 @@ use rand::{RngExt, SeedableRng};
 use serde::Serialize;
 use tokio::time::sleep;
 
-use crate::history::Time;
+pub use self::weather::Weather;
+use crate::checker::MERGED_BOUND;
+use crate::history::{Time, close};
 use crate::rounds::Suite;
 
 /// How long a fault lasts at most. Cells give up on a silent link within this, so both cases occur.
@@ -69,6 +79,16 @@ pub enum Fault {
     OldDisk,
     /// For a round of its own: a field cell goes dark, and returns with a backlog that outlasts the round
     Backlog,
+    /// For a round of its own: the same, with a backlog that outlasts the minute that default reads may lag
+    LongBacklog,
+    /// For a round of its own: a core cell dies and stays dead
+    DeadHome,
+    /// For a round of its own: a cell is restored from a backup while it is cut off, and its tokens are repeated
+    DarkRestore,
+    /// For a round of its own: keys get a longer life, and are written past the old deadline on the other side of a cut
+    LongerLives,
+    /// For a round of its own: a core cell with 15 MB to send at 2 Mbit/s is drained, retired and wiped
+    Removal,
 }
 
 const PROCESS_FAULTS: [Fault; 6] =
@@ -89,10 +109,11 @@ struct Backup {
 }
 
 pub struct Nemesis<'a> {
-    suite: &'a Suite,
+    suite: &'a Arc<Suite>,
     cluster: &'a Cluster,
     random: Mutex<SmallRng>,
     backup: Mutex<Option<Backup>>,
+    backups_made: AtomicUsize,
     /// Cells that a link fault is on, so that no other ends it early.
     cut_cells: Mutex<BTreeSet<usize>>,
     /// The one cell that may have been retired in this round, and since when.
@@ -100,46 +121,18 @@ pub struct Nemesis<'a> {
     pub counts: Mutex<BTreeMap<Fault, u64>>,
 }
 
-/// What one round has besides changes of the map.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Weather {
-    Calm,
-    /// Faults of processes and links. It ends with a backup.
-    Stormy,
-    /// One disk is lost, and then it is stormy. With one loss to a round, a write on two disks is safe.
-    DiskLoss(Fault),
-    /// One long backlog and no other fault, so that it is plain what each read owes.
-    Backlog,
-}
-
-const WEATHERS: [Weather; 6] = {
-    use Weather::{Backlog, Calm, DiskLoss, Stormy};
-    [Stormy, DiskLoss(Fault::OldDisk), DiskLoss(Fault::Wipe), Stormy, Calm, Backlog]
-};
-
 impl<'a> Nemesis<'a> {
-    pub fn new(suite: &'a Suite, cluster: &'a Cluster) -> Self {
+    pub fn new(suite: &'a Arc<Suite>, cluster: &'a Cluster) -> Self {
         let random = Mutex::new(SmallRng::seed_from_u64(suite.options.seed));
         Self {
             suite,
             cluster,
             random,
             backup: Mutex::default(),
+            backups_made: AtomicUsize::default(),
             cut_cells: Mutex::default(),
             retired: Mutex::default(),
             counts: Mutex::default(),
-        }
-    }
-
-    pub fn forecast(&self, round: usize) -> Weather {
-        use Weather::{Backlog, DiskLoss, Stormy};
-        let has_storms =
-            self.suite.options.only.iter().any(|fault| *fault != Fault::Backlog && !MAP_FAULTS.contains(fault));
-        match WEATHERS[round % WEATHERS.len()] {
-            _ if !has_storms && self.suite.options.only.contains(&Fault::Backlog) => Backlog,
-            Backlog if !self.is_enabled(Fault::Backlog) => Stormy,
-            DiskLoss(fault) if !self.is_enabled(fault) => Stormy,
-            weather => weather,
         }
     }
 
@@ -151,11 +144,13 @@ impl<'a> Nemesis<'a> {
                 self.suite.conditions.lock().calm.push(start..end);
                 return Ok(());
             }
-            if weather == Weather::Backlog {
-                let field = self.pick(&(self.suite.options.core.into()..self.suite.cells.len()).collect_vec());
-                let cut = self.pick(&[Cut::Reset, Cut::Stall, Cut::BlackHole]);
-                self.announce(Fault::Backlog, &format!("{} ({cut:?})", self.name(field)));
-                return backlog::cause(self.suite, self.cluster, field, cut).await;
+            match weather {
+                Weather::Only(Fault::DeadHome) => return self.kill_home(end).await,
+                Weather::Only(Fault::DarkRestore) => return self.restore_in_the_dark(start).await,
+                Weather::Only(Fault::LongerLives) => return self.lengthen_lives().await,
+                Weather::Only(Fault::Removal) => return self.remove_core_cell().await,
+                Weather::Only(fault) => return self.cause_backlog(fault).await,
+                _ => {}
             }
             self.linger(1500).await;
             if let Weather::DiskLoss(fault) = weather {
@@ -164,7 +159,7 @@ impl<'a> Nemesis<'a> {
             let processes = async {
                 self.repeat(&PROCESS_FAULTS, end).await?;
                 if self.forecast(round + 1) == Weather::DiskLoss(Fault::OldDisk) {
-                    self.back_up((round / WEATHERS.len()) % 2 == 1).await?;
+                    self.back_up(self.backups_made.fetch_add(1, Relaxed) % 2 == 1).await?;
                 }
                 Ok(())
             };
@@ -172,7 +167,9 @@ impl<'a> Nemesis<'a> {
             tokio::try_join!(processes, links(), links(), self.repeat(&OPERATOR_FAULTS, end))?;
             self.admit_retired().await
         };
-        tokio::try_join!(storm, self.repeat(&MAP_FAULTS, end))?;
+        let map_faults = if weather.changes_map() { &MAP_FAULTS[..] } else { &[] };
+        let map_end = if weather == Weather::Only(Fault::LongBacklog) { end + MERGED_BOUND } else { end };
+        tokio::try_join!(storm, self.repeat(map_faults, map_end))?;
         sleep(end.saturating_sub(self.suite.now())).await;
         Ok(())
     }
@@ -194,9 +191,12 @@ impl<'a> Nemesis<'a> {
             Fault::KillAll => self.bounce(fault, &(0..self.suite.cells.len()).collect_vec()).await,
             Fault::Pause => {
                 self.announce(fault, self.name(cell));
+                self.note_stop(cell);
                 self.cluster.pause(self.name(cell))?;
                 self.linger(FAULT_MS_MAX).await;
-                self.cluster.resume(self.name(cell))
+                self.cluster.resume(self.name(cell))?;
+                self.note_running(cell);
+                Ok(())
             }
             Fault::Split | Fault::Move | Fault::Hold | Fault::Drain => {
                 self.change_map(fault, None).await;
@@ -220,6 +220,7 @@ impl<'a> Nemesis<'a> {
         self.announce(fault, &cells.iter().map(|cell| self.name(*cell)).join(" "));
         let stopped = self.suite.now();
         let end = async |cell: &usize| {
+            self.note_stop(*cell);
             if fault != Fault::Restart {
                 return self.cluster.kill(self.name(*cell)).await;
             }
@@ -235,7 +236,25 @@ impl<'a> Nemesis<'a> {
     }
 
     fn note_outage(&self, cell: usize, stopped: Time) {
+        self.note_running(cell);
         self.suite.conditions.lock().outages.push((cell, stopped..self.suite.now() + START_GRACE));
+    }
+
+    /// Notes that a cell answers nothing from now on, and returns the time.
+    fn note_stop(&self, cell: usize) -> Time {
+        let now = self.suite.now();
+        self.suite.conditions.lock().stops.push((cell, now..Time::MAX));
+        now
+    }
+
+    fn note_running(&self, cell: usize) {
+        close(&mut self.suite.conditions.lock().stops, Some(cell), self.suite.now());
+    }
+
+    fn note_lost_disk(&self, cell: usize, writes: Range<Time>) {
+        let mut conditions = self.suite.conditions.lock();
+        conditions.new_disks.push((cell, writes.start..Time::MAX));
+        conditions.lost_disks.push((cell, writes));
     }
 
     async fn disturb_links(&self, fault: Fault, cell: usize) {
@@ -281,6 +300,7 @@ impl<'a> Nemesis<'a> {
             self.run_on(cell, "backup", "--to", &folder).await?;
             folder
         } else {
+            self.note_stop(cell);
             let folder = self.cluster.back_up(self.name(cell)).await?;
             self.note_outage(cell, made);
             folder
@@ -306,6 +326,7 @@ impl<'a> Nemesis<'a> {
         let cell = usable.map_or_else(|| self.any_cell(), |backup| backup.cell);
         let name = self.name(cell);
         self.announce(if usable.is_some() { fault } else { Fault::Wipe }, name);
+        self.note_stop(cell);
         match usable {
             Some(backup) if !backup.is_live => self.cluster.restore(name, &backup.folder).await?,
             _ => {
@@ -317,7 +338,8 @@ impl<'a> Nemesis<'a> {
                 self.cluster.serve(name).await?;
             }
         }
-        self.suite.conditions.lock().lost_disks.push((cell, round_start..self.suite.now()));
+        self.note_running(cell);
+        self.note_lost_disk(cell, round_start..self.suite.now());
         self.suite.conditions.lock().outages.push((cell, round_start..round_end + START_GRACE));
         if usable.is_some() {
             // An old disk that reaches nobody may serve without knowing, so no link is cut until it has asked.
@@ -347,6 +369,14 @@ impl<'a> Nemesis<'a> {
 
     fn any_cell(&self) -> usize {
         (0..self.suite.cells.len()).choose(&mut self.random.lock()).expect("a cluster has cells")
+    }
+
+    fn any_core(&self) -> usize {
+        self.pick(&(0..self.suite.options.core.into()).collect_vec())
+    }
+
+    fn any_field(&self) -> usize {
+        self.pick(&(self.suite.options.core.into()..self.suite.cells.len()).collect_vec())
     }
 
     fn name(&self, cell: usize) -> &str {

@@ -80,7 +80,7 @@ impl Nemesis<'_> {
             self.cluster.run(&self.operator_besides(cell), command!["MESH", "ADMIT", self.name(cell)]).await
         };
         self.cluster.wait_for(&format!("{} to be admitted", self.name(cell)), admit).await?;
-        self.note_outage(cell, since);
+        self.suite.conditions.lock().outages.push((cell, since..self.suite.now() + START_GRACE));
         Ok(())
     }
 

@@ -1,0 +1,38 @@
+//! Requests are answered in time, and served when the cells that they need are in reach.
+//!
+//! These promises are about time, so a machine that runs out of CPU can break them too.
+
+use std::time::Duration;
+
+use super::{Checker, Promise};
+use crate::history::{Event, Outcome, Source};
+
+/// The longest wait for a reply, from the request or from the reply before it.
+const REPLY_BOUND: Duration = Duration::from_secs(4);
+/// This long after a home has died, its keys are served again.
+pub const FAILOVER_BOUND: Duration = Duration::from_secs(2);
+
+impl Checker<'_> {
+    /// The promise that one request breaks, if any. `slack` is added to each time limit.
+    pub fn check_service(&self, event: &Event, slack: Duration) -> Option<Promise> {
+        let Source::Session { cell, opened, .. } = event.source else { return None };
+        let is_refused = matches!(event.outcome, Outcome::Refused(_));
+        let outlives = |(dead, period): &(usize, std::ops::Range<_>)| {
+            let failed_over = period.start + FAILOVER_BOUND + slack;
+            // A session that used the home's last writes cannot go on without going back, so it may be closed.
+            let is_failed =
+                is_refused || event.outcome == Outcome::Uncertain && !(event.is_broken && opened < failed_over);
+            // Only the dead home may know what became of a token.
+            is_failed && !event.is_repeat && *dead != cell && failed_over <= event.sent && event.answered < period.end
+        };
+        if self.conditions.are_unknown || self.conditions.was_stopped(cell, event.sent..event.answered) {
+            None
+        } else if event.waited > REPLY_BOUND + slack {
+            Some(Promise::RepliesComeInTime)
+        } else if self.conditions.dead_homes.iter().any(outlives) {
+            Some(Promise::PoolsOutliveAHome)
+        } else {
+            (is_refused && self.reaches_all(event)).then_some(Promise::MovesRefuseNothing)
+        }
+    }
+}
