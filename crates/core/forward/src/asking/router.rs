@@ -340,20 +340,24 @@ impl<W: Work> Router<W> {
         let is_due = |request: &Request<W>| is_head(request) || (request.session == id && request.made_at <= made_by);
         session.withdraw(&mut self.peers);
         let gives_up_at = now + self.peers.config.ask_interval;
-        for (_, link) in self.peers.links() {
+        for (peer, link) in self.peers.links() {
             for request in link.requests().filter(|request| request.session == id) {
                 request.may_wait = false;
-                if is_due(request) {
+                // This cell's own replica gets one more try, since a pause of the whole cell may be all that was wrong.
+                if is_due(request) && peer != HERE {
                     request.gives_up_at = Some(if request.job.is_write { gives_up_at } else { now });
                 }
             }
         }
         (self.overdue_until, self.has_news) = (Some(gives_up_at), true);
         self.direct.extract_if(.., |it| is_head(it)).for_each(|request| session.fail(&request, Failure::NoReplica));
-        while let Some(request) = session.queue.pop_front_if(|request| is_head(request)) {
-            session.fail(&request, session.obstacle.clone());
+        let is_here = |at: &_| self.routes.list[self.routes.at(*at)].server == Some(HERE);
+        for request in std::mem::take(&mut session.queue) {
+            match is_head(&request) && !request.job.positions.iter().all(is_here) {
+                true => session.fail(&request, session.obstacle.clone()),
+                false => session.queue.push_back(Request { may_wait: false, ..request }),
+            }
         }
-        session.queue.iter_mut().for_each(|request| request.may_wait = false);
         self.touched.push(id);
     }
 

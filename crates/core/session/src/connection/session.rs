@@ -9,7 +9,6 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now};
-use cellmesh_replica::Refusal;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
@@ -192,10 +191,6 @@ impl Session {
             return;
         }
         self.deadline.renew(now.uptime);
-        if self.is_diverted && self.service.executor.replica.check_writable() == Err(Refusal::Busy) {
-            // It waits for this cell's own disk, and for no other cell.
-            return;
-        }
         self.deadline.note_run_out(self.input_bytes);
         self.is_task_overdue = head.is_none();
         self.task.take_if(|task| head.is_none() && !task.has_deadline());
@@ -375,7 +370,8 @@ impl Session {
                 return self.deliver(ticket, Outcome::Failed(Failure::Behind));
             }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
-            Goal::Run if is_local => match executor.run_own(&job, self.protocol, now) {
+            Goal::RunAt(cell) if *cell != executor.cell => {}
+            Goal::Run | Goal::RunAt(_) if is_local => match executor.run_own(&job, self.protocol, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),
                 Err(_) => self.is_diverted = true,
             },

@@ -152,14 +152,15 @@ impl Home {
         let result = match readiness::check((&asked, run), reader, &self.inbox, &self.service.executor, waker, now) {
             Readiness::Ready(keys) => self.run(run, &keys, batch, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
-            Readiness::Waits if !run.may_wait => Err(Failure::Behind.to_string().into()),
+            Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked),
             Readiness::Lacks => Err(Stop::Busy),
         };
         let answer = match result {
             Ok(None) => return,
             Ok(Some(answer)) => answer,
-            Err(Stop::Busy) if run.may_wait => {
+            // A cell's own clients wait for its disk without limit.
+            Err(Stop::Busy) if run.may_wait || self.is_own => {
                 self.must_look_again = true;
                 return self.hold(asked);
             }

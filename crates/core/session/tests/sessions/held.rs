@@ -114,3 +114,16 @@ fn a_transaction_outwaits_a_disk_that_is_behind() {
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
     assert_eq!(world.receive(writer, 4), "OK; QUEUED; [1]; 2");
 }
+
+#[test]
+fn a_pause_of_the_whole_cell_refuses_no_write_to_a_held_key() {
+    for steps in 0..8 {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        world.muted.extend(crate::world::CORES);
+        world.send(client, "MESH ONCE a INCR k; MESH ONCE b INCR {own}k; INCR {own}k");
+        (0..steps).for_each(|_| world.step());
+        world.now.uptime += world.config.forward.wait_max * 2;
+        assert!(world.receive(client, 3).ends_with("; 1; 2"), "after {steps} steps");
+    }
+}
