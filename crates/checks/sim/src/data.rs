@@ -67,6 +67,9 @@ impl World {
             let process = self.cells[cell].process.as_mut().expect("the cell has just written");
             process.unsaved.push((lsn, self.oracle.record(operation)));
         }
+        if let Some(life) = key.change_of_life(amount).filter(|life| self.execute(cell, life).is_some()) {
+            self.trace(format_args!("{} {life}", self.cells[cell].spec.name));
+        }
         self.follow_replica(cell);
         if self.random.random_ratio(1, 3) {
             self.check_key(cell, key_index);

@@ -33,8 +33,11 @@ const MIXED_WRITES: [[&str; 2]; 9] = [
     ["ZADD KEY AMOUNT ITEM", "ZPOPMIN KEY"],
 ];
 
-const MIXED_READS: [&str; 5] =
-    ["TYPE KEY", "JSON.GET KEY", "EDGE.IN KEY depot", "GET KEY", "ZRANGE KEY 0 -1 WITHSCORES"];
+/// What may follow a write to a mixed key. Clocks go wrong by decades here, so each life is over or not by all of them.
+const LIVES: [&str; 4] = ["PEXPIRE KEY 0", "PEXPIRE KEY 0", "PERSIST KEY", "EXPIREAT KEY 99999999999"];
+
+const MIXED_READS: [&str; 6] =
+    ["TYPE KEY", "EXPIRETIME KEY", "JSON.GET KEY", "EDGE.IN KEY depot", "GET KEY", "ZRANGE KEY 0 -1 WITHSCORES"];
 
 pub struct Key {
     pub name: String,
@@ -111,6 +114,12 @@ impl Key {
             (Kind::Mixed, _) => MIXED_WRITES[member % MIXED_WRITES.len()][usize::from(action == Action::Remove)],
         };
         self.fill(template, if self.kind == Kind::Mixed { member % 2 } else { member }, amount)
+    }
+
+    /// For half of a mixed key's writes, a command that changes its life.
+    pub fn change_of_life(&self, amount: i64) -> Option<String> {
+        let life = LIVES.get(amount as usize % (2 * LIVES.len())).filter(|_| self.kind == Kind::Mixed)?;
+        Some(self.fill(life, 0, 0))
     }
 
     /// A command whose reply is the member's number, or nil. That of a set's member is 1, or 0.

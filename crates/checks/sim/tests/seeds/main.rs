@@ -11,7 +11,9 @@ const SEEDS: u64 = 1000;
 const TIMINGS: u64 = 16;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 6] = [
+const PROBES: [&str; 8] = [
+    "an expired key started anew",
+    "a lapse met a concurrent life",
     "sim: a read was current though its replica was not",
     "a frame is merged in pieces",
     "a swept frame scans",
