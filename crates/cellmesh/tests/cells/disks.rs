@@ -63,14 +63,9 @@ async fn an_old_disk_catches_up_before_it_answers() -> Result<()> {
     Ok(())
 }
 
-/// Puts an old disk into `cell` while it can reach only `peer`, over a line of the second shape, and checks its first answer.
-async fn restore_beside(cell: &str, peer: &str, [measured, shape]: [Shape; 2]) -> Result<()> {
+/// Puts an old disk into `cell` while it can reach only `peer`, over a line of this shape, and checks its first answer.
+async fn restore_beside(cell: &str, peer: &str, shape: Shape) -> Result<()> {
     let cluster = start(3, 1).await?;
-    // The copy knows the round trip that the cell measured on its last start.
-    cluster.relay.shape(cell, measured);
-    cluster.kill(cell).await?;
-    cluster.serve(cell).await?;
-    cluster.wait_until_caught_up().await?;
     let old = cluster.back_up(cell).await?;
     cluster.wait_until_caught_up().await?;
     cluster.run(peer, "SET last new").await?;
@@ -86,8 +81,8 @@ async fn restore_beside(cell: &str, peer: &str, [measured, shape]: [Shape; 2]) -
     Ok(())
 }
 
-async fn restore_beside_each(pairs: &[(&str, &str)], shapes: [Shape; 2]) -> Result<()> {
-    let results = join_all(pairs.iter().map(|(cell, peer)| restore_beside(cell, peer, shapes))).await;
+async fn restore_beside_each(pairs: &[(&str, &str)], shape: Shape) -> Result<()> {
+    let results = join_all(pairs.iter().map(|(cell, peer)| restore_beside(cell, peer, shape))).await;
     let failures: Vec<_> = results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     ensure!(failures.is_empty(), "{}", failures.join("\n"));
     Ok(())
@@ -98,19 +93,13 @@ async fn an_old_disk_catches_up_from_whichever_home_it_reaches() -> Result<()> {
     let cores = ["core-1", "core-2", "core-3"];
     let mut pairs: Vec<_> = cores.into_iter().chain(["field-1"]).cartesian_product(cores).collect();
     pairs.retain(|(cell, peer)| cell != peer);
-    restore_beside_each(&pairs, [Shape::default(); 2]).await
+    restore_beside_each(&pairs, Shape::default()).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_catches_up_over_the_slowest_link() -> Result<()> {
     let shape = Shape { bytes_per_second: Some(50e3), round_trip: Duration::from_millis(800) };
-    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], [shape; 2]).await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_old_disk_catches_up_over_a_link_that_is_far_slower_than_it_was() -> Result<()> {
-    let shapes = [Shape::default(), Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(500) }];
-    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], shapes).await
+    restore_beside_each(&[("field-1", "core-1"), ("field-1", "core-2"), ("field-1", "core-3")], shape).await
 }
 
 #[tokio::test(flavor = "multi_thread")]

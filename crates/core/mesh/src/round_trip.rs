@@ -14,8 +14,8 @@ const NOTE: &str = "mesh/round-trip";
 /// A first exchange takes up to four round trips. The rest leaves room for a lost packet.
 const ROUND_TRIPS_PER_DIAL: u32 = 7;
 
-/// On a short link a lost first packet costs more than the round trips do: Linux sends it again after a second.
-const DIAL_TIME_MIN: Duration = Duration::from_millis(1500);
+/// A cell may have changed to a slower link since it measured. A first answer takes 1.6 s at a round trip of 800 ms.
+const DIAL_TIME_MIN: Duration = Duration::from_millis(1900);
 
 pub(crate) struct RoundTrips {
     /// The latest to each core cell in this run.
