@@ -43,6 +43,7 @@ pub fn export(ExportArguments { options, backup, target }: &ExportArguments) -> 
     }
     let exported = cellmesh_transfer::export(options, &mut target.connect()?)?;
     println!("exported {} rows", exported.rows);
+    exported.cursor.iter().for_each(|cursor| println!("next time, give --since {cursor}"));
     eprint!("{}", exported.warnings());
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod bad_disks;
 mod bad_input;
 mod browser;
+mod changes;
 mod checkers;
 mod clients;
 mod clocks;

@@ -4,18 +4,18 @@ use std::fmt::Display;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use cellmesh_resp::Reply;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use itertools::Itertools;
 use tempfile::NamedTempFile;
 
-use crate::Format;
 use crate::connection::{self, Connection, Request, request};
 use crate::darkness::Darkness;
 use crate::row::{COLUMNS, Kind, Row};
+use crate::{Format, since};
 
-const KEYS_PER_PAGE: &[u8] = b"200";
+const KEYS_PER_PAGE: usize = 200;
 const MEMBERS_PER_PAGE: &[u8] = b"1000";
 const FIRST_CURSOR: &[u8] = b"0";
 
@@ -33,12 +33,17 @@ pub struct ExportOptions {
     /// Only the keys that match this glob pattern
     #[arg(long = "match", value_name = "PATTERN", default_value = "*")]
     pattern: String,
+    /// Only the keys that changed since this cursor, or 0. With @FILE, that file keeps the cursor from one export to the next
+    #[arg(long, value_name = "CURSOR")]
+    since: Option<String>,
 }
 
 /// What an export wrote.
 pub struct Exported {
     /// The number of rows.
     pub rows: u64,
+    /// What to give `--since` next time, unless a file keeps that.
+    pub cursor: Option<String>,
     darkness: Darkness,
 }
 
@@ -54,25 +59,46 @@ pub fn export(options: &ExportOptions, connection: &mut dyn Connection) -> Resul
     ask(connection, &[request(&[b"MESH", b"READS", b"STRICT"])])?;
     let mut darkness = Darkness::default();
     darkness.look(connection)?;
-    let rows = export_as_it_is(options, connection)?;
+    let Some(since) = &options.since else {
+        let rows = export_as_it_is(options, connection)?;
+        darkness.look(connection)?;
+        return Ok(Exported { rows, cursor: None, darkness });
+    };
+    let (keys, cursor) = since::changed_keys(connection, since, &options.pattern)?;
+    let rows = write_file(options, |output| {
+        let pages = keys.iter().map(Vec::as_slice).chunks(KEYS_PER_PAGE);
+        pages.into_iter().try_for_each(|keys| export_keys(connection, &keys.collect_vec(), true, output))
+    })?;
     darkness.look(connection)?;
-    Ok(Exported { rows, darkness })
+    Ok(Exported { rows, cursor: since::save(since, cursor)?, darkness })
 }
 
 /// Writes the keys that the connection shows to a file, and returns the number of rows.
 pub fn export_as_it_is(options: &ExportOptions, connection: &mut dyn Connection) -> Result<u64> {
+    ensure!(options.since.is_none(), "--since needs a running cell");
+    write_file(options, |output| walk(connection, &options.pattern, output))
+}
+
+/// A new file that can take the place of this one.
+pub(crate) fn file_beside(path: &Path) -> Result<NamedTempFile> {
+    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
+    NamedTempFile::new_in(folder).with_context(|| format!("cannot write in {}", folder.display()))
+}
+
+/// Returns the number of rows.
+fn write_file(options: &ExportOptions, rows: impl FnOnce(Output) -> Result<()>) -> Result<u64> {
     let (path, format) = (&options.file, Format::choose(options.format, &options.file)?);
     if path.metadata().is_ok_and(|metadata| !metadata.is_file()) {
         bail!("{} is not a regular file", path.display());
     }
-    let folder = path.parent().filter(|folder| *folder != Path::new("")).unwrap_or(Path::new("."));
-    let file = NamedTempFile::new_in(folder).with_context(|| format!("cannot write in {}", folder.display()))?;
+    let file = file_beside(path)?;
     let style = ProgressStyle::with_template("{spinner} exported {human_pos} rows in {elapsed}")?;
     let progress = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
 
     let mut output = BufWriter::new(file.as_file());
     match format {
-        Format::Jsonl => walk(connection, &options.pattern, &progress, &mut |row| {
+        Format::Jsonl => rows(&mut |row| {
+            progress.inc(1);
             serde_json::to_writer(&mut output, &row.to_json()?)?;
             Ok(writeln!(output)?)
         })?,
@@ -81,7 +107,10 @@ pub fn export_as_it_is(options: &ExportOptions, connection: &mut dyn Connection)
             // Quoting every cell keeps it whole in a spreadsheet that splits at semicolons.
             let mut table = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(&mut output);
             table.write_record(COLUMNS)?;
-            walk(connection, &options.pattern, &progress, &mut |row| Ok(table.write_record(row.to_csv())?))?;
+            rows(&mut |row| {
+                progress.inc(1);
+                Ok(table.write_record(row.to_csv())?)
+            })?;
             table.flush()?;
         }
     }
@@ -92,32 +121,37 @@ pub fn export_as_it_is(options: &ExportOptions, connection: &mut dyn Connection)
 
 type Output<'a> = &'a mut dyn FnMut(Row) -> Result<()>;
 
-fn walk(connection: &mut dyn Connection, pattern: &str, progress: &ProgressBar, output: Output) -> Result<()> {
-    let mut counted = |row: Row| {
-        progress.inc(1);
-        output(row)
-    };
+fn walk(connection: &mut dyn Connection, pattern: &str, output: Output) -> Result<()> {
     let mut cursor = Some(FIRST_CURSOR.to_vec());
     while let Some(from) = cursor {
-        let scan = request(&[b"SCAN", &from, b"MATCH", pattern.as_bytes(), b"COUNT", KEYS_PER_PAGE]);
+        let scan =
+            request(&[b"SCAN", &from, b"MATCH", pattern.as_bytes(), b"COUNT", KEYS_PER_PAGE.to_string().as_bytes()]);
         let reply = ask(connection, &[scan])?.remove(0);
         let (next, keys) = page(&reply)?;
-        export_keys(connection, &keys.iter().filter_map(Reply::as_bytes).collect_vec(), &mut counted)?;
+        export_keys(connection, &keys.iter().filter_map(Reply::as_bytes).collect_vec(), false, output)?;
         cursor = next;
     }
     Ok(())
 }
 
-fn export_keys(connection: &mut dyn Connection, keys: &[&[u8]], output: Output) -> Result<()> {
+/// If it `replaces`, each key first gets a row that says to forget what an earlier export had of it.
+fn export_keys(connection: &mut dyn Connection, keys: &[&[u8]], replaces: bool, output: Output) -> Result<()> {
     let questions = keys.iter().flat_map(|key| [request(&[b"TYPE", key]), request(&[b"PEXPIRETIME", key])]);
     let answers = ask(connection, &questions.collect_vec())?;
     // A key that has gone since the scan has no type.
     let blank_rows = keys.iter().zip(answers.iter().tuples()).filter_map(|(key, (kind, deadline))| {
         let kind = Kind::parse(str::from_utf8(kind.as_bytes()?).ok()?)?;
         let expires_at_ms = deadline.as_integer().filter(|deadline| *deadline >= 0);
-        Some(Row { key, kind, member: None, to: None, score: None, value: None, expires_at_ms })
+        Some(Row { expires_at_ms, ..Row::blank(key, kind) })
     });
     let blank_rows = blank_rows.collect_vec();
+    for key in keys.iter().filter(|_| replaces) {
+        match blank_rows.iter().find(|row| row.key == *key).map(|row| row.kind) {
+            None => output(Row::blank(key, Kind::Deleted))?,
+            Some(Kind::Stock) => {}
+            Some(_) => output(Row::blank(key, Kind::Replaced))?,
+        }
+    }
     let first_pages = ask(connection, &blank_rows.iter().map(|row| read(row, FIRST_CURSOR)).collect_vec())?;
     for (blank, mut reply) in blank_rows.into_iter().zip(first_pages) {
         while let Some(cursor) = write_rows(blank, &reply, output)? {
@@ -133,6 +167,7 @@ fn read(row: &Row, cursor: &[u8]) -> Request {
         Kind::String => request(&[b"GET", row.key]),
         Kind::Json => request(&[b"JSON.GET", row.key]),
         Kind::Stock => request(&[b"STOCK.SHARES", row.key]),
+        Kind::Deleted | Kind::Replaced => unreachable!("no key has such a type"),
         Kind::Hash => scan(b"HSCAN"),
         Kind::Set => scan(b"SSCAN"),
         Kind::Zset => scan(b"ZSCAN"),
@@ -151,7 +186,7 @@ fn write_rows<'a>(blank: Row<'a>, reply: &'a Reply, output: Output) -> Result<Op
             let total = shares.map(i128::from).sum::<i128>().max(0).to_string();
             return output(Row { value: Some(total.as_bytes()), ..blank }).map(|()| None);
         }
-        Kind::Set => 1,
+        Kind::Set | Kind::Deleted | Kind::Replaced => 1,
         Kind::Hash | Kind::Zset => 2,
         Kind::Graph => 4,
     };
@@ -176,7 +211,7 @@ fn page(reply: &Reply) -> Result<(Option<Vec<u8>>, &[Reply])> {
 }
 
 /// Any error ends the export, because a file with keys missing would pass for a whole one.
-fn ask(connection: &mut dyn Connection, requests: &[Request]) -> Result<Vec<Reply>> {
+pub(crate) fn ask(connection: &mut dyn Connection, requests: &[Request]) -> Result<Vec<Reply>> {
     let replies = connection::send(connection, requests)?;
     for (request, reply) in requests.iter().zip(&replies) {
         if let Reply::Error(text) = reply {

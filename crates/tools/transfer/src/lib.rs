@@ -9,6 +9,7 @@ mod import;
 mod records;
 mod repeats;
 mod row;
+mod since;
 mod spreadsheet;
 mod table;
 

@@ -35,6 +35,10 @@ impl Repeats {
     /// Takes a row in the form of an export.
     pub fn add_exported(&mut self, line: u64, write: &Request) -> Result<()> {
         let (key, kind, content) = (&write[1], digest(&write[0]) as u64, digest(write) as u64);
+        if write[0] == b"DEL" {
+            let Some((first, _)) = self.keys.get(&digest(key)) else { return Ok(()) };
+            return self.note(*first, write, "key");
+        }
         let (first, first_kind) = *self.keys.entry(digest(key)).or_insert((line, kind));
         if kind != first_kind {
             bail!("line {first} gives the key {:?} another type", String::from_utf8_lossy(key));

@@ -24,13 +24,27 @@ pub(crate) enum Kind {
     Set,
     Zset,
     Graph,
+    /// Since an earlier export, the key has gone.
+    Deleted,
+    /// Or it has changed, and its other rows are all of it.
+    Replaced,
     Stock,
 }
 
 impl Kind {
     /// Reads a row's type, or what `TYPE` replies.
     pub(crate) fn parse(name: &str) -> Option<Self> {
-        let all = [Self::String, Self::Json, Self::Hash, Self::Set, Self::Zset, Self::Graph, Self::Stock];
+        let all = [
+            Self::String,
+            Self::Json,
+            Self::Hash,
+            Self::Set,
+            Self::Zset,
+            Self::Graph,
+            Self::Deleted,
+            Self::Replaced,
+            Self::Stock,
+        ];
         all.into_iter().find(|kind| is_named(name, kind.name())).or((name == "ReJSON-RL").then_some(Self::Json))
     }
 
@@ -42,6 +56,8 @@ impl Kind {
             Self::Set => "set",
             Self::Zset => "zset",
             Self::Graph => "graph",
+            Self::Deleted => "deleted",
+            Self::Replaced => "replaced",
             Self::Stock => "stock",
         }
     }
@@ -50,6 +66,7 @@ impl Kind {
     fn columns(self) -> &'static [&'static str] {
         match self {
             Self::String | Self::Json | Self::Stock => &["value"],
+            Self::Deleted | Self::Replaced => &[],
             Self::Hash => &["member", "value"],
             Self::Set => &["member"],
             Self::Zset => &["member", "score"],
@@ -71,7 +88,11 @@ pub(crate) struct Row<'a> {
     pub(crate) expires_at_ms: Option<i64>,
 }
 
-impl Row<'_> {
+impl<'a> Row<'a> {
+    pub(crate) fn blank(key: &'a [u8], kind: Kind) -> Self {
+        Self { key, kind, member: None, to: None, score: None, value: None, expires_at_ms: None }
+    }
+
     /// One for each of [`COLUMNS`]. If any bytes of the row are not text, all that could be are in base64.
     fn cells(&self) -> [Option<String>; COLUMNS.len()] {
         let is_text = |bytes: &[u8]| str::from_utf8(bytes).is_ok() && !bytes.contains(&0);
@@ -155,6 +176,7 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
             request(&[b"JSON.SET", &key, b"$", json.get().as_bytes()])
         }
         (Kind::Json, _) => request(&[b"JSON.SET", &key, b"$", checked_json(&value)?]),
+        (Kind::Deleted | Kind::Replaced, _) => request(&[b"DEL", &key]),
         (Kind::Hash, _) => request(&[b"HSET", &key, &member, &value]),
         (Kind::Stock, _) => {
             let total = if is_encoded { String::from_utf8(value)? } else { numbers.count("value", record)? };

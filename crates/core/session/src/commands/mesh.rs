@@ -12,7 +12,7 @@ use itertools::Itertools;
 use serde_json::{Value, json};
 
 use super::keyspace::{Walk, scan_page};
-use super::{error, fleet, keyword, once, quoted, transaction};
+use super::{changes, error, fleet, keyword, once, quoted, transaction};
 use crate::Host;
 use crate::connection::{Ending, Next, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
@@ -26,6 +26,7 @@ const HELP: &str =
 STATUS | FLEET | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
+CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
 READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
@@ -69,6 +70,7 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
             return Ok(session.task(async |port| Ok(Reply::bulk(port.fetch::<String>(job).await?).into())));
         }
         ("scan", [cursor, options @ ..]) => return scan_page(session, cursor, options, true),
+        ("changes", [cursor, options @ ..]) => return changes::changes(session, cursor, options),
         ("restorevoters", []) => {
             let restoring = session.service.executor.host.restore_voters();
             return Ok(session.task(async |port| {

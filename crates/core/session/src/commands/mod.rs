@@ -1,5 +1,6 @@
 //! The commands that belong to the connection or the cluster, not to a key's type.
 
+mod changes;
 mod client;
 mod fleet;
 mod keyspace;
@@ -121,9 +122,10 @@ impl Builtin {
 
     pub fn action<'a>(&self, subcommand: &'a [u8]) -> Action<'a> {
         let categories = match (self.name, &*keyword(subcommand)) {
-            ("mesh", "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan") => {
-                ["read"; 2]
-            }
+            (
+                "mesh",
+                "status" | "fleet" | "hotkeys" | "slots" | "locate" | "conflicts" | "keyinfo" | "scan" | "changes",
+            ) => ["read"; 2],
             ("mesh", "help" | "reads" | "once") | ("acl", "whoami") => CONNECTION,
             ("client", "list") => ADMIN,
             _ => self.categories,

@@ -115,7 +115,8 @@ impl Port {
 
     /// Starts the wait again, for a task that is long only because it has much to do.
     pub fn renew_deadline(&self) {
-        self.exchange.lock().is_renewed = true;
+        let mut exchange = self.exchange.lock();
+        (exchange.is_renewed, exchange.is_lifted) = (true, false);
     }
 
     /// Lets the task wait for as long as it likes, while its client is there.

@@ -212,6 +212,7 @@ impl Executor {
                 Ok(Ran { dot: recalled.dot, ..Ran::value(&recalled.value, recalled.lsn, positions) })
             }
             Work::Scan(scan) => self.scan(scan, caller, now),
+            Work::Changes(step) => self.changes(step, caller),
             Work::Copy(key, _) => self.inspect(key, caller, now, KeyCopy::of),
             Work::Conflicts(key, _) => self.inspect(key, caller, now, |key| self.describe_conflicts(key)),
             Work::Median(stretch) => {

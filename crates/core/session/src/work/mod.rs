@@ -1,6 +1,7 @@
 //! The work that a replica does for a session, whether the session is on this cell or another.
 
 mod answered;
+mod changes;
 mod executor;
 mod scan;
 mod stock;
@@ -13,6 +14,7 @@ use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
+pub(crate) use changes::{Changes, ChangesPage};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
 pub(crate) use scan::{Filter, Page, Purpose, Scan};
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,8 @@ pub(crate) enum Work {
     },
     /// A [`Page`].
     Scan(Box<Scan>),
+    /// A [`ChangesPage`].
+    Changes(Box<Changes>),
     /// All of a key, so that a read over keys of several cells can run at one: a `KeyCopy`.
     Copy(Blob, ReadMode),
     /// The JSON text for `MESH CONFLICTS`: a `String`.

@@ -1,0 +1,167 @@
+//! `MESH CHANGES`, and `export --since`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{CellPlan, Client, Cluster, Command, Cut, Reply, ReplyExt, command};
+use itertools::Itertools;
+use serde_json::Value;
+
+use crate::data::{placement, run_all, start_unbalanced};
+use crate::{output_of, plan, start};
+
+/// A copy of the string keys, kept up by the feed alone.
+struct Mirror {
+    cursor: String,
+    values: BTreeMap<String, String>,
+}
+
+impl Mirror {
+    fn from(cursor: &str) -> Self {
+        Self { cursor: cursor.into(), values: BTreeMap::new() }
+    }
+
+    async fn page(&mut self, client: &mut Client, options: &str) -> Result<(Vec<String>, Value)> {
+        let page: Value = client.run(format!("MESH CHANGES {} {options}", self.cursor).trim()).await?.json()?;
+        let mut keys: Vec<String> = serde_json::from_value(page["keys"].clone())?;
+        for range in page["rescan"].as_array().context("no rescan")? {
+            let range = range["start"].as_str()..=range["end"].as_str();
+            let held = self.values.keys().zip(client.locate_all(self.values.keys().cloned().collect_vec()).await?);
+            keys.extend(held.filter(|(_, at)| range.contains(&Some(&at.position))).map(|(key, _)| key.clone()));
+        }
+        let reads = keys.iter().map(|key| command!["GET", key]).collect_vec();
+        for (key, value) in keys.iter().zip(client.pipeline(&reads).await?) {
+            match value.accepted()? {
+                Reply::Null => self.values.remove(key),
+                value => self.values.insert(key.clone(), value.text()?.into()),
+            };
+        }
+        self.cursor = page["cursor"].as_str().context("no cursor")?.into();
+        Ok((keys, page))
+    }
+
+    /// Takes pages until one is empty, and returns their keys.
+    async fn follow(&mut self, cluster: &Cluster, cell: &str) -> Result<BTreeSet<String>> {
+        let (mut client, mut listed) = (cluster.connect(cell).await?, BTreeSet::new());
+        loop {
+            match self.page(&mut client, "COUNT 100").await?.0 {
+                keys if keys.is_empty() => return Ok(listed),
+                keys => listed.extend(keys),
+            }
+        }
+    }
+}
+
+fn names(keys: &[&str]) -> BTreeSet<String> {
+    keys.iter().map(|key| key.to_string()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_lists_only_what_changed_at_any_cell_after_moves_restarts_and_a_blackout() -> Result<()> {
+    let cluster = start_unbalanced(4, 1, 2).await?;
+    let keys = (0..1500).flat_map(|number| [format!("k{number}"), format!("{{east}}{number}")]);
+    run_all(&cluster, "core-1", keys.map(|key| command!["SET", key, "old"])).await?;
+    cluster.wait_until_caught_up().await?;
+    let mut mirror = Mirror::from("0");
+    assert_eq!(mirror.follow(&cluster, "core-2").await?.len(), 3000);
+
+    cluster.relay.isolate("field-1", Cut::Reset);
+    run_all(&cluster, "field-1", ["SET {east}1 ship", "DEL {east}2"].map(Command::from)).await?;
+    run_all(&cluster, "core-1", ["SET k1 depot", "DEL {east}3 k2", "SET {east}new 1"].map(Command::from)).await?;
+    cluster.change_map("core-1", command!["MESH", "SPLIT", placement(&cluster, "{east}").await?.0]).await?;
+    for key in ["{east}3", "k2"] {
+        cluster.move_to_other_homes("core-1", placement(&cluster, key).await?.0).await?;
+    }
+    for cell in cluster.names() {
+        cluster.kill(&cell).await?;
+        cluster.serve(&cell).await?;
+    }
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    let changed = names(&["k1", "k2", "{east}1", "{east}2", "{east}3", "{east}new"]);
+    let before = mirror.cursor.clone();
+    assert_eq!(mirror.follow(&cluster, "core-3").await?, changed);
+    assert_eq!((mirror.values.len(), &*mirror.values["{east}1"]), (3000 - 3 + 1, "ship"));
+    assert_eq!(Mirror::from(&before).follow(&cluster, "field-1").await?, changed);
+    assert_eq!(mirror.follow(&cluster, "core-4").await?, names(&[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_ends_equal_to_the_store_under_writes_moves_and_crashes() -> Result<()> {
+    let cluster = start_unbalanced(4, 0, 2).await?;
+    let (mut mirror, key) = (Mirror::from("0"), |number: usize| format!("{{east}}{}", number * 7919 % 900));
+    for round in 0..8 {
+        let write = |number: usize| match number % 5 {
+            0 => command!["DEL", key(number)],
+            _ => command!["INCR", key(number / 2)],
+        };
+        let (writer, reader) = (format!("core-{}", round % 4 + 1), format!("core-{}", (round + 1) % 4 + 1));
+        let writes = run_all(&cluster, &writer, (round * 1000..).take(4000).map(write));
+        tokio::try_join!(writes, async { mirror.page(&mut cluster.connect(&reader).await?, "COUNT 50").await })?;
+        let (slot, homes, _) = placement(&cluster, &key(round)).await?;
+        match round % 3 {
+            0 => cluster.change_map("core-1", command!["MESH", "SPLIT", slot]).await?,
+            1 => drop(cluster.move_to_other_homes("core-1", slot).await?),
+            _ => cluster.kill(&homes[0]).await.and(cluster.serve(&homes[0]).await)?,
+        }
+        cluster.wait_until_caught_up().await?;
+    }
+    mirror.follow(&cluster, "core-1").await?;
+    let (mut client, mut stored) = (cluster.connect("core-2").await?, BTreeMap::new());
+    for key in (0..900).map(key) {
+        let value = client.run(command!["GET", key]).await?;
+        stored.extend(value.text().ok().map(|value| (key, value.to_owned())));
+    }
+    assert!(stored.len() > 100 && stored == mirror.values);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_cell_lists_what_it_holds_and_the_rest_comes_later() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
+    let (mut mirror, mut client) = (Mirror::from("$"), cluster.connect("ship").await?);
+    client.run("SET {east}before 1").await?;
+    assert_eq!(mirror.follow(&cluster, "ship").await?, names(&[]));
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("core-1", "SET west 1").await?;
+    let is_dark = async || {
+        ensure!(cluster.connect("ship").await?.call("GET west").await?.error_code() == Some("NOREPLICA"));
+        Ok(())
+    };
+    cluster.wait_for("darkness", is_dark).await?;
+    let ((keys, page), _) =
+        tokio::try_join!(mirror.page(&mut client, "BLOCK 0"), cluster.run("ship", "SET {east}dark 1"))?;
+    assert!(keys == ["{east}dark"] && page["unreached"][0].is_object(), "{page}");
+    assert!(mirror.page(&mut client, "MATCH {east}* BLOCK 50").await?.0.is_empty());
+    assert!(client.show("MESH CHANGES nonsense").await?.contains("invalid cursor"));
+    cluster.relay.heal();
+    cluster.wait_for_reply("ship", "GET west", "1").await?;
+    assert!(mirror.follow(&cluster, "ship").await?.contains("west"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_since_a_cursor_keep_another_cluster_equal() -> Result<()> {
+    let (source, target, folder) = (start(1, 0).await?, start(1, 0).await?, tempfile::tempdir()?);
+    let [file, cursor] = ["rows.csv", "cursor"].map(|name| folder.path().join(name).display().to_string());
+    let at = async |cluster: &Cluster, arguments: &[&str]| {
+        let address = cluster.address("core-1")?;
+        output_of(&[arguments, &["--host", &address.ip().to_string(), "--port", &address.port().to_string()]].concat())
+            .await
+    };
+    let rounds: [(&[&str], &str); 3] = [
+        (&["SET same 1", "SET gone 1", "SADD crew a b"], "exported 7 rows"),
+        (&["DEL gone", "SREM crew a"], "exported 3 rows"),
+        (&[], "exported 0 rows"),
+    ];
+    for (writes, said) in rounds {
+        run_all(&source, "core-1", writes.iter().copied().map(Command::from)).await?;
+        assert_eq!(at(&source, &["export", &file, "--since", &format!("@{cursor}")]).await?.trim(), said);
+        at(&target, &["import", &file]).await?;
+        for read in ["GET same", "GET gone", "SMEMBERS crew"] {
+            assert_eq!(target.run("core-1", read).await?, source.run("core-1", read).await?, "{read}");
+        }
+    }
+    Ok(())
+}

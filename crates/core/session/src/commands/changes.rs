@@ -1,0 +1,205 @@
+//! `MESH CHANGES`: the keys that changed since a cursor.
+//!
+//! A cursor is knowledge: for each stretch of the ring, the writes that the consumer has been told of. So it means the
+//! same at every replica, whatever has split or moved. Calls go round the ring, so that no busy range starves another.
+
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
+use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector};
+use cellmesh_map::Stretch;
+use cellmesh_resp::Reply;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{SYNTAX, error, integer, keyword, stretch_of_pattern};
+use crate::connection::{Next, Port, Session};
+use crate::forward::{Failure, Job};
+use crate::work::{Changes, ChangesPage, Work};
+
+const DEFAULT_COUNT: usize = 1000;
+/// The most ranges that are asked at once.
+const STEPS_AT_ONCE_MAX: usize = 256;
+/// A call that blocks looks again after a pause, which doubles between these.
+const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(320)];
+const CURSOR_FORMAT: u8 = 1;
+const CURSOR_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Cursor {
+    told: Knowledge,
+    /// Where the last call stopped in mid-ring, and in mid-range the vector that it left there.
+    resume: Option<(Border, Option<Vector>)>,
+}
+
+impl Cursor {
+    fn decode(text: &[u8]) -> Option<Self> {
+        let packed = URL_SAFE_NO_PAD.decode(text).ok()?;
+        let mut bytes = Vec::new();
+        let unpacked = zstd::Decoder::new(packed.strip_prefix(&[CURSOR_FORMAT])?).ok()?;
+        std::io::copy(&mut std::io::Read::take(unpacked, CURSOR_BYTES_MAX as u64), &mut bytes).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    }
+
+    fn encode(&self) -> String {
+        let pack = || {
+            let mut packer = zstd::Encoder::new(vec![CURSOR_FORMAT], 1)?;
+            packer.include_checksum(true)?;
+            postcard::to_io(self, packer).map_err(std::io::Error::other)?.finish()
+        };
+        URL_SAFE_NO_PAD.encode(pack().expect("memory takes any cursor"))
+    }
+}
+
+/// One call.
+struct Feed {
+    cursor: Cursor,
+    /// Whether it only sets the cursor to the present.
+    skips: bool,
+    pattern: Option<Blob>,
+    count: usize,
+    keys: Vec<Blob>,
+    seen_count: usize,
+    rescan: Spans,
+    unreached: Spans,
+    /// Whether it has come to the end of the ring.
+    has_lapped: bool,
+}
+
+pub(super) fn changes(session: &Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
+    let (keys, seen_count, rescan, unreached, has_lapped, pattern) = Default::default();
+    let (skips, count) = (cursor == b"$", DEFAULT_COUNT);
+    let cursor = match cursor {
+        b"0" | b"$" => Cursor::default(),
+        text => Cursor::decode(text).ok_or(error("ERR invalid cursor"))?,
+    };
+    let mut feed = Feed { cursor, skips, pattern, count, keys, seen_count, rescan, unreached, has_lapped };
+    let mut block = None;
+    for option in options.chunks(2) {
+        match (&*keyword(option[0]), option.get(1).copied()) {
+            ("match", Some(pattern)) => feed.pattern = Some(pattern.into()),
+            ("count", Some(count)) => {
+                feed.count = usize::try_from(integer(count)?).ok().filter(|count| *count > 0).ok_or(SYNTAX)?;
+            }
+            ("block", Some(ms)) => block = Some(u64::try_from(integer(ms)?).or(Err(error("ERR timeout is negative")))?),
+            _ => return Err(SYNTAX),
+        }
+    }
+    let user = session.user.clone();
+    Ok(session.task(async move |port| {
+        let until = block.map(|ms| match ms {
+            0 => Duration::MAX,
+            _ => port.now().uptime + Duration::from_millis(ms),
+        });
+        let mut pause = PAUSES[0];
+        loop {
+            feed.walk(&port).await?;
+            feed.keys.retain(|key| user.as_ref().is_some_and(|user| user.check_key(key, true, false).is_ok()));
+            let left = until.and_then(|until| until.checked_sub(port.now().uptime));
+            let Some(left) = left.filter(|_| feed.keys.is_empty() && feed.rescan.is_empty()) else {
+                return Ok(Reply::bulk(feed.describe().to_string()).into());
+            };
+            (feed.skips, feed.seen_count, feed.unreached) = Default::default();
+            // Without a deadline, it ends when its client hangs up.
+            port.lift_deadline();
+            port.sleep(pause.min(left)).await;
+            port.renew_deadline();
+            pause = (pause * 2).min(PAUSES[1]);
+        }
+    }))
+}
+
+impl Feed {
+    /// Goes on to the end of the ring, and round to where it began if that finds nothing.
+    async fn walk(&mut self, port: &Port) -> Result<(), Failure> {
+        let began_in_the_middle = self.cursor.resume.is_some();
+        self.walk_to_the_end(port).await?;
+        if began_in_the_middle && self.cursor.resume.is_none() && self.keys.is_empty() {
+            self.walk_to_the_end(port).await?;
+        }
+        Ok(())
+    }
+
+    async fn walk_to_the_end(&mut self, port: &Port) -> Result<(), Failure> {
+        let bounds = self.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern).span();
+        let (from, mut cap) = self.cursor.resume.take().unwrap_or((bounds.start.clone(), None));
+        let (mut from, mut width) = (from.max(bounds.start), 1);
+        while from < bounds.end {
+            // Keys that do not match count too, but a page is not left empty for them.
+            if self.seen_count >= self.count && !self.keys.is_empty() {
+                self.cursor.resume = Some((from, cap));
+                return Ok(());
+            }
+            let steps = self.steps(from.clone()..bounds.end.clone(), cap.take(), port).take(width).collect_vec();
+            let job = |step: &Changes| Job::read(Work::Changes(Box::new(step.clone())), step.stretch.start);
+            let outcomes = port.run_all(steps.iter().map(job).collect()).await;
+            port.renew_deadline();
+            width = (width * 8).min(STEPS_AT_ONCE_MAX);
+            for (step, outcome) in steps.into_iter().zip(outcomes) {
+                let end = step.stretch.span().end;
+                from = match outcome.into_value() {
+                    Err(Failure::NoReplica) => {
+                        self.unreached.insert(step.from.clone()..end.clone());
+                        end.clone()
+                    }
+                    page => self.take(step.from.clone(), page?),
+                };
+                if from < end {
+                    cap = step.cap.or_else(|| Some(self.cursor.told.least(&(step.from..from.clone()))));
+                    width = 1;
+                }
+                if from < end || self.seen_count >= self.count && !self.keys.is_empty() {
+                    break;
+                }
+            }
+        }
+        self.has_lapped = true;
+        Ok(())
+    }
+
+    /// A step for each range in the span.
+    fn steps(&self, span: Span, mut cap: Option<Vector>, port: &Port) -> impl Iterator<Item = Changes> {
+        let (table, whole) = (port.service.executor.table.load_full(), Stretch::around(&span));
+        let first = whole.map(|whole| table.clip(whole));
+        let stretches = std::iter::successors(first, move |last| Some(table.clip(whole?.split(last.next()?)?.1)));
+        stretches.map(move |stretch| Changes {
+            stretch,
+            from: stretch.span().start.max(span.start.clone()),
+            told: (!self.skips).then(|| self.cursor.told.within(&stretch.span())),
+            cap: cap.take(),
+            pattern: self.pattern.clone(),
+            count: self.count,
+        })
+    }
+
+    /// Returns where the page ends.
+    fn take(&mut self, from: Border, page: ChangesPage) -> Border {
+        for (piece, told) in page.told.iter().flat_map(|told| told.pieces(&(from.clone()..page.end.clone()))) {
+            self.cursor.told.set(piece, told);
+        }
+        self.keys.extend(page.keys);
+        self.seen_count += page.seen_count;
+        self.rescan.extend(page.forgotten);
+        page.end
+    }
+
+    fn describe(self) -> Value {
+        let ranges = |spans: &Spans| {
+            let hex = |position: Position| format!("{:016x}", position.0);
+            let stretches = spans.iter().filter_map(Stretch::around);
+            Value::from_iter(stretches.map(|stretch| json!({"start": hex(stretch.start), "end": hex(stretch.end)})))
+        };
+        let (keys, binary_keys): (Vec<_>, Vec<_>) =
+            self.keys.iter().map(|key| str::from_utf8(key).map_err(|_| STANDARD.encode(key))).partition_result();
+        json!({
+            "cursor": self.cursor.encode(),
+            "keys": keys,
+            "binary_keys": binary_keys,
+            "more": !self.has_lapped,
+            "rescan": ranges(&self.rescan),
+            "unreached": ranges(&self.unreached),
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! The keys that changed since an earlier export.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::connection::{Connection, request};
+use crate::export::{ask, file_beside};
+
+#[derive(Deserialize)]
+struct Page {
+    cursor: String,
+    keys: Vec<String>,
+    binary_keys: Vec<String>,
+    more: bool,
+    rescan: Vec<Value>,
+    unreached: Vec<Value>,
+}
+
+/// Lists them, and returns the cursor for the next time. `since` is a cursor, or `@` and a file with one.
+pub(crate) fn changed_keys(
+    connection: &mut dyn Connection,
+    since: &str,
+    pattern: &str,
+) -> Result<(BTreeSet<Vec<u8>>, String)> {
+    let mut cursor = match since.strip_prefix('@').map(std::fs::read_to_string) {
+        None => since.to_owned(),
+        Some(Err(error)) if error.kind() == ErrorKind::NotFound => "0".to_owned(),
+        Some(text) => {
+            text.with_context(|| format!("cannot read {since}"))?.trim().trim_start_matches('\u{feff}').to_owned()
+        }
+    };
+    let (mut keys, mut laps_left) = (BTreeSet::new(), 2);
+    // The cursor may stand in mid-ring, so only the second end of the ring ends a whole lap.
+    while laps_left > 0 {
+        let reply =
+            ask(connection, &[request(&[b"MESH", b"CHANGES", cursor.as_bytes(), b"MATCH", pattern.as_bytes()])])?;
+        let page: Page = serde_json::from_slice(reply[0].as_bytes().unwrap_or_default())?;
+        ensure!(
+            page.rescan.is_empty(),
+            "nothing was exported: too much was removed since that cursor. Start again from 0"
+        );
+        ensure!(
+            page.unreached.is_empty(),
+            "nothing was exported, because some of those keys are out of this cell's reach"
+        );
+        keys.extend(page.keys.into_iter().map(String::into_bytes));
+        for key in page.binary_keys {
+            keys.insert(BASE64.decode(key)?);
+        }
+        (cursor, laps_left) = (page.cursor, laps_left - usize::from(!page.more));
+    }
+    Ok((keys, cursor))
+}
+
+/// Saves the next cursor where `since` came from. Returns it if that was no file.
+pub(crate) fn save(since: &str, cursor: String) -> Result<Option<String>> {
+    let Some(path) = since.strip_prefix('@').map(Path::new) else { return Ok(Some(cursor)) };
+    let mut file = file_beside(path)?;
+    writeln!(file, "{cursor}")?;
+    file.as_file().sync_all()?;
+    file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(None)
+}
