@@ -156,10 +156,13 @@ impl World {
         let clients = &mut self.clients;
         let answered_before = clients.answered.get(&(cell, counter)).copied().unwrap_or(0);
         let mut request = Request { counter, answered_before, ..Request::default() };
+        let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3).and_then(Vec::pop);
+        // A cell that has lost its disk may run a saved one again.
+        let is_saved =
+            |(at, it): &&(usize, Request)| *at == cell && clients.counters[it.counter].saved & it.increment != 0;
+        let saved = clients.tokens.iter().rfind(is_saved).filter(|_| kind == 4 && clients.had_disk_loss);
         let state = &mut clients.counters[counter];
-        // After a disk is lost, a repeat is known only by the cells that its first write has reached.
-        let unsure = clients.unsure.get_mut(&cell).filter(|_| kind >= 3 && !clients.had_disk_loss);
-        if let Some(earlier) = unsure.and_then(Vec::pop) {
+        if let Some(earlier) = unsure.or(saved.map(|(_, request)| *request)) {
             request = Request { is_repeat: true, ..earlier };
         } else if matches!(kind, 1..=3) && state.sent < INCREMENTS_MAX {
             request = Request { increment: state.next_increment(), is_once: kind > 1, ..request };
