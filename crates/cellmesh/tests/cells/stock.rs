@@ -47,7 +47,10 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     let replies = cluster.connect("core-2").await?.pipeline(&transaction).await?;
     assert_eq!(replies[3], Reply::Array(vec![2.into(), 0.into()]));
 
-    cluster.run("core-1", "STOCK.ADD blankets 4").await?;
+    cluster.run("core-1", "STOCK.ADD blankets 10").await?;
+    let pipeline = ["STOCK.ADD blankets 4"].into_iter().chain(["STOCK.TAKE blankets 1"; 10]).map(Command::from);
+    let replies = cluster.connect("field-1").await?.pipeline(&Vec::from_iter(pipeline)).await?;
+    assert_eq!(replies, [4, 3, 2, 1, 0, 0, 0, 0, 0, 0, 0].map(Reply::Integer));
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 4]").await?;
     assert_eq!(cluster.run("core-3", "DEL blankets").await?, "1");
     cluster.wait_for_reply_everywhere("EXISTS blankets", "0").await

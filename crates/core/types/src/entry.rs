@@ -78,6 +78,11 @@ impl<'a> Entry<'a> {
         read(expiry::shown(self.stored, &mut self.survivors).unit(name)?, &self.closings)
     }
 
+    /// Whether reads see a copy, which must follow each write.
+    pub(crate) fn has_expired_data(&self) -> bool {
+        self.survivors.is_some()
+    }
+
     /// One unit with what has expired of it.
     pub(crate) fn stored_unit(&mut self, name: &[u8]) -> Option<&Unit> {
         self.stored.unit(name)

@@ -27,6 +27,10 @@ pub(crate) fn join(pieces: &[&[u8]]) -> Buffer {
 
 /// Those of the sorted parts whose names start with the prefix.
 pub(crate) fn parts_under<'a>(parts: &'a [Part], prefix: &[u8]) -> &'a [Part] {
+    // `memcmp` is very slow on an empty slice.
+    if prefix.is_empty() {
+        return parts;
+    }
     let rest = &parts[parts.partition_point(|part| &*part.name < prefix)..];
     &rest[..rest.partition_point(|part| (*part.name).starts_with(prefix))]
 }

@@ -36,27 +36,34 @@ impl Session {
             return None;
         }
         self.streak.is_likely = false;
-        let (mut calls, mut used) = (SmallVec::<[(&Command, Args); 16]>::new(), 0);
+        let (mut calls, mut used) = (SmallVec::<[(&Command, Args, usize); 16]>::new(), 0);
         while calls.len() < COMMANDS_MAX
             && let Some(request) = RequestParser::parse_first(self.request_limits(), &input[used..])
             && let Some(command) = request.args.first().and_then(|name| Command::find(name))
             && command.is_write
+            && !(command.is_of_stock() && self.service.executor.ahead.is_active())
             && let Ok(&[key]) = self.admit(command, &request.args).as_deref()
             && request.args[1] == key
-            && calls.first().is_none_or(|(_, first)| first[1] == key)
+            && calls.first().is_none_or(|(_, first, _)| first[1] == key)
         {
             used += request.length;
-            calls.push((command, request.args));
+            calls.push((command, request.args, used));
         }
         let key = calls.get(1)?.1[1];
         let (position, executor) = (Position::of(key), &self.service.executor);
         self.is_local(&[position]).then_some(())?;
+        let view = executor.view.load();
         let run_all = |locked: &mut [&mut dyn Key]| {
-            locked[0].prefetch(&mut calls.iter().flat_map(|(command, args)| command.likely_units(args)));
-            calls.iter().map(|(command, args)| command.run(args, locked)).collect::<SmallVec<[Reply; 16]>>()
+            locked[0].prefetch(&mut calls.iter().flat_map(|(command, args, _)| command.likely_units(args)));
+            // One that may lack stock has written nothing, and is left to wait for it by itself.
+            let run = |(command, args, _): &(&Command, Args, _)| {
+                Some(command.run_at(&**view, args, locked)).filter(|it| !it.is_error() || !command.may_concern_stock())
+            };
+            calls.iter().map_while(run).collect::<SmallVec<[Reply; 16]>>()
         };
         // After a refusal, the commands meet it again one by one.
         let executed = executor.ahead.execute_plain(&[key], Access::Write, now, run_all).ok()?;
+        let (count, (.., used)) = (executed.value.len(), calls.get(executed.value.len().checked_sub(1)?)?);
         if let Some(dot) = executed.dot {
             self.replies.depend_on(executor.answered.note(&executor.cell, dot, &[position], &self.table));
         }
@@ -66,6 +73,6 @@ impl Session {
             self.replies.push(&if is_oversized { executor.oversized(true) } else { reply }, self.protocol);
         }
         self.streak.is_likely = true;
-        Some((calls.len(), used))
+        Some((count, *used))
     }
 }

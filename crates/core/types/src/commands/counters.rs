@@ -98,7 +98,7 @@ fn read(entry: &mut Entry, unit_name: &[u8]) -> Option<Text> {
 
 fn add(entry: &mut Entry, unit_name: &[u8], step: &Amount, new: Amount) {
     number::increment(entry, unit_name, WHOLE_UNIT, step);
-    if entry.unit(unit_name).is_some_and(|unit| unit.parts.len() > UNCACHED_PARTS_MAX) {
+    if !entry.has_expired_data() && entry.unit(unit_name).is_some_and(|unit| unit.parts.len() > UNCACHED_PARTS_MAX) {
         index::of(entry.shown()).counter = Some(Box::new((unit_name.into(), new)));
     }
 }

@@ -180,7 +180,7 @@ pub(super) fn runs(unit: &Unit) -> impl Iterator<Item = Run<'_>> {
 }
 
 fn items_under<'a>(unit: &'a Unit, place: &'a [u8]) -> impl Iterator<Item = Item<'a>> {
-    Item::all(parts_under(&unit.parts, place)).filter(move |item| item.place.starts_with(place))
+    Item::all(parts_under(&unit.parts, place)).filter(move |item| place.is_empty() || item.place.starts_with(place))
 }
 
 fn unmarked_runs(unit: &Unit, actor: Actor) -> impl Iterator<Item = Run<'_>> {
