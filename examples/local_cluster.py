@@ -45,6 +45,7 @@ class LocalCluster:
         launcher: Sequence[str] = (),
         memory: str = "1GiB",
         field_settings: str = "",
+        users: str = "",
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
@@ -60,6 +61,7 @@ class LocalCluster:
                 self._settings += f'tier = "field"\nholds = {json.dumps(field[cell])}\n{field_settings}\n'
             else:
                 self._settings += f'tier = "core"\npeer = "127.0.0.1:{self.peer_ports[cell]}"\n'
+        self._settings += users
 
     def __enter__(self) -> Self:
         file = self._folder / "cluster.toml"
@@ -81,6 +83,9 @@ class LocalCluster:
 
     def connect(self, cell: str) -> redis.Redis:
         return redis.Redis.from_url(self.url(cell), decode_responses=True)
+
+    def sign_in(self, cell: str, user: str, password: str) -> redis.Redis:
+        return redis.Redis("127.0.0.1", self.ports[cell], username=user, password=password, decode_responses=True)
 
     def start(self, cell: str, launcher: Sequence[str] = (), options: Sequence[str] = ()) -> int:
         """Returns the id of the process."""

@@ -84,6 +84,14 @@ class Clients(unittest.TestCase):
 
 
 class Example(unittest.TestCase):
+    def test_the_relief_example_issues_no_blanket_twice_as_the_documented_clerk(self) -> None:
+        example, settings = HERE.parents[1] / "examples/relief.py", HERE.parents[1] / "docs/settings.md"
+        rules = next(line for line in example.read_text().splitlines() if line.startswith("rules = "))
+        self.assertIn(rules, settings.read_text())
+        output = subprocess.check_output([sys.executable, example], text=True)
+        self.assertIn("order-3: refused, the share is short", output)
+        self.assertIn("dashboard: 15 blankets; orders {'order-1': '30', 'order-2': '35', 'order-4': '20'}", output)
+
     def test_the_blackout_example_ends_with_the_merge_at_every_cell(self) -> None:
         output = subprocess.check_output([sys.executable, HERE.parents[1] / "examples/blackout.py"], text=True)
         merged = (
