@@ -209,7 +209,7 @@ impl Sender {
         let (mut packer, effort) = (std::mem::take(&mut self.outlet.packer), self.outlet.effort());
         let first_known = self.first_known.clone();
         let is_window = !is_sweep && piece.is_none();
-        let asked_bytes = asked.as_ref().map(|asked| asked.bytes);
+        let asked_size = asked.as_ref().map(|asked| (asked.places.len(), asked.bytes));
         let pack = || match (piece, asked) {
             (Some((piece, given)), _) => (packer.pack_piece(piece, given, effort), 0),
             (None, Some(Asked { places, answer: Some(answer), .. })) if !answer.signatures.is_empty() => {
@@ -218,11 +218,11 @@ impl Sender {
             }
             (None, _) => (packer.pack(&{ parcels }, &first_known, effort), 0),
         };
-        let threads = self.share.threads_for(is_backlog && (is_large || asked_bytes.is_some()));
+        let threads = self.share.threads_for(is_backlog && (is_large || asked_size.is_some()));
         let ((message, saved_bytes), other) =
             threads.minding(self, pack, |sender| meanwhile(sender, step), |sender| sender.read_history(replica));
         self.outlet.packer = packer;
-        asked_bytes.inspect(|asked_bytes| self.unpacked.note_saving(saved_bytes, *asked_bytes));
+        asked_size.inspect(|size| self.unpacked.note_saving(saved_bytes, *size));
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
         self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_window { message.len() } else { 0 });

@@ -16,8 +16,8 @@ use crate::{Config, Lane, Step};
 const SAVING_MIN: f64 = 0.125;
 /// The same once the link has stood idle because the batches that waited had filled its memory.
 const SAVING_MIN_WHEN_CRAMPED: f64 = 0.5;
-/// What each batch leaves of the estimate before it.
-const SAVING_KEPT: f64 = 0.75;
+/// The estimate is over about this many values, so that a run of new documents in a mixed backlog does not end asking.
+const SAVING_VALUES: f64 = 48.0;
 /// Otherwise so many values are asked about, in one of so many batches.
 const SAMPLE_UNITS: usize = 8;
 const BATCHES_PER_SAMPLE: u64 = 4;
@@ -127,14 +127,15 @@ impl Unpacked {
             let saved = payloads.iter().zip(answer.signatures).filter_map(|(payload, signature)| {
                 diff(payload, signature, answer.seed).map(|(_, given)| payload.len() - given.len())
             });
-            self.note_saving(saved.sum(), payloads.iter().map(|payload| payload.len()).sum());
+            self.note_saving(saved.sum(), (payloads.len(), payloads.iter().map(|payload| payload.len()).sum()));
         } else if let Some((_, Some(asked))) = self.batches.iter_mut().find(|(batch, _)| batch.number == number) {
             asked.answer = Some(answer);
         }
     }
 
-    pub fn note_saving(&mut self, saved_bytes: usize, asked_bytes: usize) {
-        self.saving = self.saving * SAVING_KEPT + saved_bytes as f64 / asked_bytes.max(1) as f64 * (1.0 - SAVING_KEPT);
+    pub fn note_saving(&mut self, saved_bytes: usize, (values, asked_bytes): (usize, usize)) {
+        let kept = (-(values as f64) / SAVING_VALUES).exp();
+        self.saving = self.saving * kept + saved_bytes as f64 / asked_bytes.max(1) as f64 * (1.0 - kept);
     }
 }
 
