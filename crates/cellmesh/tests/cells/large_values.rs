@@ -1,7 +1,7 @@
-//! Values that need longer than their link stays up.
+//! Values that need longer than their link stays up, and values of which only a little has changed.
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Reply, Shape, Traffic, command};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, Traffic, command};
 
 use crate::data::{Crates, noise, run_all};
 use crate::start;
@@ -11,9 +11,13 @@ const DEPOT: &str = "core-1";
 /// What [`noise`] compresses to.
 const NOISE_SHARE: f64 = 0.75;
 
+fn total(traffic: Traffic) -> u64 {
+    traffic.sent_bytes + traffic.received_bytes
+}
+
 async fn shows(cluster: &Cluster, cell: &str, read: &Command, expected: &str) -> Result<()> {
-    let reply = cluster.connect_local(cell).await?.call(read.clone()).await?;
-    ensure!(reply == Reply::bulk(expected), "{cell} lacks the value");
+    let reply = cluster.connect_local(cell).await?.show(read.clone()).await?;
+    ensure!(reply == expected, "{cell} lacks the value");
     Ok(())
 }
 
@@ -27,7 +31,6 @@ async fn cross_in_spells(from: &str, to: &str, writes: Vec<Command>, read: Comma
     let value = cluster.connect_local(from).await?.show(read.clone()).await?;
     let value_bytes = (value.len() as f64 * NOISE_SHARE) as u64;
     cluster.relay.shape(SHIP, Shape { bytes_per_second: Some(250e3), ..Shape::default() });
-    let total = |traffic: Traffic| traffic.sent_bytes + traffic.received_bytes;
     let bytes_before = total(cluster.relay.traffic(SHIP));
     let carried_bytes = || total(cluster.relay.traffic(SHIP)) - bytes_before;
 
@@ -59,27 +62,54 @@ async fn so_does_a_document_of_many_edits() -> Result<()> {
     tokio::try_join!(cross(SHIP, DEPOT), cross(DEPOT, SHIP)).map(drop)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_byte_appended_in_the_dark_costs_little_after_restarts_and_through_a_home() -> Result<()> {
-    let cluster = start(1, 2).await?;
-    let (value, read) = (noise(0, 20_000_000), Command::from("GET log"));
-    cluster.run(SHIP, command!["SET", "log", &value]).await?;
-    cluster.wait_for("the value", || shows(&cluster, "field-2", &read, &value)).await?;
+/// The ship makes the first writes, and then the second in the dark. Every cell is restarted before the links return.
+/// Returns the bytes on both ships' links until the other ship shows the value.
+async fn bytes_for_change(first: Vec<Command>, second: Vec<Command>, read: Command) -> Result<u64> {
+    let (cluster, ships) = (start(2, 2).await?, [SHIP, "field-2"]);
+    let is_level = || async {
+        let value = cluster.connect_local(SHIP).await?.show(read.clone()).await?;
+        ensure!(value.len() > 1_000_000, "the ship shows {value}");
+        shows(&cluster, "field-2", &read, &value).await
+    };
+    run_all(&cluster, SHIP, first).await?;
+    cluster.wait_for("the first writes", is_level).await?;
     cluster.wait_until_caught_up().await?;
-    for cell in [SHIP, "field-2"] {
-        cluster.relay.isolate(cell, Cut::Reset);
-    }
-    run_all(&cluster, SHIP, ["APPEND log a".into(), "SETRANGE log 5000000 b".into()]).await?;
+    ships.iter().for_each(|ship| cluster.relay.isolate(ship, Cut::Reset));
+    run_all(&cluster, SHIP, second).await?;
     for cell in cluster.names() {
         cluster.kill(&cell).await?;
         cluster.serve(&cell).await?;
     }
-    let bytes_before = cluster.relay.traffic(DEPOT);
+    let total_bytes = || ships.iter().map(|ship| total(cluster.relay.traffic(ship))).sum::<u64>();
+    let bytes_before = total_bytes();
     cluster.relay.heal();
-    let value = format!("{}b{}a", &value[..5_000_000], &value[5_000_001..]);
-    cluster.wait_for("the change", || shows(&cluster, "field-2", &read, &value)).await?;
-    let Traffic { sent_bytes, received_bytes } = cluster.relay.traffic(DEPOT);
-    let bytes = sent_bytes + received_bytes - bytes_before.sent_bytes - bytes_before.received_bytes;
+    cluster.wait_for("the change", is_level).await?;
+    Ok(total_bytes() - bytes_before)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_byte_appended_in_the_dark_costs_little_after_restarts_and_through_homes() -> Result<()> {
+    let changes = vec!["APPEND log a".into(), "SETRANGE log 5000000 !".into()];
+    let bytes = bytes_for_change(vec![command!["SET", "log", noise(0, 20_000_000)]], changes, "GET log".into()).await?;
     ensure!(bytes < 200_000, "{bytes} bytes crossed two links");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_do_documents_that_are_saved_whole_with_two_fields_changed() -> Result<()> {
+    const DOCUMENTS: usize = 2000;
+    let keys = || (0..DOCUMENTS).map(|index| format!("shipment:{index}"));
+    let save_all = |status: &'static str| {
+        keys().enumerate().map(move |(index, key)| {
+            let [head, tail] = [0, 1].map(|half| noise(2 * index + half, 2500));
+            let text = format!(r#"{{"head":"{head}","status":"{status}","tail":"{tail}","length":{}}}"#, status.len());
+            command!["JSON.SET", key, "$", text]
+        })
+    };
+    let read = keys().fold(command!["JSON.MGET"], Command::with).with("$");
+    let changes = save_all("at sea").chain(save_all("delivered")).collect();
+    let bytes = bytes_for_change(save_all("new").collect(), changes, read).await?;
+    let floor_bytes = 2.0 * (DOCUMENTS * 5000) as f64 * NOISE_SHARE;
+    ensure!((bytes as f64) < 0.2 * floor_bytes, "{bytes} bytes crossed two links");
     Ok(())
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, ClusterPlan};
+use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, command};
 use cellmesh_net::{Lane, Network};
 use cellmesh_settings::{CellEntry, CellFolder};
 
@@ -129,4 +129,20 @@ async fn a_name_whose_first_address_is_silent_is_reached_at_its_second() -> Resu
     cluster.spawn_through("field-1", program)?;
     cluster.run("core-1", "SET stock 5").await?;
     cluster.wait_for_reply("field-1", "GET stock", "5").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forwarded_request_that_a_home_has_no_memory_for_gets_an_error_and_the_link_stays() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
+    cluster.kill("core-1").await?;
+    let mut small = Command::new("sh");
+    small.args(["-c", r#"exec "$0" "$1" "$2" "$3" --memory=128MiB"#, crate::PROGRAM]);
+    cluster.spawn_through("core-1", small)?;
+    assert_eq!(run_when_ready(&cluster, "ship", "SET {west}photo small").await?, "OK");
+    let mut client = cluster.connect("ship").await?;
+    let reply = client.show(command!["SET", "{west}photo", "x".repeat(70 << 20)]).await?;
+    ensure!(reply.starts_with("ERR the request is larger"), "{reply}");
+    assert_eq!(client.show("GET {west}photo").await?, "small");
+    ensure!(!cluster.log("core-1")?.contains("link down"));
+    Ok(())
 }

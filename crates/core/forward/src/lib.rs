@@ -24,4 +24,4 @@ pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use serving::{Asked, Batch, Inbox, Outbox};
 pub use table::Table;
-pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError};
+pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, limit_requests};

@@ -116,6 +116,8 @@ pub(crate) enum Item {
     /// the answers after it touch.
     Report(Knowledge),
     Answer(u64, Answer),
+    /// The replica has no memory for a larger request.
+    RequestBytesMax(usize),
 }
 
 /// How an ask ended.
@@ -160,6 +162,13 @@ pub(crate) fn start_asks(message: &mut Vec<u8>, stream: usize) {
 pub(crate) fn start_answers(capacity: usize) -> Vec<u8> {
     let mut message = Vec::with_capacity(capacity);
     message.extend([VERSION, 1, 0, 0, 0, 0, 0]);
+    message
+}
+
+/// The message that tells a field cell to refuse larger requests itself. One that came here would end the link.
+pub fn limit_requests(bytes_max: usize) -> Vec<u8> {
+    let mut message = start_answers(0);
+    push(&mut message, &Item::RequestBytesMax(bytes_max));
     message
 }
 

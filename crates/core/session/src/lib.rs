@@ -24,7 +24,7 @@ mod service;
 mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
-pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError};
+pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, limit_requests};
 pub use config::Config;
 pub use connection::Connection;
 pub use home::{Home, OwnHome};

@@ -152,6 +152,11 @@ impl Network {
         self.0.buffers.bytes_max.store(bytes, Ordering::Relaxed);
     }
 
+    /// That bound.
+    pub fn buffer_bytes(&self) -> usize {
+        self.0.buffers.bytes_max.load(Ordering::Relaxed)
+    }
+
     /// Starts to dial the wanted cells, and to accept links once there is a listener.
     pub fn start(&self, listener: Option<PendingListener>) {
         self.0.started.send_replace(true);

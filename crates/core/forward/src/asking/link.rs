@@ -14,7 +14,7 @@ use slab::Slab;
 use super::ledger::beyond;
 use super::session::Request;
 use crate::wire::{self, FlightId, Order};
-use crate::{Ask, Login, Run, STREAMS, Work};
+use crate::{Ask, Failure, Login, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -40,6 +40,8 @@ pub(super) struct Link<W> {
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
     pub shown: Knowledge,
+    /// What the peer has said that it has memory for.
+    pub request_bytes_max: Option<usize>,
     streams: [Stream; STREAMS],
     /// The unanswered asks by number.
     sent: Slab<Sent<W>>,
@@ -68,7 +70,18 @@ pub(super) enum Sent<W> {
 impl<W: Work> Link<W> {
     pub fn new(facts: LinkFacts) -> Self {
         let (shown, streams, sent) = Default::default();
-        Self { facts, shown, streams, sent, abandoned_count: 0, quiet_since: None }
+        Self { facts, shown, request_bytes_max: None, streams, sent, abandoned_count: 0, quiet_since: None }
+    }
+
+    /// Fails for a request that the peer has no memory for.
+    #[inline]
+    pub fn check_size(&self, work: &W) -> Result<(), Failure> {
+        let Some(bytes_max) = self.request_bytes_max else { return Ok(()) };
+        let bytes = postcard::serialize_with_flavor(work, postcard::ser_flavors::Size::default());
+        bytes.is_ok_and(|bytes| bytes <= bytes_max).then_some(()).ok_or_else(|| {
+            format!("ERR the request is larger than the {bytes_max} bytes that {} has memory for", self.facts.peer)
+                .into()
+        })
     }
 
     /// Queues a request, on behalf of `user` if the peer has to check that for itself.

@@ -200,6 +200,10 @@ impl<W: Work> Router<W> {
         for (item, reply) in items {
             let Some(link) = self.peers.any_link(peer).filter(|_| result.is_ok()) else { break };
             result = match item {
+                Item::RequestBytesMax(bytes) => {
+                    link.request_bytes_max = Some(bytes);
+                    Ok(())
+                }
                 Item::Report(report) => {
                     self.handle_report(peer, report);
                     Ok(())

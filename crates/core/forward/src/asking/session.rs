@@ -148,6 +148,10 @@ impl<W: Work> Session<W> {
             self.outcomes.push((request.ticket, Outcome::Chosen(peers[peer].name.clone())));
             return None;
         }
+        if let Some(Err(failure)) = peers[peer].link.as_ref().map(|link| link.check_size(&request.job.work)) {
+            self.fail(&request, failure);
+            return None;
+        }
         // A question about a token must not overtake that token's write, whichever sessions sent them.
         let stream = request.job.work.has_token().then_some(0);
         if self.flight.unanswered_count == 0 {

@@ -212,7 +212,7 @@ impl Sender {
         let asked_size = asked.as_ref().map(|asked| (asked.places.len(), asked.bytes));
         let pack = || match (piece, asked) {
             (Some((piece, given)), _) => (packer.pack_piece(piece, given, effort), 0),
-            (None, Some(Asked { places, answer: Some(answer), .. })) if !answer.signatures.is_empty() => {
+            (None, Some(Asked { places, answer: Some(answer), .. })) => {
                 let (patches, saved_bytes) = Patches::make(&mut parcels, &places, answer);
                 (packer.pack_patched(&{ parcels }, patches, &first_known, effort), saved_bytes)
             }

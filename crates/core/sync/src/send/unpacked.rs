@@ -69,8 +69,10 @@ impl Unpacked {
         self.batches.front().is_some_and(|(_, asked)| asked.as_ref().is_none_or(|asked| asked.answer.is_some()))
     }
 
+    /// The next batch, with what was asked if the peer has any of it.
     pub fn pop_ready(&mut self) -> Option<(Sealed, Option<Asked>)> {
-        self.has_ready().then(|| self.batches.pop_front()).flatten()
+        let (batch, asked) = self.has_ready().then(|| self.batches.pop_front()).flatten()?;
+        Some((batch, asked.filter(|asked| asked.answer.as_ref().is_some_and(|answer| !answer.signatures.is_empty()))))
     }
 
     pub fn push(&mut self, batch: Sealed, asked: Option<Asked>) {
@@ -129,7 +131,10 @@ impl Unpacked {
             });
             self.note_saving(saved.sum(), (payloads.len(), payloads.iter().map(|payload| payload.len()).sum()));
         } else if let Some((_, Some(asked))) = self.batches.iter_mut().find(|(batch, _)| batch.number == number) {
+            // That nothing is saved is known at once, before more batches are asked about.
+            let in_vain = answer.signatures.is_empty().then_some((asked.places.len(), asked.bytes));
             asked.answer = Some(answer);
+            in_vain.inspect(|size| self.note_saving(0, *size));
         }
     }
 

@@ -10,10 +10,10 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_mesh::View;
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
-use cellmesh_session::{Direction, LinkFacts, Service};
+use cellmesh_session::{Direction, LinkFacts, Service, limit_requests};
 use parking_lot::RwLock;
 use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
@@ -29,6 +29,8 @@ struct Forwarding {
     service: Arc<Service>,
     workers: Arc<Workers>,
     clock: Clock,
+    /// What one request of a field cell may take of the links' buffers. The rest is for all other messages.
+    request_bytes_max: usize,
     links: RwLock<BTreeMap<u64, Streams>>,
 }
 
@@ -42,7 +44,13 @@ pub(crate) fn start(
     clock: Clock,
 ) {
     workers.adopt(Box::new(OwnStream::new(service.clone()))).expect("a cell that starts can start one thread");
-    let forwarding = Arc::new(Forwarding { service: service.clone(), workers, clock, links: RwLock::default() });
+    let forwarding = Arc::new(Forwarding {
+        service: service.clone(),
+        workers,
+        clock,
+        request_bytes_max: network.buffer_bytes() / 8 * 7,
+        links: RwLock::default(),
+    });
     network.add_handler(&[Lane::Forward], forwarding.clone());
     // There, handing a message to its link wakes no other thread.
     link_runtime.spawn(forwarding.send_requests(network.clone()));
@@ -132,6 +140,9 @@ impl Forwarding {
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
         let id = link.id().0;
+        if link.peer_tier() == Tier::Field {
+            link.send(Lane::Forward, limit_requests(self.request_bytes_max));
+        }
         self.links.write().insert(id, Streams::new(link.clone()));
         let facts = LinkFacts { id, peer: link.peer().clone(), tier: link.peer_tier(), round_trip: link.round_trip() };
         self.service.handle_link_up(facts, self.clock.now());
