@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, CellId, Dot, Key, Position, Vector, probe};
+use cellmesh_crdt::{Blob, Border, CellId, Dot, Key, Position, Span, Vector, probe};
 use cellmesh_map::{Map, Member, Range};
-use cellmesh_replica::{Access, Executed, Lsn};
+use cellmesh_replica::{Access, Executed};
 use cellmesh_types::stock::{self, Holder, Need, Site, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -52,8 +52,8 @@ pub(super) struct Shortages {
     open: BTreeMap<u64, (Shortage, Stage)>,
     last_id: u64,
     pub ended: Vec<(u64, Option<Vector>)>,
-    /// A client waits for writes up to this place in the log.
-    pub urgent: Option<Lsn>,
+    /// Grants that a client waits for and that this cell cannot send on yet, each with the uptime at which that ends.
+    pub urgent: Vec<(Span, Vector, Duration)>,
 }
 
 impl Shortages {
@@ -200,7 +200,13 @@ impl Mesh {
             let grant = self.with_stock(key, Access::Upkeep, hand_over).and_then(|written| written.dot);
             errand.grants.extend(grant);
         }
-        self.stock.shortages.urgent = Some(self.replica.appended());
+        if !errand.way.is_empty() {
+            let (span, until) = (
+                Border::around_key(Position::of(&errand.key), &errand.key),
+                self.now.uptime + self.config.reach_patience,
+            );
+            self.stock.shortages.urgent.push((span, errand.grants.clone().into(), until));
+        }
         match errand.way.last().map(|(cell, _)| cell.clone()) {
             Some(next) if self.peers.contains_key(&next) => self.send_stock(&next, Message::Bring(errand)),
             None if self.own_shortage(&errand).is_some() => {

@@ -45,7 +45,7 @@ impl Stock {
     }
 
     pub fn watches_replica(&self) -> bool {
-        self.prover.is_waiting() || self.shortages.urgent.is_some()
+        self.prover.is_waiting() || !self.shortages.urgent.is_empty()
     }
 
     pub fn forget(&mut self, cell: &CellId) {
@@ -67,10 +67,12 @@ impl Mesh {
 
     /// Whether writes that a client waits for have been saved since the last call, and should be sent at once.
     pub fn take_urgency(&mut self) -> bool {
-        self.stock.shortages.urgent.take_if(|lsn| *lsn <= self.replica.synced()).is_some()
+        let (known, urgent) = (self.replica.published().knowledge, &mut self.stock.shortages.urgent);
+        urgent.extract_if(.., |(span, grants, _)| known.covers(span, grants)).count() > 0
     }
 
     pub(crate) fn tend_stock(&mut self) {
+        self.stock.shortages.urgent.retain(|(.., until)| *until > self.now.uptime);
         if let Some(map) = self.own_map() {
             self.prove(&map);
         }

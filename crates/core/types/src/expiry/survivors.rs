@@ -22,6 +22,10 @@ pub(crate) struct Survivors {
     watched: BTreeSet<Blob>,
 }
 
+fn is_pending(unit: &Unit) -> bool {
+    unit.parts.iter().flat_map(|part| &part.versions).any(|version| version.dot.is_pending())
+}
+
 impl Survivors {
     /// What is left of the key, if anything has expired. It is taken out of the key's indexes, if it was kept there.
     pub(crate) fn take(key: &mut dyn Key) -> Option<Box<Self>> {
@@ -44,7 +48,9 @@ impl Survivors {
                 if (&kept.ended, kept.has_deadline_passed) != (&ended, has_deadline_passed) {
                     kept.changed.extend(kept.key.units().map(|unit| unit.name.clone()));
                 }
-                kept.changed.append(&mut kept.pending);
+                if !kept.pending.first().and_then(|name| key.unit(name)).is_some_and(is_pending) {
+                    kept.changed.append(&mut kept.pending);
+                }
                 (kept.expiry, kept.ended, kept.has_deadline_passed) = (expiry, ended, has_deadline_passed);
                 kept.key.surroundings.clock_ms = clock_ms;
                 kept.key.surroundings.actor = key.actor();
@@ -91,7 +97,7 @@ impl Survivors {
 
     fn copy(&mut self, unit: &Unit) {
         let clock_ms = self.key.clock_ms();
-        if unit.parts.iter().flat_map(|part| &part.versions).any(|version| version.dot.is_pending()) {
+        if is_pending(unit) {
             self.pending.insert(unit.name.clone());
         }
         if number::is_watched(unit) {
