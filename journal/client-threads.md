@@ -4,7 +4,7 @@
 of unpipelined `GET` showed 73% of the time in the kernel and 20% in the program. So that row is decided by system calls
 and wake-ups, and pipelined rows by the work for each command.
 
-Rates are thousands a second, measured as in [serving.md](../docs/performance/serving.md). Two runs of one build on a
+Rates are thousands a second, measured as in [the figures of 0.2.0](figures-of-0.2.0.md#serving-clients). Two runs of one build on a
 virtual machine differ by up to half, which is more than most of these choices are worth. So where a table gives a *share*,
 one process switched between the designs every 50 ms and counted the commands of each. Those patches include the switch.
 

@@ -30,7 +30,7 @@ The first version kept whole numbers in an `i128` and everything else in a heap-
 command beside Valkey put `HINCRBYFLOAT` at 0.27 of its rate and `ZINCRBY 0.1` at 0.40, among the worst gaps. Amounts of
 up to 38 digits now stay inline, and reading and printing a `long double` take one 128-bit operation each. Property tests
 hold both short ways to the libraries' results. The present rates are in
-[docs/performance/commands.md](../docs/performance/commands.md).
+[the figures of 0.2.0](figures-of-0.2.0.md#commands).
 
 ## Departures from the model
 

@@ -54,7 +54,7 @@ first seconds. Those units are no longer counted as pressure.
 
 The first benchmark filled scores in order and checked no replies. With random scores a ranked list and its order did not
 fit the cache, and `ZRANK` fell to 10,000 a second. A profile of writes showed each member found three times with the key
-locked, by the command, the write-back and eviction, each time cold. [The figures](../docs/performance/collections.md) are for all of these together:
+locked, by the command, the write-back and eviction, each time cold. [The figures](figures-of-0.2.0.md#five-million-members) are for all of these together:
 
 | change | why |
 | --- | --- |
