@@ -11,13 +11,18 @@ const SEEDS: u64 = 1000;
 const TIMINGS: u64 = 16;
 
 /// Rare paths that the slice must reach, or it has stopped testing them.
-const PROBES: [&str; 8] = [
+const PROBES: [&str; 13] = [
     "an expired key started anew",
     "a lapse met a concurrent life",
     "sim: a read was current though its replica was not",
     "a frame is merged in pieces",
     "a swept frame scans",
     "a drop is replayed",
+    "a journal spares a scan",
+    "a journal drops its oldest marks",
+    "a journal's leaf is split",
+    "a journal's leaves are joined",
+    "sync: a chunk is compared",
     "mesh: took a new actor after a drop",
     "mesh: a mark showed an old disk",
 ];

@@ -82,14 +82,10 @@ impl Journal {
         let open = |page| page::open(page).inspect(|(own, _)| floor.join(own)).map(|(_, sections)| sections);
         let sections: Vec<_> = pages.iter().map(|page| &**page).map(open).collect::<Result<_, _>>()?;
 
-        let lacked = |(piece, floor): (Span, Vector)| (piece, Vector::from_iter(floor.meet(upto).beyond(base)));
-        let mut pieces = floor.pieces(&span).into_iter().map(lacked);
-        let (first, mut floor) = pieces.next().unwrap_or((span.clone(), Vector::default()));
-        span.end = first.end;
-        let is_complete = floor.is_empty();
-        for (piece, more) in pieces.take_while(|(_, more)| more.is_empty() == is_complete) {
-            (span.end, floor) = (piece.end, floor.join(&more));
-        }
+        let lacked = |floor: &Vector| Vector::from_iter(floor.meet(upto).beyond(base));
+        let mut pieces = floor.pieces(&span).into_iter().map(|(piece, floor)| (piece.end, lacked(&floor)));
+        let (first_end, floor) = pieces.next().unwrap_or((span.end.clone(), Vector::default()));
+        span.end = pieces.take_while(|(_, next)| *next == floor).last().map_or(first_end, |(end, _)| end);
 
         let mut marks = Vec::<Mark>::new();
         for sections in sections {

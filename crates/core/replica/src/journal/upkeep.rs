@@ -15,8 +15,8 @@ use crate::store::{Batch, Table, row_key};
 
 /// Beyond this many leaves they grow in size as well as in number, since a batch may add a page to each.
 const LEAVES_OF_LEAST_SIZE: usize = 512;
-/// A leaf's floor is told apart over at most this many stretches.
-const FLOOR_STRETCHES_MAX: usize = 16;
+/// A leaf's floor is told apart over about this many stretches at most.
+const FLOOR_STRETCHES_MAX: u64 = 16;
 /// A leaf is rewritten once it has doubled. It may wait until it has grown this many times, so that leaves that fill
 /// together do not all hold up the same batch.
 const GROWTH_MAX: usize = 3;
@@ -56,7 +56,12 @@ impl Upkeep<'_> {
         mut floor: Knowledge,
     ) -> Result<(), StorageError> {
         if journal.leaves.is_empty() {
-            journal.leaves.push(self.new_leaf(RING.start.clone()));
+            journal.leaves.push(Leaf {
+                id: self.new_id(),
+                start: RING.start.clone(),
+                page_bytes: Vec::new(),
+                unflushed_bytes: 0,
+            });
         }
         self.count_unflushed(journal);
         // Data can shrink under a leaf that gets no marks, so each batch looks at one leaf whatever it gets.
@@ -103,9 +108,9 @@ impl Upkeep<'_> {
         Ok(())
     }
 
-    fn new_leaf(&mut self, start: Border) -> Leaf {
+    fn new_id(&mut self) -> u64 {
         (*self.leaves_made, self.is_changed) = (*self.leaves_made + 1, true);
-        Leaf { id: *self.leaves_made, start, page_bytes: Vec::new(), unflushed_bytes: 0 }
+        *self.leaves_made
     }
 
     fn count_unflushed(&self, journal: &mut Journal) {
@@ -118,11 +123,29 @@ impl Upkeep<'_> {
         }
     }
 
+    fn stored_bytes(&self, table: Table, span: &Span) -> u64 {
+        self.before.store.approximate_bytes(table, row_key::borrow(&row_key::span(span)))
+    }
+
     fn room_bytes(&self, leaf: &Leaf, span: &Span, budget: Budget) -> usize {
-        let rows = row_key::span(span);
-        let stored = |table| self.before.store.approximate_bytes(table, row_key::borrow(&rows));
-        let held_bytes = stored(Table::Items) + stored(Table::Payloads) + leaf.unflushed_bytes;
-        ((held_bytes as f64 * budget.share) as usize).max(budget.bytes_min)
+        let stored_bytes = self.stored_bytes(Table::Items, span) + self.stored_bytes(Table::Payloads, span);
+        (((stored_bytes + leaf.unflushed_bytes) as f64 * budget.share) as usize).max(budget.bytes_min)
+    }
+
+    /// A floor that is nowhere lower, in few stretches. Each has about as many rows, unless it is left as it was. So a
+    /// large hash tag does not get the floor of the keys around it.
+    fn coarsen(&self, floor: Knowledge) -> Knowledge {
+        let (Some((first, _)), Some((last, _))) = (floor.iter().next(), floor.iter().last()) else { return floor };
+        let pieces = floor.pieces(&(first.start.clone()..last.end.clone()));
+        let sizes = pieces.iter().map(|(span, _)| self.stored_bytes(Table::Items, span)).collect_vec();
+        // A scan of less than a leaf's own size costs about what reading the leaf does.
+        let bytes_max =
+            (2 * sizes.iter().sum::<u64>() / FLOOR_STRETCHES_MAX).max(self.before.limits.leaf_bytes_max as u64);
+        let joined = pieces.into_iter().zip(sizes).coalesce(|left, right| match left.1 + right.1 {
+            bytes if bytes <= bytes_max => Ok(((left.0.0.start..right.0.0.end, left.0.1.join(&right.0.1)), bytes)),
+            _ => Err((left, right)),
+        });
+        Vec::from_iter(joined.map(|(stretch, _)| stretch)).into()
     }
 
     fn push_page(&mut self, leaf: &mut Leaf, page: &[u8]) {
@@ -185,23 +208,32 @@ impl Upkeep<'_> {
         let marks_per_byte = marks.len() as f64 / bytes.max(1) as f64;
         let count_in = |bytes: usize| (bytes as f64 * marks_per_byte) as usize;
         Mark::settle(&mut marks);
-        let count_max = count_in(self.room_bytes(&leaf, span, budget));
-        if marks.len() > count_max
-            && let Some((reach, dots)) = thinning::thin(&mut marks, count_max, &active)
-            && !planted::on(Bug::UnraisedFloor)
-        {
-            probe!("a journal drops its oldest marks");
-            overlap(&reach, span).inspect(|reach| floor.raise(reach, &dots));
+        let piece_marks = count_in(budget.leaf_bytes_max).max(1);
+        if marks.len() > count_in(self.room_bytes(&leaf, span, budget)) {
+            // Each piece has its own budget, so that marks among much data do not go for the sake of those around them.
+            let pieces = cut(&leaf, span, &marks, piece_marks);
+            let budget = Budget { bytes_min: budget.bytes_min / pieces.leaves.len(), ..budget };
+            for (index, mut own) in share_out(&pieces, std::mem::take(&mut marks)).into_iter().enumerate() {
+                let span = overlap(&pieces.span_of(index), span).expect("a piece starts within its leaf");
+                let count_max = count_in(self.room_bytes(&pieces.leaves[index], &span, budget));
+                if own.len() > count_max
+                    && let Some((reach, dots)) = thinning::thin(&mut own, count_max, &active)
+                    && !planted::on(Bug::UnraisedFloor)
+                {
+                    probe!("a journal drops its oldest marks");
+                    overlap(&reach, &span).inspect(|reach| floor.raise(reach, &dots));
+                }
+                marks.append(&mut own);
+            }
+            Mark::settle(&mut marks);
         }
-        let starts = even_starts(&marks, span, marks.len().div_ceil(count_in(budget.leaf_bytes_max).max(1)));
-        leaf.unflushed_bytes /= starts.len() as u64 + 1;
-        let mut pieces = Journal { leaves: vec![leaf.clone()], turn: 0 };
-        for start in starts {
-            probe!("a journal's leaf is split");
-            pieces.leaves.push(Leaf { unflushed_bytes: leaf.unflushed_bytes, ..self.new_leaf(start) });
-        }
+        let mut pieces = cut(&leaf, span, &marks, piece_marks);
         for (index, marks) in share_out(&pieces, marks).into_iter().enumerate() {
-            let floor = coarsen(&floor.within(&pieces.span_of(index)));
+            if index > 0 {
+                probe!("a journal's leaf is split");
+                pieces.leaves[index].id = self.new_id();
+            }
+            let floor = self.coarsen(floor.within(&pieces.span_of(index)));
             if !marks.is_empty() || floor.stretch_count() > 0 {
                 self.push_page(&mut pieces.leaves[index], &page::encode(&floor, &marks));
             }
@@ -237,6 +269,14 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
     shares
 }
 
+/// A leaf with no pages, cut into leaves of at most about this many marks. They all have its id.
+fn cut(leaf: &Leaf, span: &Span, marks: &[Mark], marks_max: usize) -> Journal {
+    let starts = even_starts(marks, span, marks.len().div_ceil(marks_max));
+    let unflushed_bytes = leaf.unflushed_bytes / (starts.len() as u64 + 1);
+    let starts = [leaf.start.clone()].into_iter().chain(starts);
+    Journal { leaves: starts.map(|start| Leaf { start, unflushed_bytes, ..leaf.clone() }).collect(), turn: 0 }
+}
+
 /// The borders that cut a span into about this many pieces with equal numbers of marks.
 fn even_starts(marks: &[Mark], span: &Span, pieces: usize) -> Vec<Border> {
     const SAMPLES_PER_PIECE: usize = 32;
@@ -253,13 +293,4 @@ fn even_starts(marks: &[Mark], span: &Span, pieces: usize) -> Vec<Border> {
     let samples = samples.map(start_of).sorted().collect_vec();
     let starts = (1..pieces).map(|piece| samples[piece * samples.len() / pieces].clone());
     starts.filter(|start| *start > span.start).dedup().collect()
-}
-
-/// A floor that is nowhere lower, in few stretches.
-fn coarsen(floor: &Knowledge) -> Knowledge {
-    let stretches = Vec::from(floor.clone());
-    let highest =
-        |(left, one): (Span, Vector), (right, other): (Span, Vector)| (left.start..right.end, one.join(&other));
-    let groups = stretches.chunks(stretches.len().div_ceil(FLOOR_STRETCHES_MAX).max(1));
-    Vec::from_iter(groups.filter_map(|group| group.iter().cloned().reduce(highest))).into()
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, Border, Knowledge, Position, RING, Removal, Spans, Vector};
+use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Knowledge, Position, RING, Removal, Spans, Vector};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Config, JournalLimits, Snapshot};
+use cellmesh_replica::{Config, Difference, JournalLimits, Snapshot, StoredUnit};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -186,4 +186,37 @@ fn the_journals_shrink_with_the_data_and_say_what_they_forgot() {
     assert!(cell.journal_bytes() < 2000, "{} bytes", cell.journal_bytes());
     assert!(changed_keys(&snapshot(&cell), &before, 1000).1.contains(&Border::before(Position::of(b"{east}:7"))));
     assert_eq!(snapshot(&cell).difference(&RING, &Vector::default(), 1).map(|it| it.hides_removals()), Ok(false));
+}
+
+#[test]
+fn a_large_tag_keeps_its_removals_at_a_new_home_however_much_is_removed_around_it() {
+    let old = filled(10_000);
+    let before = known(&old);
+    old.write("{east}:7", |key| key.remove(b"", b""));
+    for index in 0..10_000 {
+        old.put(&format!("session:{index}"), "", "soon gone");
+        old.write(&format!("session:{index}"), |key| key.remove(b"", b""));
+        (index % 500 == 0).then(|| old.write_back().expect("the store is written"));
+    }
+    let new = Cell::open(MemoryDisk::default(), Config { journal: SHARE_ALONE, ..Config::default() }, 2);
+    let (source, mut rest) = (snapshot(&old), RING.clone());
+    while !rest.is_empty() {
+        let Difference { span, base, upto, removals, .. } =
+            source.difference(&rest, &Vector::default(), 1 << 20).expect("the store is read");
+        let mut keys = Vec::new();
+        let scan = source.scan(&span, |StoredUnit { position, key, unit, .. }| {
+            keys.push(KeyDelta { position, key, whole: false, units: [unit].into() });
+            ControlFlow::Continue(())
+        });
+        scan.expect("the store is read");
+        rest.start = span.end.clone();
+        new.merge(&Frame { span, base, upto, swept: true, keys, removals });
+        new.trim_log().expect("the store is flushed");
+    }
+    let tag = Border::around(Position::of_tag(b"east"));
+    for cell in [old, new] {
+        let (keys, forgotten) = changed_keys(&snapshot(&cell), &before, 1000);
+        assert_eq!((keys.contains(&Blob::from("{east}:7")), forgotten.overlaps(&tag)), (true, false));
+        assert!(!forgotten.is_empty());
+    }
 }
