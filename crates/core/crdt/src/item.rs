@@ -10,7 +10,7 @@ use crate::{Blob, Border, Dot, Position, Span, overlap};
 
 /// The byte order of two names. The commonest name is empty, and glibc's `memcmp` for AVX-512 is very slow on that.
 #[inline]
-fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
+pub fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
     if left.is_empty() || right.is_empty() { left.len().cmp(&right.len()) } else { left.cmp(right) }
 }
 

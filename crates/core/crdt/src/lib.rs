@@ -25,7 +25,7 @@ pub use closing::{Closing, Closings};
 pub use frame::{Frame, Reach};
 pub use gathered::Gathered;
 pub use index::{Derive, Derived, Index, TALLIES};
-pub use item::{KeyDelta, Part, Unit, Version, Versions};
+pub use item::{KeyDelta, Part, Unit, Version, Versions, compare_names};
 pub use key::{Key, Memo, NAME_BYTES};
 pub use knowledge::Knowledge;
 pub use packed::Packed;

@@ -2,7 +2,7 @@
 
 use std::cmp::{Ordering, Reverse};
 
-use cellmesh_crdt::{Blob, Border, Dot, Position, Removal, Span, overlap};
+use cellmesh_crdt::{Blob, Border, Dot, Position, Removal, Span, compare_names, overlap};
 
 /// Rows below this size all count alike.
 const SMALL_ROW_BYTES: usize = 256;
@@ -17,11 +17,32 @@ pub(crate) struct Mark {
     pub bulk: u8,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Eq)]
 pub(crate) struct Name {
     pub key: Blob,
     /// The unit and the part, or none for all of the key. A written unit has an empty part.
     pub item: Option<(Blob, Blob)>,
+}
+
+impl Ord for Name {
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare_names(&self.key, &other.key).then_with(|| match (&self.item, &other.item) {
+            (Some(own), Some(other)) => compare_names(&own.0, &other.0).then_with(|| compare_names(&own.1, &other.1)),
+            (own, other) => own.is_some().cmp(&other.is_some()),
+        })
+    }
+}
+
+impl PartialOrd for Name {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Name {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
 }
 
 impl Mark {
@@ -41,6 +62,8 @@ impl Mark {
 
     /// Sorts marks for a page, and keeps each actor's last one for each place.
     pub fn settle(marks: &mut Vec<Self>) {
+        // Each actor's marks mostly come as a few runs that are in order, which this leaves for a quick merge.
+        marks.sort_by_key(|mark| mark.dot.actor);
         marks.sort_by(Self::order);
         marks.dedup_by(|later, earlier| {
             (later.position, later.dot.actor, &later.name) == (earlier.position, earlier.dot.actor, &earlier.name)
@@ -63,11 +86,26 @@ impl Mark {
         }
     }
 
+    /// Whether all of it lies at or after the border.
+    pub fn follows(&self, border: &Border) -> bool {
+        let Border::At { position, key, unit } = border else { return false };
+        let (own_key, item) = self.name.as_ref().map_or((&[][..], None), |name| (&name.key, name.item.as_ref()));
+        let own_unit = item.map_or(&[][..], |(unit, _)| unit);
+        let order = position.cmp(&self.position).then_with(|| compare_names(key, own_key));
+        order.then_with(|| compare_names(unit, own_unit)).is_le()
+    }
+
+    /// Whether it speaks for one unit, and so cannot reach over a border.
+    pub fn is_of_unit(&self) -> bool {
+        self.name.as_ref().is_some_and(|name| name.item.is_some())
+    }
+
     pub fn meets(&self, span: &Span) -> bool {
         let (first, last) = positions(span);
         match self.position {
             position if position < first || position > last => false,
             position if first < position && position < last => true,
+            _ if self.is_of_unit() => self.follows(&span.start) && !self.follows(&span.end),
             _ => overlap(span, &self.span()).is_some(),
         }
     }

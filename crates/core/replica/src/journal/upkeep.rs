@@ -141,11 +141,16 @@ impl Upkeep<'_> {
         // A scan of less than a leaf's own size costs about what reading the leaf does.
         let bytes_max =
             (2 * sizes.iter().sum::<u64>() / FLOOR_STRETCHES_MAX).max(self.before.limits.leaf_bytes_max as u64);
-        let joined = pieces.into_iter().zip(sizes).coalesce(|left, right| match left.1 + right.1 {
-            bytes if bytes <= bytes_max => Ok(((left.0.0.start..right.0.0.end, left.0.1.join(&right.0.1)), bytes)),
-            _ => Err((left, right)),
-        });
-        Vec::from_iter(joined.map(|(stretch, _)| stretch)).into()
+        let (mut joined, mut last_bytes) = (Vec::<(Span, Vector)>::new(), 0);
+        for ((span, vector), bytes) in pieces.into_iter().zip(sizes) {
+            if let Some((last, highest)) = joined.last_mut().filter(|_| last_bytes + bytes <= bytes_max) {
+                (last.end, *highest, last_bytes) = (span.end, highest.join(&vector), last_bytes + bytes);
+            } else {
+                joined.push((span, vector));
+                last_bytes = bytes;
+            }
+        }
+        joined.into()
     }
 
     fn push_page(&mut self, leaf: &mut Leaf, page: &[u8]) {
@@ -259,7 +264,9 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
     let mut shares = vec![Vec::new(); firsts.len()];
     for mark in marks {
         let mut leaf = firsts.partition_point(|first| *first <= mark.position).saturating_sub(1);
-        if firsts[leaf] == mark.position {
+        if firsts[leaf] == mark.position && mark.is_of_unit() {
+            leaf = journal.leaves[..=leaf].partition_point(|leaf| mark.follows(&leaf.start)).saturating_sub(1);
+        } else if firsts[leaf] == mark.position {
             let over = journal.leaves_over(&mark.span());
             leaf = over.start;
             over.skip(1).for_each(|other| shares[other].push(mark.clone()));

@@ -1,14 +1,14 @@
 //! Makes the written marks from the very rows that a batch writes, so that no way of writing can miss them.
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Vector};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Knowledge, Position, Vector};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::mark::{Mark, Name, positions};
 use crate::StorageError;
 use crate::store::row::RowCodec;
-use crate::store::{Batch, Change, Table, row_key};
+use crate::store::{Batch, Change, Table, row_key, sorting};
 
 /// How many bytes of rows one entry of [`Sizes`] stands for, at least.
 const SIZE_STEP_BYTES: usize = 4 << 10;
@@ -25,21 +25,11 @@ pub(super) fn marks(batch: &Batch, codec: &RowCodec, known: &Knowledge) -> Resul
     };
     let (mut marks, mut sizes, mut unsized_bytes) = (Vec::new(), Sizes::new(), 0);
     let (actors, mut dots) = (codec.actors.all(), SmallVec::<[Dot; 8]>::new());
-    for Change { table, key: row, value } in batch.changes() {
-        let (Table::Items, Some(value), Some((position, is_head))) = (table, value, row_key::glance(row)) else {
-            continue;
-        };
-        let name = match (!is_head).then(|| row_key::parse(row)).transpose()? {
-            Some(row_key::Parsed { key, unit: Some(unit), .. }) => {
-                Some(Box::new(Name { key, item: Some((unit.into(), Blob::default())) }))
-            }
-            _ => None,
-        };
+    let mut add = |(row, value): (&[u8], &[u8]), position: Position, name: Option<Box<Name>>| {
         dots.clear();
         let bytes = row.len() + RowCodec::skim(name.is_none(), value, &actors, |dot| dots.push(dot))?;
         unsized_bytes += bytes;
-        let mut mark =
-            Mark { dot: Dot::pending(cellmesh_crdt::Actor::ROUND), position, name, bulk: Mark::bulk_of(bytes) };
+        let mut mark = Mark { dot: Dot::pending(Actor::ROUND), position, name, bulk: Mark::bulk_of(bytes) };
         if unsized_bytes >= SIZE_STEP_BYTES {
             sizes.push((mark.span().start, std::mem::take(&mut unsized_bytes)));
         }
@@ -58,6 +48,27 @@ pub(super) fn marks(batch: &Batch, codec: &RowCodec, known: &Knowledge) -> Resul
             marks.extend(others.iter().map(|dot| Mark { dot: *dot, ..mark.clone() }));
             mark.dot = *last;
             marks.push(mark);
+        }
+        Ok::<(), StorageError>(())
+    };
+    let mut units = Vec::new();
+    for Change { table, key: row, value } in batch.changes() {
+        match (table, value, row_key::glance(row)) {
+            (Table::Items, Some(value), Some((position, true))) => add((row, value), position, None)?,
+            (Table::Items, Some(value), Some(_)) => units.push((row, value)),
+            _ => {}
+        }
+    }
+    // Names take long to compare as marks. As rows they sort many times faster, and their marks then come in order.
+    let units = sorting::places(units.len(), |at| units[at].0).into_iter().map(|at| units[at]).collect_vec();
+    let mut rest = &units[..];
+    while let Some((first, _)) = rest.first() {
+        let row_key::Parsed { position, key, unit } = row_key::parse(first)?;
+        let start = &first[..first.len() - unit.map_or(0, <[u8]>::len)];
+        let of_key = rest.split_off(..rest.partition_point(|(row, _)| row.starts_with(start))).unwrap_or_default();
+        for &(row, value) in of_key {
+            let name = Name { key: key.clone(), item: Some((row[start.len()..].into(), Blob::default())) };
+            add((row, value), position, Some(name.into()))?;
         }
     }
     Ok((marks, sizes))
