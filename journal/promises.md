@@ -33,6 +33,7 @@ marks what the suite did not check before 0.3.0. A name with `::` is a test on r
 | All of this holds in large collections. Counts and scans agree with the data | suite `listings_are_complete` |
 | A listing does not wait for a backlog, and a strict one is complete or refused | `read_modes::` |
 | A subscriber **at any cell** hears of each change **to any key**, or is closed | suite `subscribers_hear_of_changes` |
+| **A consumer of `MESH CHANGES` ends equal to the store** | suite `followers_end_equal`; `changes::` |
 | Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
 | A cell that is retired and admitted within the horizon loses nothing, and a courier's file does no harm | suite, as faults |
 | Stock is never issued twice | `stock::`, and a seeded model in `crates/core/mesh` |

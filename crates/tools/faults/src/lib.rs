@@ -8,6 +8,7 @@
 
 mod checker;
 mod copies;
+mod followers;
 mod history;
 mod keys;
 mod listings;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::checker::Promise;
 use crate::copies::Confirmation;
+use crate::followers::Mirror;
 use crate::history::{Cell, Conditions, Event, Reads, Time, close};
 use crate::keys::{ELEMENTS_MAX, Element, Key, Model, NUMBERS_PER_RUN, Tag};
 use crate::nemesis::{Nemesis, Weather};
@@ -52,6 +53,8 @@ pub struct Suite {
     pub confirmations: Mutex<Vec<Confirmation>>,
     /// By cell, while it is open.
     pub subscriptions: Mutex<HashMap<usize, Subscription>>,
+    /// By cell.
+    pub mirrors: Mutex<HashMap<usize, Mirror>>,
     /// Counts that the record does not show.
     tallies: Mutex<BTreeMap<&'static str, u64>>,
     broken: Mutex<BTreeMap<Promise, Findings>>,
@@ -107,6 +110,7 @@ impl Suite {
             tallies: Mutex::default(),
             broken: Mutex::default(),
             subscriptions: Mutex::default(),
+            mirrors: Mutex::default(),
             start: Instant::now(),
             supply: Mutex::new(Supply { lanes: HashMap::new(), keys: Vec::new(), count_apart: 0, first_number }),
             touched: Mutex::default(),
@@ -121,6 +125,8 @@ impl Suite {
         self.preload_large_collections(first_number).await?;
         let _subscribers: JoinSet<_> =
             (0..self.cells.len()).map(|cell| Arc::clone(&self).keep_subscribed(cell)).collect();
+        let _followers: JoinSet<_> =
+            [0, self.cells.len() - 1].map(|cell| Arc::clone(&self).keep_following(cell)).into_iter().collect();
         while breaches.is_empty() && (report.rounds == 0 || self.now() < self.options.duration) {
             let began = self.now();
             self.load(report.rounds, nemesis.as_ref()).await?;
@@ -260,6 +266,14 @@ impl Suite {
         let (key, next) = supply.lane(tag, lane);
         *next += 1;
         (*key, *next - 1)
+    }
+
+    /// The key of this run that sessions know by `name`.
+    pub fn key_named(&self, name: &str) -> Option<Key> {
+        let supply = self.supply.lock();
+        let index = name.rsplit(':').next()?.parse::<u64>().ok()?.checked_sub(supply.first_number)?;
+        // A receipt follows its debit, and has its number.
+        supply.keys.iter().skip(index.try_into().ok()?).take(2).find(|key| key.to_string() == name).copied()
     }
 
     /// A new key that no session uses.

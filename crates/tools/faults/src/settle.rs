@@ -68,7 +68,8 @@ impl Suite {
             return breaches;
         }
         let unheard = self.insist(deadline, async || Ok(self.check_subscribers(&keys))).await;
-        [self.check_pairs(&keys), unheard].concat()
+        let unfollowed = self.insist(deadline, async || Ok(self.check_mirrors(&keys))).await;
+        [self.check_pairs(&keys), unheard, unfollowed].concat()
     }
 
     /// Repeats a check of the replicas until it finds nothing, or `deadline` has passed.

@@ -43,6 +43,7 @@ pub enum Promise {
     PipelinesRunInOrder,
     ErrorsAreTruthful,
     SubscribersHearOfChanges,
+    FollowersEndEqual,
     RepliesComeInTime,
     PoolsOutliveAHome,
     MovesRefuseNothing,
