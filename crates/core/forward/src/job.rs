@@ -131,6 +131,8 @@ pub enum Failure {
     Behind,
     #[error("BEHIND no cell in reach has all that this session has seen, so its connection is about to close")]
     OutOfReach,
+    #[error("BEHIND the cell that holds the key is too far behind with earlier writes")]
+    Busy,
     #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,
     #[error("NOTREADY no cell in reach is ready to answer for this key yet")]
