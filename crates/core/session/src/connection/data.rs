@@ -58,7 +58,11 @@ impl Session {
                     self.replies.depend_on(executed.lsn);
                     return executed.value.into();
                 }
+                // A core cell's writes also wait for its peers. A field cell's wait only for its disk, and are never refused.
                 Err(Refusal::Busy) => {
+                    if !executor.is_field() && self.must_stop_waiting(now) {
+                        return Reply::from(Failure::Busy).into();
+                    }
                     self.wake_at = Some(now.uptime + self.service.config.tick);
                     return Next::Later;
                 }

@@ -159,12 +159,12 @@ impl Home {
         let answer = match result {
             Ok(None) => return,
             Ok(Some(answer)) => answer,
-            // A cell's own clients wait for its disk without limit.
-            Err(Stop::Busy) if run.may_wait || self.is_own => {
+            // A field cell's own clients wait for its disk without limit.
+            Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
                 self.must_look_again = true;
                 return self.hold(asked);
             }
-            Err(Stop::Busy) => Answer::Failed(Failure::Behind.to_string()),
+            Err(Stop::Busy) => Answer::Failed(Failure::Busy.to_string()),
             Err(Stop::Failed(reason)) => Answer::Failed(reason),
             Err(Stop::NotServed) => {
                 self.inbox.refuse(run);

@@ -64,3 +64,15 @@ fn a_handshake_that_was_held_up_does_not_stretch_every_later_wait() {
     world.pass(world.config.forward.wait_max + Duration::from_secs(4) + STEP * 10);
     assert_eq!(world.take(client), "-BEHIND");
 }
+
+#[test]
+fn a_home_that_holds_its_writers_back_refuses_a_pipeline_at_the_deadline() {
+    let mut world = World::new();
+    let [home, _] = world.homes("k");
+    let (client, hold) = (world.connect(home), world.cells[home].replica.hold_writes());
+    world.send(client, "INCR k; MULTI; INCR k; EXEC; GET k");
+    world.pass(world.config.forward.wait_max + STEP * 10);
+    assert_eq!(world.take(client), "-BEHIND; OK; QUEUED; -BEHIND; nil");
+    drop(hold);
+    assert_eq!(world.run(client, "INCR k"), "1");
+}
