@@ -35,3 +35,13 @@ A `MESH` command with a path would let any client with the admin's password writ
 `courier` use a local socket that checks the caller's user id. The caller opens the file and passes it over, so a cell that
 systemd confines to its folder can still write to a drive. The socket has an abstract name, since a socket file makes tools
 fail that copy the folder.
+
+## A depot that is no home
+
+It merged nothing and exited 0. It could take the range as a stray and hand it over later, but that needs the map's voters, stores a ship's
+whole data on a third disk, and succeeds before any home has it. So it sends each record to one home of its ranges, and waits for that disk.
+
+## Files of changes
+
+With [journals](journals-of-changes.md) the second option needs no fingerprints, and a dark cell keeps what the core has confirmed anyway.
+It is `--changes`, and not the default, since a refused file still costs a trip.

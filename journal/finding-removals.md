@@ -41,7 +41,6 @@ that much unasked, when it is small beside the data.
 The list remains for tiny chunks, for huge differences, and for a receiver whose side is too large to hold, which happens
 when the sender deleted most of a span.
 
-## Not done
+## Since then
 
-A bounded journal of recent removals would spare both ends the comparison when it reaches back far enough, and the
-receiver its scan.
+[Journals](journals-of-changes.md) name the removals while they reach back far enough. The sketch is what is left beyond that.

@@ -24,7 +24,11 @@ made it, and travels in frames. Both have a budget and a floor.
 
 The journals' whole merge took 14 kB each way in the first row and 0.9 MB in the third, data included.
 
-Digests are cheaper to keep: 50 to 80 ns a write and 0.05 bytes a key, where the journals take about 150 ns and a byte. But:
+With the journals the first case took 2.85 s, as it does with 200,000 keys held. CouchDB 3.3, with 200,000 documents, the same changes
+and link and no move, took 10.8 s and 976 kB.
+
+Digests are cheaper to keep: 50 to 80 ns a write and 0.05 bytes a key. The journals take about a byte a key, and on a crowded machine
+300 to 700 ns a write, which was 3 to 6% of the cell's CPU. But:
 
 - With 1% changed, 78% of the buckets differ, and the scan is back.
 - A set's members share a position and are stored by name. A bucket by hash is no range of rows, so one change costs a scan of
@@ -44,7 +48,7 @@ A home could infer removals from the frames that it merges, with no change to th
 sees the items that were removed before it was filled. And a frame can bring an add and a concurrent removal of one item together,
 which looks like a plain overwrite. A peer that has the add and not the removal would keep the removed version for ever.
 
-So a frame lists (item, dot) for each removal, at about 3 bytes on the wire, and `forgotten` says which writes' removals it cannot
+So a frame lists (item, dot) for each removal, as an index into its own items and a small number, and `forgotten` says which writes' removals it cannot
 name. A frame with nothing forgotten needs no scan at the receiver, nor at those that it is passed on to.
 
 ## What goes when the budget is full
@@ -77,6 +81,10 @@ how many fingerprints it stands for.
 - Floors were kept in up to 64 stretches a leaf, and leaves never joined. After a mass deletion the floors were most of the journal.
 - The dark count read the links once a second, and took the last second before a cut for unsent: 2.4 MB for a backlog of 0.9. A link
   now leaves its last confirmation behind.
+- A leaf was thinned as a whole, and its floors were joined by count. Short-lived keys on both sides of a large tag then gave it their
+  floor. Each piece now has the budget of its own data, and floors are joined by the rows that they cover.
+- Marks of a large set's members were sorted as boxed names: 30% of the cell's CPU under `SADD`. Sorting the rows first, and finding
+  leaves without making borders, brought that to 12%, which still misses the aim of 10%.
 
 ## Not done
 
