@@ -38,11 +38,15 @@ Many saves of different fields are its weak case, at one block for each field. A
 
 ## No loss on new documents
 
-Batches wait for answers only while that saves an eighth of their values' bytes. Otherwise eight values of every fourth batch are asked about and
-nothing waits. The first batches do ask, since a short backlog would be over before a sample came back.
+Batches wait for answers only once that saves a fifth of their values' bytes. Otherwise a few values of every fourth batch are asked about and
+nothing waits.
+
+At first every link began by waiting. At 600 ms the drill then took 19.9 and 20.0 s, against 19.1 and 19.3 s with no asking at all: one round trip.
+Now a long link begins with a sample, and it takes 19.1 and 19.2 s. That costs a backlog of saved documents one round trip of whole ones.
+A short one still begins by waiting, or a small backlog would be over before the sample came back.
 
 That estimate first gave each batch the same weight. A backlog with one saved document in three then came down at 0.83 of the floor,
-where it had gone up at 0.65. Weighing by the number of values gave 0.64 and 0.68 on a third of that backlog.
+where it had gone up at 0.65. Weighing by the number of values gave 0.64 and 0.65, against 0.93 and 0.91 without differences.
 
 ## On real cells
 

@@ -34,6 +34,6 @@ Three homes with two threads each. One is stopped for 37 ms of every 50, and ano
 | | worst lag | level after the load ends |
 | --- | --- | --- |
 | before | 28 s, and growing with the run | 34 s |
-| after | RESULT |
+| after | 5.3 s | 2.6 s |
 
 A hold stops all of a cell's writers, also those of slots that the slow home does not keep.

@@ -185,13 +185,12 @@ impl Sender {
     }
 
     /// Asks what the peer has of a backlog's values, where bytes are worth a round trip.
-    pub(super) fn ask_about(&mut self, batch: &Sealed, path: Path, now: Duration, step: &mut Step) -> Option<Asked> {
+    pub(super) fn ask_about(&mut self, batch: &Sealed, path: Path, step: &mut Step) -> Option<Asked> {
         let are_bytes_scarce = self.config.pace.bytes_are_dear || self.outlet.effort() >= Effort::Usual;
         let is_backlog = self.has_backlog() || batch.is_sweep || batch.weight >= self.config.batch_bytes_min;
-        // On a long link the first batch goes whole, which gets the connection up to speed while the others wait.
-        let is_first = self.unpacked.is_empty() && self.has_backlog() && self.outlet.is_drained(path, now);
-        let may_wait = !is_first || path.round_trip < self.config.batch_time;
-        (are_bytes_scarce && is_backlog).then(|| self.unpacked.ask(batch, may_wait, &self.config, step)).flatten()
+        (are_bytes_scarce && is_backlog)
+            .then(|| self.unpacked.ask(batch, path.round_trip, &self.config, step))
+            .flatten()
     }
 
     /// Packs and sends the next batch, and does something else meanwhile.

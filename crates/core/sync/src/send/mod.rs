@@ -186,7 +186,7 @@ impl Sender {
             None => load_next(self, &mut step)?,
         };
         if let Some(batch) = load.map(|load| self.seal(load)) {
-            let asked = self.ask_about(&batch, path, now, &mut step);
+            let asked = self.ask_about(&batch, path, &mut step);
             let is_overlapped = batch.is_sweep && self.outlet.is_fast(&self.config, path);
             if asked.is_some() || is_overlapped || !self.unpacked.is_empty() {
                 self.unpacked.push(batch, asked);

@@ -171,11 +171,6 @@ impl Outlet {
         self.level.note_path(queued_bytes, path.round_trip);
     }
 
-    /// Whether nothing has been sent for so long that the link has drained.
-    pub fn is_drained(&self, path: Path, now: Duration) -> bool {
-        path.queued_bytes == 0 && (self.last_batch_at.is_zero() || now > self.last_batch_at + path.round_trip)
-    }
-
     pub fn effort(&self) -> Effort {
         self.level.get()
     }

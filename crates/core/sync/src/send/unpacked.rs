@@ -12,24 +12,30 @@ use super::outlet::Sealed;
 use crate::wire::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Message, Parcel, Question, ToReceiver, diff};
 use crate::{Config, Lane, Step};
 
-/// Batches wait for answers while that saves this share of the values' bytes.
-const SAVING_MIN: f64 = 0.125;
+/// Batches begin to wait for answers when that saves this share of the values' bytes. Each beginning idles the link
+/// for a round trip, so they go on down to half of it.
+const SAVING_MIN: f64 = 0.2;
 /// The same once the link has stood idle because the batches that waited had filled its memory.
 const SAVING_MIN_WHEN_CRAMPED: f64 = 0.5;
 /// The estimate is over about this many values, so that a run of new documents in a mixed backlog does not end asking.
 const SAVING_VALUES: f64 = 48.0;
 /// Otherwise so many values are asked about, in one of so many batches.
-const SAMPLE_UNITS: usize = 8;
+const SAMPLE_UNITS: usize = 16;
 const BATCHES_PER_SAMPLE: u64 = 4;
 /// So many batches may wait before the link's rate is known.
 const WAITING_BATCHES_MIN: usize = 16;
 
+#[derive(Default)]
 pub(super) struct Unpacked {
     batches: VecDeque<(Sealed, Option<Asked>)>,
     /// The values of the last sample, with their batch's number, until the answer comes.
     sample: Option<(u64, Vec<Blob>)>,
     /// The share of the values' bytes that asking lately saved, or would have.
     saving: f64,
+    /// The count of the values that this rests on, which fades.
+    values_seen: f64,
+    /// None before the first answer.
+    is_waiting_worth_it: Option<bool>,
     is_cramped: bool,
 }
 
@@ -47,13 +53,6 @@ struct Value {
     key: Blob,
     unit: Blob,
     payload: Blob,
-}
-
-impl Default for Unpacked {
-    /// The first batches ask, since a short backlog would be over before a sample came back.
-    fn default() -> Self {
-        Self { batches: VecDeque::new(), sample: None, saving: 2.0 * SAVING_MIN, is_cramped: false }
-    }
 }
 
 impl Unpacked {
@@ -98,10 +97,11 @@ impl Unpacked {
     }
 
     /// Asks the peer about a batch's values. Returns what was asked, if the batch is to wait for the answer.
-    pub fn ask(&mut self, batch: &Sealed, may_wait: bool, config: &Config, step: &mut Step) -> Option<Asked> {
-        let is_awaited = self.saving >= if self.is_cramped { SAVING_MIN_WHEN_CRAMPED } else { SAVING_MIN };
-        let is_sampled = self.sample.is_none() && batch.number.is_multiple_of(BATCHES_PER_SAMPLE);
-        if !if is_awaited { may_wait } else { is_sampled } {
+    pub fn ask(&mut self, batch: &Sealed, round_trip: Duration, config: &Config, step: &mut Step) -> Option<Asked> {
+        // Over a short link a backlog could be gone before a sample came back. A long one carries little in that time.
+        let is_awaited = self.is_waiting_worth_it.unwrap_or(round_trip < config.batch_time);
+        let is_due = self.is_waiting_worth_it.is_none() || batch.number.is_multiple_of(BATCHES_PER_SAMPLE);
+        if !is_awaited && (!is_due || self.sample.is_some()) {
             return None;
         }
         let values = values(&batch.parcels, config.patched_bytes_min);
@@ -139,8 +139,14 @@ impl Unpacked {
     }
 
     pub fn note_saving(&mut self, saved_bytes: usize, (values, asked_bytes): (usize, usize)) {
-        let kept = (-(values as f64) / SAVING_VALUES).exp();
-        self.saving = self.saving * kept + saved_bytes as f64 / asked_bytes.max(1) as f64 * (1.0 - kept);
+        self.values_seen = self.values_seen * (-(values as f64) / SAVING_VALUES).exp() + values as f64;
+        self.saving += (saved_bytes as f64 / asked_bytes as f64 - self.saving) * values as f64 / self.values_seen;
+        let saving_min = match self.is_waiting_worth_it {
+            _ if self.is_cramped => SAVING_MIN_WHEN_CRAMPED,
+            Some(true) => SAVING_MIN / 2.0,
+            _ => SAVING_MIN,
+        };
+        self.is_waiting_worth_it = Some(self.saving >= saving_min);
     }
 }
 

@@ -1,8 +1,11 @@
 //! Units that are too large for a batch: they resume after a cut, small writes pass them, and only differences cross.
 
+use std::io::Cursor;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position, Spans};
+use cellmesh_sync::{Background, Budget, Spool};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -135,4 +138,32 @@ fn a_span_that_goes_and_comes_back_carries_on() {
     net.link(1, 0).set_spans(everything());
     net.catch_up();
     assert!(net.take_bytes() < 2_200_000);
+}
+
+struct NoThreads;
+
+impl Background for NoThreads {
+    fn run(&self, job: &mut (dyn FnMut() + Send), meanwhile: &mut dyn FnMut()) {
+        job();
+        meanwhile();
+    }
+
+    fn slowdown(&self) -> f32 {
+        1.0
+    }
+}
+
+#[test]
+fn a_value_that_the_peer_has_no_memory_for_is_left_out_and_holds_up_nothing() {
+    let mut net = apart(1);
+    // The others fit only one at a time.
+    let spool = Spool::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 1, 500_000);
+    net.cells[1].budget = Budget::with(64 << 20, Arc::new(NoThreads), spool);
+    net.set(0, "film", &noise(9, 600_000));
+    (0..4).for_each(|key| net.set(0, &format!("photo:{key}"), &noise(key, 200_000)));
+    net.connect(0, 1);
+    net.run(Duration::from_secs(10));
+    net.check();
+    assert!((0..4).all(|key| has(&net, 1, &format!("photo:{key}"))) && !has(&net, 1, "film") && !net.is_caught_up());
+    assert!(net.take_bytes() < 850_000);
 }

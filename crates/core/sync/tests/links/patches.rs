@@ -47,7 +47,8 @@ fn documents_saved_many_times_cross_as_differences_also_through_a_home() {
         let mut net = apart(3, history_bytes);
         (1..4).for_each(|writer| save_all(&mut net, 0, 0..DOCUMENTS, writer));
         let (share, _) = merge(&mut net);
-        assert!(share / 2.0 < 0.09, "{share}");
+        // The first round trip goes whole, which is nearly half of this.
+        assert!(share / 2.0 < 0.1, "{share}");
     }
 }
 
@@ -83,7 +84,7 @@ fn new_documents_and_wholly_new_versions_lose_next_to_nothing() {
             }
             merge(&mut net)
         });
-        assert!(asking.0 < whole.0 * 1.005 && asking.1 < whole.1.mul_f64(1.035), "{asking:?} against {whole:?}");
+        assert!(asking.0 < whole.0 * 1.005 && asking.1 < whole.1.mul_f64(1.005), "{asking:?} against {whole:?}");
     }
 }
 
