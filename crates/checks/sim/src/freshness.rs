@@ -40,7 +40,7 @@ struct Reach {
 
 /// Makes the bounds short enough for a run to outlast them.
 pub fn shorten(config: &mut cellmesh_ahead::Config) {
-    [config.merged, config.strict, config.deadline] = [12_000, 1500, 1000].map(Duration::from_millis);
+    [config.merged, config.strict, config.silence] = [12_000, 1500, 1000].map(Duration::from_millis);
 }
 
 impl World {
@@ -128,10 +128,11 @@ impl World {
             for member in &key.members {
                 if let Some(lacked) = self.lacked_write(member, &due, &shown.at(member)) {
                     let (time, name) = (self.now, &self.cells[cell].spec.name);
-                    self.trace(format_args!(
-                        "it shows {shown:?}, and knows of {:?}",
-                        process.ahead.goal(&span_of(key))
-                    ));
+                    for other in (0..self.cells.len()).filter_map(|other| Some((other, self.awake(other)?))) {
+                        let (known, goal) =
+                            (other.1.replica.latest(&span_of(key)).0, other.1.ahead.goal(&span_of(key)));
+                        self.trace(format_args!("cell {} has {known:?}, and knows of {goal:?}", other.0));
+                    }
                     panic!("stale read: {mode:?} of {} at {name} lacks {lacked:?} at {time:?}", key.name);
                 }
                 if !known.at(member).covers(&due) {

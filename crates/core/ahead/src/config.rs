@@ -9,8 +9,8 @@ pub struct Config {
     pub merged: Duration,
     /// The same for a `STRICT` read, for each link on the way.
     pub strict: Duration,
-    /// A link that has brought no bytes for this long is down. It is also how long a request waits.
-    pub deadline: Duration,
+    /// A link that has brought no bytes for this long is down.
+    pub silence: Duration,
     /// The memory for fetched keys. Lists and answers take up to three quarters as much again.
     pub memory_bytes: usize,
 }
@@ -20,7 +20,7 @@ impl Default for Config {
         Self {
             merged: Duration::from_secs(60),
             strict: Duration::from_secs(5),
-            deadline: Duration::from_millis(2600),
+            silence: Duration::from_secs(4),
             memory_bytes: 64 << 20,
         }
     }

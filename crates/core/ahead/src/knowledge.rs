@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Actor, Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Actor, Border, Knowledge, Span, Spans, Vector};
 use serde::{Deserialize, Serialize};
 
 /// Knowledge in a message.
@@ -63,4 +63,17 @@ pub(crate) fn lacked(goal: &Knowledge, known: &Knowledge) -> Knowledge {
         lacked.extend((!entries.is_empty()).then(|| (stretch.clone(), entries)));
     }
     lacked.into()
+}
+
+/// The knowledge, less what keys that were merged by themselves have beyond their neighbours.
+pub(crate) fn without_single_keys(knowledge: &Knowledge) -> Knowledge {
+    let mut runs = Vec::<(Span, Vector)>::new();
+    for (span, vector) in knowledge.iter() {
+        let is_at_key = matches!(&span.start, Border::At { key, .. } if !key.is_empty());
+        match runs.last_mut().filter(|(run, _)| is_at_key && run.end == span.start) {
+            Some((run, least)) => (run.end, *least) = (span.end.clone(), least.meet(vector)),
+            None => runs.push((span.clone(), vector.clone())),
+        }
+    }
+    runs.into()
 }

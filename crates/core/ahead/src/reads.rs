@@ -75,7 +75,7 @@ impl ReadAhead {
     ///
     /// It has no time limit of its own, and a fetch goes on when its read gives up.
     pub fn poll_current(&self, keys: &[&[u8]], read: Read, now: Now) -> Poll<Freshness> {
-        if read.mode == Mode::Local || !self.is_behind.load(Ordering::Acquire) {
+        if read.mode == Mode::Local || (read.mode == Mode::Merged && !self.is_behind.load(Ordering::Acquire)) {
             return Poll::Ready(Freshness::Current);
         }
         // Every key is polled, so that all fetches start together.
@@ -89,8 +89,12 @@ impl ReadAhead {
     fn poll_key(&self, key: &[u8], Read { mut mode, since, reader, waker }: Read, now: Duration) -> Poll<Freshness> {
         let (name, watch) = (name_of(key), self.watch.read());
         let span = Border::around_key(name.0, key);
-        // If nothing has been dated for so long, anything may be due.
-        if now >= watch.as_of + self.config.margin() / 2 {
+        // If the links' thread is held up, a read cannot go by what it last worked out.
+        if mode == Mode::Strict && watch.strict_until.is_some_and(|until| now >= until) {
+            drop(watch);
+            return self.wait(&name, reader, Need::Word(mode), waker, now);
+        }
+        if watch.merged_until.is_some_and(|until| now >= until) {
             mode = Mode::Strict;
         }
         if !watch.behind.overlaps(&span) {

@@ -1,10 +1,10 @@
 //! One turn of reading ahead over all links. This is the part that reads the disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Frame, Now, RING, Vector};
+use cellmesh_crdt::{Blob, Border, Frame, Now, Vector};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::fetch::Stream;
 use cellmesh_sync::{Error, Malformed};
@@ -40,23 +40,29 @@ struct Channel {
     announcer: Announcer,
     lister: Lister,
     fetcher: Fetcher,
-    /// Messages in order, each with the place in the log that must be synced before it leaves.
-    unsent: VecDeque<(Lsn, Bytes)>,
+    /// Packed messages, in order.
+    unsent: Vec<Bytes>,
+    /// Keys that may leave once the log is synced to here. Goals do not wait for them, since the disk may have failed.
+    unsynced: Option<(Lsn, Vec<(Note, Frame)>)>,
 }
 
 impl Channel {
     /// Returns its bytes.
     fn send(&mut self, message: &Message, frames: Vec<Frame>, ahead: &ReadAhead) -> usize {
-        let replica = &ahead.overlay.replica;
-        // The knowledge that came with a key may be ahead of the key's own last change.
-        let lsn = if frames.is_empty() { Lsn::default() } else { replica.appended() };
-        let bytes = self.stream.pack(message, frames, replica);
-        self.unsent.push_back((lsn, bytes.clone()));
+        let bytes = self.stream.pack(message, frames, &ahead.overlay.replica);
+        self.unsent.push(bytes.clone());
         bytes.len()
     }
 
+    fn send_synced_keys(&mut self, ahead: &ReadAhead) {
+        if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
+            let (notes, frames) = keys.into_iter().unzip();
+            self.send(&Message::Keys(notes), frames, ahead);
+        }
+    }
+
     fn room_bytes(&self, to: &Neighbor) -> usize {
-        let queued = to.path.queued_bytes + self.unsent.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let queued = to.path.queued_bytes + self.unsent.iter().map(Bytes::len).sum::<usize>();
         (bytes_per_second(to.path) / 10).clamp(*QUEUED_BYTES.start(), *QUEUED_BYTES.end()).saturating_sub(queued)
     }
 }
@@ -88,11 +94,12 @@ impl Worker {
         let has_fallen_silent = ahead.reach.read().next_silence(config).is_some_and(|at| uptime >= at);
         let has_new_spans = neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
         let ticks = uptime >= self.tick_at;
-        if has_heard || has_fallen_silent || has_new_spans || ticks {
+        let is_late = ahead.watch.read().strict_until.is_some_and(|at| uptime >= at);
+        if has_heard || is_late || has_fallen_silent || has_new_spans || ticks {
             self.has_news |= ahead.update_reach(neighbors, uptime) || has_new_spans;
         }
         if ticks || (self.has_news && uptime >= self.announced_at + config.look()) {
-            self.announce(ahead, neighbors, uptime);
+            self.announce(ahead, neighbors, ticks, uptime);
         }
         if ticks {
             self.tick(ahead, neighbors, now);
@@ -155,26 +162,24 @@ impl Worker {
         Ok(true)
     }
 
-    fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
+    fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], is_tick: bool, now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
         (self.has_news, self.announced_at) = (false, now);
-        let known = replica.published().knowledge;
-        self.own.sample(&known, config, now);
+        self.own.sample(replica, &ahead.reach, is_tick, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
-            self.own.date(&known, &mut ahead.reach.write(), config, now);
+            self.own.date(&mut ahead.reach.write(), config, now);
         }
-        let latest = replica.latest(&RING).0;
         let mut quiet = Vec::new();
         for to in neighbors {
             let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
-            if let Some(announcement) = channel.announcer.update(to, (&self.own, &latest), &ahead.reach, config, now) {
+            if let Some(announcement) = channel.announcer.update(to, &self.own, &ahead.reach, config, now) {
                 let bytes = channel.send(&Message::Announcement(announcement), Vec::new(), ahead);
                 channel.announcer.note_sent(bytes, to, now);
             }
             let is_quiet = is_empty(&channel.announcer.told) && !channel.announcer.is_outdated(to);
             quiet.extend(
-                (is_quiet && to.link.shared() == to.link.spans() && to.silence < config.deadline).then_some(to.id),
+                (is_quiet && to.link.shared() == to.link.spans() && to.silence < config.silence).then_some(to.id),
             );
             if is_quiet && !ahead.is_active() {
                 channel.stream.rest();
@@ -251,11 +256,13 @@ impl Worker {
 
     fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, step: &mut Step, now: Now) {
         let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
-        let (keys, is_hurried) = channel.fetcher.take(channel.room_bytes(to), to, ahead, now);
-        step.hurried.extend(is_hurried.then_some(to.id));
-        if !keys.is_empty() {
-            let (notes, frames) = keys.into_iter().unzip();
-            channel.send(&Message::Keys(notes), frames, ahead);
+        channel.send_synced_keys(ahead);
+        if channel.unsynced.is_none() {
+            let (keys, is_hurried) = channel.fetcher.take(channel.room_bytes(to), to, ahead, now);
+            step.hurried.extend(is_hurried.then_some(to.id));
+            // The knowledge that came with a key may be ahead of the key's own last change.
+            channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys));
+            channel.send_synced_keys(ahead);
         }
         if channel.room_bytes(to) > 0
             && let Some(page) = channel.lister.next_page(to, &self.rounds, &ahead.reach, now.uptime)
@@ -263,11 +270,8 @@ impl Worker {
             let bytes = channel.send(&Message::Page(page), Vec::new(), ahead);
             channel.lister.note_sent(bytes, to, now.uptime);
         }
-        let synced = ahead.overlay.replica.synced();
-        while let Some((_, message)) = channel.unsent.pop_front_if(|(lsn, _)| *lsn <= synced) {
-            step.messages.push((to.id, message));
-        }
-        step.on_synced = step.on_synced.into_iter().chain(channel.unsent.front().map(|(lsn, _)| *lsn)).min();
+        step.messages.extend(channel.unsent.drain(..).map(|message| (to.id, message)));
+        step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
     }
 
     fn plan_next(&self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {
@@ -278,7 +282,7 @@ impl Worker {
         };
         let is_quiet = |to: &Neighbor| {
             let Channel { announcer, lister, .. } = &self.channels[&to.id];
-            is_empty(&announcer.told) && !announcer.is_outdated(to) && !lister.needs_rounds()
+            announcer.is_idle(to) && !lister.needs_rounds()
         };
         let is_idle = || {
             let has_said_all = neighbors.is_empty() || (self.own.is_settled(&known) && neighbors.iter().all(is_quiet));

@@ -5,7 +5,8 @@ use std::mem::take;
 use std::sync::Arc;
 
 use cellmesh_crdt::{
-    Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Removal, Removals, Span, Unit, Vector, probe,
+    Actor, Border, Dot, KeyDelta, Knowledge, Position, RING, Removal, Removals, Span, Spans, Unit, Vector, overlap,
+    probe,
 };
 use itertools::Itertools;
 
@@ -137,14 +138,20 @@ impl Publisher {
             let Writes { last, dot, keys, removals, has_transaction, .. } =
                 self.writes.remove(&first).expect("it was just found");
             let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
-            let mut pieces = self.knowledge.pieces(&range.span());
             // Keys that were merged one by one can leave thousands of stretches. A record for each of them, every
             // few milliseconds, would cost this cell and its links far more than the writes do.
-            if pieces.len() > self.stretches_max {
+            let pieces = if self.knowledge.stretches_over(range.span()).nth(self.stretches_max).is_some() {
                 probe!("a rise over a shattered range is deferred");
-                pieces.retain(|(piece, _)| KeyDelta::all_within(&keys, piece).next().is_some());
                 self.deferred.insert((range, dot.actor), dot.sequence);
-            }
+                let mut written = Spans::new();
+                for key in keys.iter().map(|delta| Border::around_key(delta.position, &delta.key)) {
+                    let stretches = self.knowledge.stretches_over(key.clone());
+                    written.extend(stretches.filter_map(|stretch| overlap(stretch, &range.span())).chain([key]));
+                }
+                written.iter().flat_map(|span| self.knowledge.pieces(span)).collect()
+            } else {
+                self.knowledge.pieces(&range.span())
+            };
             let first_new = self.records.len();
             self.record(pieces, &Origin::Local, (keys, Removals::new(removals, Vector::default())), |before| {
                 before.with(dot)

@@ -39,8 +39,7 @@ pub(crate) fn start(
     options: &Options,
 ) -> Arc<ReadAhead> {
     let memory_bytes = (options.memory_bytes / MEMORY_DIVISOR) as usize;
-    let config =
-        Config { memory_bytes, deadline: cellmesh_session::Config::default().forward.wait_max, ..Config::default() };
+    let config = Config { memory_bytes, ..Config::default() };
     let (ahead, (woken, waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
     let driver =
         Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });

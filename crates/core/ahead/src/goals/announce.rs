@@ -4,22 +4,25 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Spans};
+use cellmesh_crdt::{Knowledge, RING, Spans};
+use cellmesh_replica::Replica;
 use parking_lot::RwLock;
 
 use super::{Announcement, Goal, HOPS_MAX, Reach};
-use crate::knowledge::{Packed, beyond, is_empty, joined, lacked, meet, outline, without};
+use crate::knowledge::{Packed, beyond, is_empty, joined, lacked, meet, outline, without, without_single_keys};
 use crate::share::Share;
-use crate::{Config, Neighbor};
+use crate::{Config, Mode, Neighbor};
 
-/// Beyond this, a cell's own knowledge is cut up by keys that were merged ahead of a backlog.
-const OWN_STRETCHES_MAX: usize = 256;
+/// Beyond this, knowledge is cut up by keys that were merged ahead of a backlog.
+const STRETCHES_MAX: usize = 1024;
 
 /// This cell's own knowledge over the last few seconds.
 #[derive(Default)]
 pub(crate) struct Own {
     /// Each change, from the last that is old enough to be announced.
     samples: VecDeque<(Duration, Arc<Knowledge>)>,
+    /// The published knowledge at the last look.
+    published: Arc<Knowledge>,
     /// What the timeline has of it, and since when.
     dated: Option<(Duration, Arc<Knowledge>)>,
     /// Since when it has grown without a pause.
@@ -27,29 +30,47 @@ pub(crate) struct Own {
 }
 
 impl Own {
-    pub fn sample(&mut self, known: &Arc<Knowledge>, config: &Config, now: Duration) {
-        if self.samples.back().is_none_or(|(_, last)| !Arc::ptr_eq(last, known) && last != known) {
+    /// Takes a look. Between ticks it does so only if that is cheap.
+    pub fn sample(&mut self, replica: &Replica, reach: &RwLock<Reach>, is_tick: bool, config: &Config, now: Duration) {
+        let published = replica.published().knowledge;
+        let is_cut_up = published.stretch_count() > STRETCHES_MAX;
+        if is_cut_up && !is_tick {
+            return;
+        }
+        // The end of the log has all that this cell has confirmed to anybody. But a disk that has failed will never send it.
+        let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*published).clone() };
+        if is_cut_up {
+            // Those keys' writes are in a peer's goal, which is passed on.
+            let in_reach = reach.read().goal(Mode::Strict).clone();
+            known = beyond(&known, &in_reach);
+        }
+        self.published = published;
+        if self.samples.back().is_none_or(|(_, last)| **last != known) {
             if !self.is_growing(config, now) {
                 self.growing_since = now;
             }
-            self.samples.push_back((now, known.clone()));
+            self.samples.push_back((now, known.into()));
         }
         while self.samples.get(1).is_some_and(|(at, _)| *at + config.lag() <= now) {
             self.samples.pop_front();
         }
     }
 
-    /// Adds it to the timeline, once a round. Nothing says how old the writes are that a cell starts with.
-    pub fn date(&mut self, known: &Arc<Knowledge>, reach: &mut Reach, config: &Config, now: Duration) {
-        let due_at = now + config.own_due();
-        match &self.dated {
-            None => reach.timeline.add(Duration::ZERO, known, config),
-            Some((at, dated)) if now >= *at + config.round() => {
-                reach.timeline.add(due_at, &lacked(known, dated), config)
-            }
-            Some(_) => return,
+    fn latest(&self) -> Arc<Knowledge> {
+        self.samples.back().map(|(_, known)| known.clone()).unwrap_or_default()
+    }
+
+    /// Adds it to the timeline, once a round. After a restart, the peers remember how old the writes are that they lack.
+    pub fn date(&mut self, reach: &mut Reach, config: &Config, now: Duration) {
+        if self.dated.as_ref().is_none_or(|(at, _)| now >= *at + config.round()) {
+            let dated = self.dated.replace((now, self.latest())).map(|(_, dated)| dated).unwrap_or_default();
+            reach.timeline.add(now + config.own_due(), &lacked(&self.latest(), &dated), config);
         }
-        self.dated = Some((now, known.clone()));
+    }
+
+    fn has_changed(&self, spans: &Spans) -> bool {
+        let ends = self.samples.front().zip(self.samples.back());
+        ends.is_some_and(|((_, first), (_, last))| first.gains(last).any(|(span, ..)| spans.overlaps(&span)))
     }
 
     fn is_growing(&self, config: &Config, now: Duration) -> bool {
@@ -63,9 +84,9 @@ impl Own {
     }
 
     /// Whether all of it is old enough to have been announced and dated.
-    pub fn is_settled(&self, known: &Knowledge) -> bool {
-        let is_dated = self.dated.as_ref().is_none_or(|(_, dated)| **dated == *known);
-        is_dated && self.samples.len() == 1 && *self.samples[0].1 == *known
+    pub fn is_settled(&self, published: &Arc<Knowledge>) -> bool {
+        let is_dated = self.dated.as_ref().is_none_or(|(_, dated)| *dated == self.latest());
+        is_dated && self.samples.len() == 1 && Arc::ptr_eq(&self.published, published)
     }
 }
 
@@ -75,6 +96,10 @@ pub(crate) struct Announcer {
     /// All the writes of the last goal.
     pub told: Knowledge,
     told_at: Duration,
+    /// Whether it said that another would follow.
+    goes_on: bool,
+    /// When the peer was last told again what is due.
+    retold_at: Duration,
     share: Share<10>,
 }
 
@@ -84,33 +109,38 @@ impl Announcer {
         to.link.shared() != self.spans
     }
 
-    /// The writes of this cell's own that the peer is to hear of. `latest` has all that the cell has confirmed to anybody.
-    fn own_writes(&self, spans: &Spans, own: &Own, latest: &Knowledge, confirmed: &Knowledge) -> Knowledge {
-        let waiting = own.samples.front().map(|(_, known)| lacked(&known.over(spans.iter()), confirmed));
+    pub fn is_idle(&self, to: &Neighbor) -> bool {
+        !self.goes_on && !self.is_outdated(to)
+    }
+
+    /// The writes of this cell's own that the peer is to hear of.
+    fn own_writes(&self, spans: &Spans, own: &Own, confirmed: &Knowledge) -> Knowledge {
+        let unconfirmed = lacked(&own.latest().over(spans.iter()), confirmed);
         // A write stays in the goal when it arrives here. And nothing says how old the writes in a new span are.
-        let arrived = meet(&self.told.over(spans.iter()), latest);
-        let in_new_spans = own.samples.back().map(|(_, known)| known.over(without(spans, &self.spans).iter()));
-        lacked(&meet(&joined(waiting.iter().chain([&arrived]).chain(&in_new_spans)), latest), confirmed)
+        let mut writes =
+            joined([&meet(&unconfirmed, &self.told), &unconfirmed.over(without(spans, &self.spans).iter())]);
+        own.samples.front().into_iter().for_each(|(_, waiting)| writes.join(&meet(&unconfirmed, waiting)));
+        writes
     }
 
     /// The next announcement, if one is due.
     pub fn update(
         &mut self,
         to: &Neighbor,
-        (own, latest): (&Own, &Knowledge),
+        own: &Own,
         reach: &RwLock<Reach>,
         config: &Config,
         now: Duration,
     ) -> Option<Announcement> {
-        let (spans, confirmed) = (to.link.shared(), to.link.confirmed());
+        let (spans, mut confirmed) = (to.link.shared(), to.link.confirmed());
+        if confirmed.stretch_count() > STRETCHES_MAX && own.published.stretch_count() > own.latest().stretch_count() {
+            confirmed = without_single_keys(&confirmed);
+        }
         let mut by_hops = vec![Knowledge::default(); HOPS_MAX];
         for goal in reach.read().behind(Some(to.id)).flat_map(|(_, source)| source.goals()) {
             by_hops[1..].iter_mut().zip(goal.by_hops()).for_each(|(all, writes)| all.join(&writes.over(spans.iter())));
         }
-        by_hops[0] = self.own_writes(&spans, own, latest, &confirmed);
-        if by_hops[0].stretch_count() > OWN_STRETCHES_MAX {
-            by_hops[0] = beyond(&by_hops[0], &joined(&by_hops[1..]));
-        }
+        by_hops[0] = self.own_writes(&spans, own, &confirmed);
         let mut told = Knowledge::default();
         for writes in &mut by_hops {
             *writes = lacked(&lacked(writes, &told), &confirmed);
@@ -120,15 +150,26 @@ impl Announcer {
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.
         let is_news = spans != self.spans || outline(&told) != outline(&self.told);
-        let is_time = !is_empty(&told) && now >= self.told_at + 2 * config.tick();
+        // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
+        let goes_on = !is_empty(&told) || own.has_changed(&spans);
+        let is_time = (goes_on || self.goes_on) && now >= self.told_at + 2 * config.tick();
         if !(is_news || is_time) || !self.share.has_room(now) {
             return None;
         }
         let dated = joined([&self.told, &confirmed]);
-        let dates = reach.read().timeline.dates(&told, dated, config, now);
+        let timeline = &reach.read().timeline;
+        let mut dates = timeline.dates(&told, dated, config, now);
+        // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
+        let mut due = timeline.due.over(without(&spans, &self.spans).iter().filter(|_| to.link.is_in_core()));
+        if now >= self.retold_at + config.round() {
+            due.join(&meet(&told, &timeline.due));
+            self.retold_at = now;
+        }
+        dates.extend((!is_empty(&due)).then_some((Duration::ZERO, Packed(due))));
+        self.goes_on = goes_on;
         (self.spans, self.told, self.told_at) = (spans, told, now);
         let goal = Goal(by_hops.into_iter().map(Packed).collect());
-        Some(Announcement { spans: self.spans.iter().cloned().collect(), goal, dates })
+        Some(Announcement { spans: self.spans.iter().cloned().collect(), goal, dates, goes_on })
     }
 
     pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {

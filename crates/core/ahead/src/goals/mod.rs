@@ -50,12 +50,14 @@ pub(crate) struct Greeting {
     pub holds: Vec<Span>,
 }
 
-/// A goal on the wire. It replaces the last, and another follows soon unless it is empty.
+/// A goal on the wire. It replaces the last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
     /// The spans that it speaks for.
     spans: Vec<Span>,
     goal: Goal,
-    /// The writes that the last one did not name, each with the time until they are due.
+    /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<(Duration, Packed)>,
+    /// Whether another follows within two ticks.
+    goes_on: bool,
 }

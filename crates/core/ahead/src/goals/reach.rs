@@ -24,13 +24,19 @@ pub(crate) struct Reach {
     unheard_strict: Spans,
     /// The spans of the replica for which some peer has spoken, or none needs to.
     heard: Spans,
+    /// A cell that has been held up has not read its links, so their silence says nothing.
+    updated_at: Duration,
+    listening_since: Duration,
 }
 
 /// Where a read must look further. Elsewhere the replica has all that is in reach.
 #[derive(Default)]
 pub(crate) struct Watch {
     pub behind: Spans,
-    pub as_of: Duration,
+    /// From these times on, that and the goals may be out of date, for a `MERGED` and a `STRICT` read. The first passes
+    /// when a write falls due, and the second when an announcement is late.
+    pub merged_until: Option<Duration>,
+    pub strict_until: Option<Duration>,
 }
 
 impl Reach {
@@ -65,32 +71,44 @@ impl Reach {
         config: &Config,
         now: Duration,
     ) -> Watch {
+        if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
+            self.listening_since = now;
+        }
         self.sources.values_mut().for_each(|source| source.has_ended = true);
         for neighbor in neighbors {
             let Some(source) = self.sources.get_mut(&neighbor.id) else { continue };
             (source.has_ended, source.synced) = (false, neighbor.link.spans());
             source.heard_at = now.saturating_sub(neighbor.silence);
         }
-        self.sources.values_mut().for_each(|source| source.expire(config, now));
+        self.sources.values_mut().for_each(|source| source.expire(self.listening_since, config, now));
         self.sources.retain(|_, source| !source.is_spent(config, now));
 
         let in_reach = lacked(&joined(self.sources.values().flat_map(Source::writes)), known);
         self.timeline.advance(&self.in_reach, &in_reach, known, config, now);
         (self.due, self.in_reach) = (lacked(&meet(&in_reach, &self.timeline.due), known), in_reach);
         self.find_unheard(accepted, config, now);
-        Watch { behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged, as_of: now }
+        let announced_at = self
+            .sources
+            .values()
+            .filter(|source| !source.is_down && !source.has_ended)
+            .filter_map(|source| source.announced_at);
+        Watch {
+            behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged,
+            merged_until: self.timeline.first_due(&self.in_reach).map(|at| at + config.margin() / 2),
+            strict_until: announced_at.min().map(|at| at + config.strict - config.lag()).filter(|at| *at > now),
+        }
     }
 
     fn find_unheard(&mut self, accepted: &Spans, config: &Config, now: Duration) {
         let (mut merged, mut strict, mut by_homes) = (Spans::new(), Spans::new(), Spans::new());
         let working = || self.sources.values().filter(|source| !source.is_down && !source.has_ended);
         for source in working().filter(|source| !source.is_holder) {
-            self.heard.extend(source.spans.iter().cloned());
-            by_homes.extend(source.spans.iter().cloned());
+            self.heard.extend(source.spoken.iter().cloned());
+            by_homes.extend(source.spoken.iter().cloned());
         }
         self.heard = &self.heard & accepted;
         for source in working() {
-            let unspoken = without(&source.synced, &source.spans);
+            let unspoken = without(&source.synced, &source.spoken);
             // A span that is new to this cell may have a backlog that is due elsewhere.
             if !source.is_holder && now >= source.grace_until {
                 merged.extend(without(&unspoken, &self.heard));
@@ -103,8 +121,8 @@ impl Reach {
             });
             // Congestion is not darkness, so an announcement that is late may name any write.
             for (unheard, bound) in [(&mut merged, config.due()), (&mut strict, config.strict)] {
-                if !is_empty(&source.offer) && now + config.lag() >= source.announced_at + bound {
-                    unheard.extend(source.spans.iter().cloned());
+                if source.announced_at.is_some_and(|at| now + config.lag() >= at + bound) {
+                    unheard.extend(source.spoken.iter().cloned());
                 }
             }
         }
@@ -114,7 +132,7 @@ impl Reach {
     /// When a link that offers something will have been silent for too long.
     pub fn next_silence(&self, config: &Config) -> Option<Duration> {
         let offering = self.sources.values().filter(|source| !source.is_down && !is_empty(&source.offer));
-        offering.map(|source| source.heard_at + config.deadline).min()
+        offering.map(|source| source.heard_at + config.silence).min()
     }
 
     /// The writes that a read of this mode must show.
@@ -141,7 +159,9 @@ impl Reach {
 
     /// Whether the link's peer has spoken for all that the link syncs.
     pub fn has_heard(&self, link: u64) -> bool {
-        self.sources.get(&link).is_some_and(|source| !source.is_down && source.spans == source.synced)
+        self.sources
+            .get(&link)
+            .is_some_and(|source| !source.is_down && without(&source.synced, &source.spoken).is_empty())
     }
 
     /// Whether the replica has all that is in reach over the link.

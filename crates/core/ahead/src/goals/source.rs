@@ -27,10 +27,12 @@ pub(crate) struct Source {
     pub(super) grace_until: Duration,
     /// What a link that ends a blackout may come to sync, until the peer has said what it does.
     pub(super) expected: Spans,
-    /// The link's spans, and those that its last announcement spoke for.
+    /// The link's spans, those that its last announcement spoke for, and those that were both.
     pub(super) synced: Spans,
-    pub(super) spans: Spans,
-    pub(super) announced_at: Duration,
+    pub(super) spoken: Spans,
+    spans: Spans,
+    /// When the last announcement came, if another is to follow.
+    pub(super) announced_at: Option<Duration>,
     goal: Goal,
     /// All of that goal: what it can be asked for.
     pub(super) offer: Knowledge,
@@ -53,7 +55,7 @@ impl Source {
     pub(super) fn handle_greeting(&mut self, Greeting { tenure, holds }: Greeting, config: &Config) {
         let Some(tenure) = self.tenure.take().map(|own| own.agreed_with(tenure)) else { return };
         self.grace_until = self.linked_at + config.due().saturating_sub(tenure);
-        if tenure >= config.deadline {
+        if tenure >= config.silence {
             self.expected.clear();
         } else if self.is_holder {
             self.expected = holds.into_iter().filter(|span| !span.is_empty()).collect();
@@ -63,13 +65,14 @@ impl Source {
     /// Returns whether other peers should hear of it at once.
     pub(super) fn handle_announcement(
         &mut self,
-        Announcement { spans, goal, dates }: Announcement,
+        Announcement { spans, goal, dates, goes_on }: Announcement,
         neighbor: &Neighbor,
         timeline: &mut Timeline,
         config: &Config,
         now: Duration,
     ) -> bool {
-        let spans = &Spans::from_iter(spans.into_iter().filter(|span| !span.is_empty())) & &neighbor.link.spans();
+        self.spoken = spans.into_iter().filter(|span| !span.is_empty()).collect();
+        let spans = &self.spoken & &neighbor.link.spans();
         let left = without(&self.spans, &spans);
         let handed_over = self.goal.map(|writes| writes.over(left.iter()));
         if !handed_over.by_hops().all(is_empty) {
@@ -77,21 +80,25 @@ impl Source {
         }
         for (time_left, Packed(writes)) in dates {
             let due_at = now + time_left.min(config.due()).saturating_sub(neighbor.path.round_trip / 2);
-            timeline.add(due_at.max(self.grace_until), &writes.over(spans.iter()), config);
+            timeline.add(due_at.max(self.grace_until), &writes.over(self.spoken.iter()), config);
         }
         if self.is_holder && !spans.is_empty() {
             self.expected.clear();
         }
         self.goal = goal.map(|writes| writes.over(spans.iter()));
         let before = std::mem::replace(&mut self.offer, self.goal.all());
-        (self.spans, self.announced_at) = (spans, now);
+        (self.spans, self.announced_at) = (spans, goes_on.then_some(now));
         outline(&before) != outline(&self.offer)
     }
 
-    pub(super) fn expire(&mut self, config: &Config, now: Duration) {
+    /// Silence counts only from `listening_since`.
+    pub(super) fn expire(&mut self, listening_since: Duration, config: &Config, now: Duration) {
         self.handed_over.retain(|(until, _)| now < *until);
-        self.is_down = now >= self.heard_at + config.deadline;
-        if now >= self.linked_at + config.deadline {
+        if !self.is_down && !self.has_ended {
+            self.heard_at = self.heard_at.max(listening_since);
+        }
+        self.is_down = now >= self.heard_at + config.silence;
+        if now >= self.linked_at + config.silence {
             self.expected.clear();
         }
     }
@@ -113,7 +120,7 @@ impl Source {
     }
 
     pub fn can_be_asked(&self, border: &Border) -> bool {
-        !self.has_ended && self.spans.contains(border)
+        !self.has_ended && self.spoken.contains(border)
     }
 
     /// Whether its link has ended, and nothing that it said is of any more use.
@@ -123,6 +130,6 @@ impl Source {
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        !self.has_ended && is_empty(&self.offer) && self.handed_over.is_empty() && self.expected.is_empty()
+        !self.has_ended && self.announced_at.is_none() && self.handed_over.is_empty() && self.expected.is_empty()
     }
 }

@@ -48,6 +48,12 @@ impl Timeline {
         }
     }
 
+    /// When the first of these writes that is not due yet will be.
+    pub fn first_due(&self, writes: &Knowledge) -> Option<Duration> {
+        let undue = lacked(writes, &self.due);
+        self.upcoming.iter().find(|(_, dated)| !is_empty(&lacked(&meet(&undue, dated), &self.due))).map(|(at, _)| *at)
+    }
+
     pub fn has_lost_writes(&self) -> bool {
         !self.lost.is_empty()
     }

@@ -218,7 +218,7 @@ impl Session {
         if !self.is_abandoned && self.deadline.given_up_at().is_some_and(|at| now.uptime >= at) {
             self.abandon();
         }
-        self.ahead.waker = self.service.executor.ahead.is_active().then(|| waker.clone());
+        self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);
         if let Some(mailbox) = self.mailbox.as_ref().filter(|_| !self.is_settled()) {
             let outcomes = mailbox.collect(waker);
             self.outstanding_count -= outcomes.len();

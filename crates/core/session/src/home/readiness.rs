@@ -36,7 +36,7 @@ pub(super) fn check(
     now: Now,
 ) -> Readiness {
     let need = inbox.need(asked.stream).filter(|_| !run.is_spared || !run.work.reads().keys.is_empty());
-    if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() {
+    if need.is_none() && !inbox.holds_any() && !executor.ahead.is_active() && !run.work.is_strict() {
         return Readiness::Ready(Vec::new());
     }
     let keys = run.work.keys();

@@ -134,9 +134,9 @@ fn a_short_gap_does_not_start_the_minute_again_and_a_long_one_does() {
     for (gap, expected) in [(9, "new"), (30, "old")] {
         let (mut net, [dark, back]) = overdue();
         net.cut(SHIP, HOME);
-        net.run(seconds(4));
+        net.run(seconds(5));
         assert_eq!(merged(&mut net, FAR, &dark), at_once("old"));
-        net.run(seconds(gap - 4));
+        net.run(seconds(gap - 5));
         net.connect(SHIP, FAR);
         net.run(seconds(1));
         assert_eq!(merged(&mut net, HOME, &back).0, [Blob::from(expected)], "after {gap} s");
@@ -144,12 +144,44 @@ fn a_short_gap_does_not_start_the_minute_again_and_a_long_one_does() {
 }
 
 #[test]
-fn a_link_that_falls_silent_is_down_after_the_deadline() {
+fn what_was_written_during_a_short_gap_has_its_whole_minute() {
+    let ([key], mut net) = (late(), returning_ship(|_| ()));
+    net.run(seconds(60));
+    net.cut(SHIP, HOME);
+    fill(&mut net, HOME, "more", 3000, 5000);
+    net.set(HOME, &key, b"new");
+    net.run(seconds(12));
+    net.connect(SHIP, HOME);
+    net.run(seconds(50));
+    assert_eq!(merged(&mut net, SHIP, &key), at_once("old"));
+}
+
+#[test]
+fn a_restart_does_not_start_the_minute_again() {
+    let (mut net, [key]) = overdue();
+    net.restart(HOME, net.cells[HOME].disk.clone());
+    net.run(seconds(5));
+    net.connect(SHIP, HOME);
+    net.run(seconds(1));
+    assert_eq!(merged(&mut net, HOME, &key).0, [Blob::from("new")]);
+}
+
+#[test]
+fn a_cell_that_was_held_up_does_not_take_its_links_for_down() {
+    let (mut net, [key]) = overdue();
+    net.now += seconds(10);
+    net.ends.get_mut(&(SHIP, HOME)).expect("it is listed").hold_back(seconds(11));
+    net.tick();
+    assert_eq!(net.poll_read(HOME, &key, Mode::Merged, (0, net.now)), Poll::Pending);
+}
+
+#[test]
+fn a_link_that_falls_silent_is_down_after_a_few_seconds() {
     let (mut net, [key, other]) = overdue();
     // The batches that are under way still arrive, for two seconds.
     net.delay = seconds(1000);
     let (payloads, took) = merged(&mut net, HOME, &key);
-    assert!(payloads == [Blob::from("old")] && took > seconds(1) && took <= seconds(5), "{payloads:?} after {took:?}");
+    assert!(payloads == [Blob::from("old")] && took > seconds(1) && took <= seconds(7), "{payloads:?} after {took:?}");
     assert_eq!(merged(&mut net, HOME, &other), at_once("old"));
 }
 

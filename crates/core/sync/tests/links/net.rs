@@ -42,6 +42,11 @@ pub struct End {
 }
 
 impl End {
+    /// Delays all that is under way.
+    pub fn hold_back(&mut self, time: Duration) {
+        self.lanes.iter_mut().chain([&mut self.fetch_lane]).flatten().for_each(|(at, _)| *at += time);
+    }
+
     pub fn wake(&mut self) {
         self.waits.iter_mut().for_each(|wait| wait.again = Some(Duration::ZERO));
     }
@@ -293,6 +298,10 @@ impl Net {
         while !self.is_caught_up() {
             assert!(self.now < started + Duration::from_secs(600), "the links never caught up");
             self.tick();
+            // A cell's own entry rises over a range that is cut up only when the store is written.
+            if (self.now - started).as_millis().is_multiple_of(5000) {
+                self.cells.iter().for_each(|cell| drop(cell.replica.write_back()));
+            }
         }
         self.check();
         self.now - started
