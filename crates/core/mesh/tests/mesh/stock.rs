@@ -53,6 +53,12 @@ impl World {
         self.run(cell, &format!("STOCK.TAKE K {amount}")).unwrap()
     }
 
+    fn take_all(&mut self, cell: &str) {
+        for power in (0..10).rev() {
+            self.run(cell, &format!("STOCK.TAKE K {}", 1 << power));
+        }
+    }
+
     fn overdrafts(&self, cell: &str) -> Vec<String> {
         let (replica, now) = (&self.running[&cell.into()].replica, self.now(&cell.into()));
         let found = replica.execute(&[KEY.as_bytes()], Access::Relay, now, |keys, _| conflicts(keys[0])).unwrap();
@@ -120,7 +126,15 @@ fn play(world: &mut World, random: &mut StdRng, loses_disks: bool) -> Option<i64
             }
             85..89 => _ = backups.insert(cell, world.backup(cell)),
             89..91 if backups.contains_key(cell) && may_lose(world) => {
-                world.restore(cell, backups[cell].copy());
+                // The worst case: it has issued all that it had, and then finds all of that again, perhaps in the dark.
+                world.take_all(cell);
+                world.run_for(Duration::from_millis(300));
+                if may_lose(world) {
+                    world.dark.extend(random.random_bool(0.5).then(|| cell.into()));
+                    world.restore(cell, backups[cell].copy());
+                    world.run_for(Duration::from_secs(1));
+                    world.take_all(cell);
+                }
                 total = None;
             }
             91 if may_lose(world) => {
