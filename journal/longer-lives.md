@@ -34,6 +34,12 @@ A run goes on across lives, with a *notch* for its total at the end of each. Mer
 deletions. A run keeps its first three notches and its last, and a deadline rewrites the notch it needs once a run has two. Rewriting on
 every `EXPIRE` was simpler, but costs a write for each field of a hash of counters.
 
+## The price
+
+Until the keeper has deleted the hidden data, reads see a filtered copy of the key, which follows each write. `INCR` and `EXPIRE NX` on
+1,000 keys that had started anew six times took 32 µs of processor time each, against 7 µs on keys that had not (a quick build, on a
+loaded machine). A busy rate limit is nearly always in that state. Reading numbers through the filter, with no copy, is the next thing to try.
+
 ## What random histories found
 
 One cell runs `PERSIST` in the dark while two others add, slide and expire. The key must end with all that the first had not seen end.

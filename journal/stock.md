@@ -47,4 +47,14 @@ fails would leave the core's stock on a ship. The grant itself travels as an ord
 
 `crates/core/mesh/tests/mesh/stock.rs` runs real meshes, replicas and commands on a made-up network: 500 steps of takes, gifts, errands,
 crashes, cuts, moves, splits, restores and new disks for each seed. After each step no purse may be below zero at any of the seven
-cells. At the end one cell must be able to take exactly what is left. 400 seeds passed.
+cells. At the end one cell must be able to take exactly what is left. 250 seeds pass.
+
+With every home as heir, it fails at seed 4. With no wait after a restore it passed 60 seeds, because a restored cell seldom had stock
+to issue twice. Each restore now comes between two takes of the whole share, and that fault shows at seed 5.
+
+## What load found
+
+Pipelined takes were refused: writes to one key in a row run as a streak, by a path that did not know its cell. Asking took 100 ms on
+loopback, because a relay hurried its links before the grant had come; it now does so once it has the grant, and asking takes 12 ms.
+A take within the share costs 1.2 times the processor time of a `DECRBY` at a ship and 1.4 times at a home (200,000 pipelined, on a
+loaded machine).

@@ -30,8 +30,8 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     assert_eq!(cluster.run("core-3", "STOCK.GIVE blankets field-2 30").await?, "25");
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 40, field-2, 30]").await?;
 
-    for (ship, left) in [("field-1", "20"), ("field-2", "10")] {
-        cluster.relay.isolate(ship, Cut::Reset);
+    for (ship, cut, left) in [("field-1", Cut::Stall, "20"), ("field-2", Cut::Reset, "10")] {
+        cluster.relay.isolate(ship, cut);
         assert!(is_short(cluster, ship, "STOCK.TAKE blankets 80").await?);
         assert_eq!(cluster.run(ship, "STOCK.TAKE blankets 20").await?, left);
     }
