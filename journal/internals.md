@@ -119,7 +119,7 @@ other peers at once. The tail follows a chunk's span from the moment that it is 
 Nothing waits for a dark cell: a journal that reaches its budget drops its oldest entries. A peer that lacks one of those
 still merges exactly, at a higher cost in that part of the ring.
 
-| journal | keeps at least | for small keys, the last | beyond that |
+| journal | budget | which holds, of small keys, about the last | beyond that |
 | --- | --- | --- | --- |
 | written | 1.5% of the data's size, or 512 KiB | tenth of them to be written | The sender scans. |
 | removed | 1% of the data's size, or 512 KiB | fortieth of them to be removed | Both ends scan and compare sketches, at about 22 bytes for each item that differs. |
