@@ -36,7 +36,7 @@ marks what the suite did not check before 0.3.0. A name with `::` is a test on r
 | **A consumer of `MESH CHANGES` ends equal to the store** | suite `followers_end_equal`; `changes::` |
 | Collection changes no answer | the suite runs with a horizon of 2 or 30 s |
 | A cell that is retired and admitted within the horizon loses nothing, and a courier's file does no harm | suite, as faults |
-| Stock is never issued twice | `stock::`, and a seeded model in `crates/core/mesh` |
+| **Stock is never issued twice** | suite `stock_is_issued_once`; `stock::`, and a seeded model in `crates/core/mesh` |
 | Every linked core cell gives the same `MESH FLEET` | `fleet::` |
 | Commands reply as Redis does | public cases, at a core and at a field cell |
 | A full or damaged disk refuses clearly and loses no saved write that another cell has | `bad_disks::` |

@@ -56,7 +56,8 @@ async fn the_drill_catches_a_doubled_increment() -> Result<()> {
 #[tokio::test]
 async fn every_promise_holds_in_a_short_run_of_faults() -> Result<()> {
     let report = report(&format!("{FAULTS} --round 5s --duration 30s"), "").await?;
-    assert!(report["passed"] == true && report["requests"]["saved"].as_u64() > Some(1000), "{report:#}");
+    let saved = ["saved", "saved and confirmed by WAIT"].map(|kind| report["requests"][kind].as_u64().unwrap_or(0));
+    assert!(report["passed"] == true && saved[0] + saved[1] > 1000, "{report:#}");
     Ok(())
 }
 

@@ -19,6 +19,7 @@ mod report;
 mod rounds;
 mod session;
 mod settle;
+mod stock;
 mod subscribers;
 mod workload;
 

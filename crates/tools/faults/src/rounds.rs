@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use cellmesh_harness::{Client, Cluster, Findings, PATIENCE};
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -129,7 +130,10 @@ impl Suite {
             [0, self.cells.len() - 1].map(|cell| Arc::clone(&self).keep_following(cell)).into_iter().collect();
         while breaches.is_empty() && (report.rounds == 0 || self.now() < self.options.duration) {
             let began = self.now();
-            self.load(report.rounds, nemesis.as_ref()).await?;
+            let stocks = self.lay_in_stock().await?;
+            self.is_loading.store(true, Relaxed);
+            let takers = self.take_stock(&stocks).map(Ok);
+            tokio::try_join!(self.load(report.rounds, nemesis.as_ref()), takers)?;
             cluster.map_or(Ok(()), Cluster::check_alive)?;
             report.rounds += 1;
             let stopped = self.now();
@@ -138,6 +142,9 @@ impl Suite {
                 report.slowest_agreement_seconds.max((self.now() - stopped).as_secs_f64());
             if breaches.is_empty() {
                 breaches = self.check_large_collections(stopped + self.options.patience).await;
+            }
+            if breaches.is_empty() {
+                breaches = self.check_stock(&stocks, began, stopped + self.options.patience).await;
             }
             close(&mut self.conditions.lock().new_disks, None, self.now());
             if breaches.is_empty() && self.conditions.lock().new_disks.last().is_some_and(|(_, new)| new.end > began) {
@@ -170,7 +177,6 @@ impl Suite {
         if !weather.is_some_and(Weather::loses_disk) {
             self.tokens.lock().clear();
         }
-        self.is_loading.store(true, Relaxed);
         let start = self.now();
         let session_count = self.cells.len() * SESSIONS_PER_CELL;
         let requests_per_turn = (session_count * (TURN_REQUESTS_MAX + 1)) as f64 / 2.0;

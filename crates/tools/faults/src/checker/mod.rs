@@ -44,6 +44,7 @@ pub enum Promise {
     ErrorsAreTruthful,
     SubscribersHearOfChanges,
     FollowersEndEqual,
+    StockIsIssuedOnce,
     RepliesComeInTime,
     PoolsOutliveAHome,
     MovesRefuseNothing,

@@ -76,10 +76,12 @@ impl Nemesis<'_> {
         let Some((cell, since)) = self.retired.lock().take() else { return Ok(()) };
         // Time for a request that a cut held up to arrive.
         sleep(MAP_PATIENCE).await;
-        let admit = || async {
-            self.cluster.run(&self.operator_besides(cell), command!["MESH", "ADMIT", self.name(cell)]).await
-        };
-        self.cluster.wait_for(&format!("{} to be admitted", self.name(cell)), admit).await?;
+        // Any core cell may still have a retirement to propose, and answers this only once it reaches the voters again.
+        for operator in self.cluster.names_in(Tier::Core).iter().filter(|core| *core != self.name(cell)) {
+            let admit = || self.cluster.run(operator, command!["MESH", "ADMIT", self.name(cell)]);
+            self.cluster.wait_for(&format!("{} to be admitted", self.name(cell)), admit).await?;
+        }
+        self.suite.conditions.lock().last_retirement = Some(self.suite.now());
         self.suite.conditions.lock().outages.push((cell, since..self.suite.now() + START_GRACE));
         Ok(())
     }
