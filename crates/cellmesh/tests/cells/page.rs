@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, PATIENCE, Shape, command, wait_for};
 
 use crate::browser::{DESK, PHONE, Tab};
-use crate::data::{Crates, placement, run_all};
+use crate::data::{Crates, noise, placement, run_all};
 use crate::plan;
 use crate::up::{Up, free_ports};
 
@@ -113,7 +113,9 @@ async fn the_page_shows_a_forwarded_hot_key_as_text_a_move_a_drain_a_loss_and_a_
     tab.wait_for_text("#attention", &format!("{} draining drained: it can be stopped", homes[0])).await?;
 
     cluster.relay.shape("field-1", SLOW);
-    Crates { size_bytes: 4000, ..crates }.write(&cluster, "field-1").await?;
+    // New text, since a link carries only what differs from the version at its other end.
+    let rewrite = |index| command!["SET", Crates::key(index), noise(crates.count + index, 4000)];
+    run_all(&cluster, "field-1", (0..crates.count).map(rewrite)).await?;
     let is_known = || async {
         ensure!(cluster.run(&others[0], "MESH FLEET").await?.contains(r#""unsent_writes":true"#));
         Ok(())

@@ -128,6 +128,10 @@ impl Key for Recorder<'_> {
         self.key.prefetch(names);
     }
 
+    fn rest(&mut self) {
+        self.key.rest();
+    }
+
     fn actor(&self) -> Actor {
         self.key.actor()
     }
