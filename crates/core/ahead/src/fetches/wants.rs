@@ -137,8 +137,13 @@ impl Wants {
                 Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
                 Waiter::Reader { polled_at, .. } => (None, now >= *polled_at + config.gap()),
             };
+            // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
+            let is_passed_on = matches!(&want.need, Need::Goal(_, writes) if from.is_some()
+                && now < want.since + config.tick()
+                && !reach.within(&span, from).covers(&lacks(writes)));
             let lacking = match &want.need {
                 Need::Word(_) => Vector::default(),
+                Need::Goal(_, writes) if is_passed_on => lacks(writes),
                 Need::Goal(_, writes) => lacks(&lacks(writes).meet(&reach.within(&span, from))),
                 Need::Seen(writes) => lacks(writes),
             };
@@ -148,7 +153,7 @@ impl Wants {
                 continue;
             }
             // What a session has seen mostly arrives in a moment. If not, it may be a key that another home has fetched.
-            let is_astray = matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick();
+            let is_astray = is_passed_on || (matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick());
             for (link, source) in reach.behind(from).filter(|(_, source)| source.can_be_asked(&span.start)) {
                 if (is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offers(&span))).is_empty() {
                     progress.asks.push((link, lacking.clone(), want.claim));

@@ -281,7 +281,9 @@ impl Route {
                 let known = findings.sights.get(peer).map(|sight| &sight.known);
                 let lacks_range = known.is_none_or(|known| !known.covers(&span, &floor));
                 let lacks_keys = known.is_none_or(|known| !known.covers_all(&wanted));
-                (lacks_range, lacks_keys, self.rank(*peer, peers), self.server != Some(*peer))
+                // Going from one that is behind to another would only add to the debt.
+                let is_other = self.server != Some(*peer);
+                (lacks_range, lacks_keys, lacks_keys && is_other, self.rank(*peer, peers), is_other)
             };
             let best = candidates.into_iter().min_by_key(flaws);
             self.set_server(best, peers, now);

@@ -228,8 +228,9 @@ impl Routes {
         if common.is_empty() && is_one_tag(positions) {
             return Way::Awaited(Failure::Behind);
         }
-        // Later writes to the held keys would wait for the link, which may be hours behind.
-        if common.is_empty() || (served > 0 && peers.is_field) {
+        // Later writes to the held keys would wait for the link, which may be hours behind. A tag is held in
+        // part only while it comes or goes.
+        if common.is_empty() || (served > 0 && peers.is_field && !is_one_tag(positions)) {
             return Way::None(Failure::CrossSlot);
         }
         let serves = |peer: &&PeerIndex| routes().all(|route| route.words.get(*peer) != Some(&false));

@@ -127,3 +127,13 @@ fn a_pause_of_the_whole_cell_refuses_no_write_to_a_held_key() {
         assert!(world.receive(client, 3).ends_with("; 1; 2"), "after {steps} steps");
     }
 }
+
+#[test]
+fn a_transaction_on_a_tag_that_is_held_only_in_part_runs_at_a_home() {
+    let mut world = World::new();
+    split_between(&mut world, ["{own}j", "{own}k"]);
+    let at = Position::of(b"{own}j").max(Position::of(b"{own}k"));
+    world.map.apply(&Change::Release(FIELD.into(), (at..=*at.tag_range().end()).into())).unwrap();
+    world.tell_map(FIELD);
+    assert_eq!(world.run_at(FIELD, "MULTI; INCR {own}j; INCR {own}k; EXEC"), "OK; QUEUED; QUEUED; [1 1]");
+}
