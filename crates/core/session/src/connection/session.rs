@@ -187,12 +187,13 @@ impl Session {
     fn expire(&mut self, now: Now) {
         let head = self.replies.first_awaited();
         let has_deadline = |task: &Task| task.has_deadline() || self.deadline.has_hung_up();
-        if now.uptime < self.due_at(now) || (head.is_none() && !self.task.as_ref().is_some_and(has_deadline)) {
+        let is_waiting = head.is_some() || self.task.as_ref().map_or(!self.is_settled(), has_deadline);
+        if now.uptime < self.due_at(now) || !is_waiting {
             return;
         }
         self.deadline.renew(now.uptime);
         self.deadline.note_run_out(self.input_bytes);
-        self.is_task_overdue = head.is_none();
+        self.is_task_overdue = head.is_none() && self.task.as_ref().is_some_and(Task::has_deadline);
         self.task.take_if(|task| head.is_none() && !task.has_deadline());
         self.service.forwarder.post(Letter::Expire { session: self.id, head });
     }
@@ -332,6 +333,10 @@ impl Session {
         };
         self.task = None;
         self.task_step += 1;
+        if !self.is_settled() && self.replies.first_awaited().is_none() {
+            // The task has left questions unanswered, and later commands must not wait for those.
+            self.service.forwarder.post(Letter::Expire { session: self.id, head: None });
+        }
         match ending {
             Ending::Reply(reply) => self.replies.push(&reply, self.protocol),
             Ending::Encoded(reply, lsn) => {
@@ -364,9 +369,10 @@ impl Session {
     fn start(&mut self, ticket: Ticket, job: Job, now: Now) {
         let executor = &self.service.executor;
         let is_local = self.is_local(&job.positions);
+        let is_remote = !is_local || matches!(job.goal, Goal::Ask(_));
         self.ahead.is_seen = true;
         match &job.goal {
-            _ if (self.is_abandoned && job.is_write) || (self.is_task_overdue && !is_local) => {
+            _ if (self.is_abandoned && job.is_write) || (self.is_task_overdue && is_remote) => {
                 return self.deliver(ticket, Outcome::Failed(Failure::Behind));
             }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),

@@ -76,3 +76,15 @@ fn a_home_that_holds_its_writers_back_refuses_a_pipeline_at_the_deadline() {
     drop(hold);
     assert_eq!(world.run(client, "INCR k"), "1");
 }
+
+#[test]
+fn a_question_that_wait_has_left_unanswered_holds_up_no_later_command() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    world.muted.extend(crate::world::CORES);
+    assert_eq!(world.run(client, "INCR {own}k; WAIT 1 100"), "1; 0");
+    world.muted.clear();
+    world.send(client, "MESH ONCE t INCR k");
+    world.pass(STEP * 20);
+    assert_eq!(world.take(client), "1");
+}
