@@ -37,7 +37,7 @@ every `EXPIRE` was simpler, but costs a write for each field of a hash of counte
 ## The price
 
 Until the keeper has deleted the hidden data, reads see a filtered copy of the key, which follows each write. `INCR` and `EXPIRE NX` on
-1,000 keys that had started anew six times took 32 µs of processor time each, against 7 µs on keys that had not (a quick build, on a
+1,000 keys that had started anew six times took 29 µs of processor time each, against 6 µs on keys that had not (a quick build, on a
 loaded machine). A busy rate limit is nearly always in that state. Reading numbers through the filter, with no copy, is the next thing to try.
 
 ## What random histories found

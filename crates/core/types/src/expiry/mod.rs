@@ -246,8 +246,8 @@ pub(crate) fn covers_anything(key: &mut dyn Key, expiry: &Expiry) -> bool {
     }
     // A frame may have been cut inside the key, with what the deadlines cover still to come.
     found.is_some() || {
-        let seen = key.seen();
-        !expiry.is_set_within(|dot| seen.has(dot))
+        let (actor, seen) = (key.actor(), key.seen());
+        !expiry.is_set_within(|dot| dot.actor == actor || seen.has(dot))
     }
 }
 

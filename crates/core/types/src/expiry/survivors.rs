@@ -7,7 +7,7 @@ use cellmesh_crdt::{Blob, Key, Unit};
 use super::stretches::Stretches;
 use super::{EXPIRY_UNIT, Expiry, expire_unit, has_all_ended, may_survive, stored};
 use crate::kind::{Kind, for_each_unit};
-use crate::memory_key::MemoryKey;
+use crate::memory_key::{MemoryKey, Surroundings};
 use crate::{index, number};
 
 pub(crate) struct Survivors {
@@ -66,7 +66,11 @@ impl Survivors {
                 new
             }
         };
-        survivors.key.surroundings.seen = key.seen();
+        // Asking takes a lock that all keys share, and the answer only bears on other cells' new deadlines.
+        let Surroundings { actor, seen, .. } = &mut survivors.key.surroundings;
+        if !survivors.expiry.is_set_within(|dot| dot.actor == *actor || seen.has(dot)) {
+            *seen = key.seen();
+        }
         Some(survivors)
     }
 

@@ -28,8 +28,8 @@ pub(crate) fn leaving_traces(key: &mut dyn Key, change: impl FnOnce(&mut dyn Key
     // A frame may have been cut inside the key, with some of the writes that were to end still to come.
     let (mut seen, mut after): (Option<Vector>, _) = (None, None);
     for stretch in before.ending_stretches(is_line_over).filter(|stretch| stretch.last.actor != actor) {
-        if !seen.get_or_insert_with(|| key.seen()).has(stretch.last)
-            && !after.get_or_insert_with(|| read(key).ended(key.clock_ms())).has_all(stretch.dots())
+        if !after.get_or_insert_with(|| read(key).ended(key.clock_ms())).has_all(stretch.dots())
+            && !seen.get_or_insert_with(|| key.seen()).has(stretch.last)
         {
             probe!("a deadline removed ahead of its writes");
             let (name, payload) = stretch.into_claim(key.clock_ms());
