@@ -55,7 +55,7 @@ freshness of reads only while all cells are linked, and strict reads only from 1
 | problem | options | chosen |
 | --- | --- | --- |
 | What was in reach of a read? | Follow every link's state through a storm, which the cells judge by their own timers. Or judge only rounds with one fault. | One fault to a round. A wrong guess about a link would either excuse a stale read or blame a right one. |
-| How many links are on a write's way? | One between homes and one for each end in the field. Or also one from the home to a core cell that forwards. | The second. The first flagged strict reads that were 5.2 s behind at a depot which may not have been a home, and a client cannot tell. |
+| How many links are on a write's way? | One between homes and one for each end in the field. Or the longest usual way: through the slot's first home to another, and on to the reader's cell. | The longest, so 15 s, or 20 s for a field cell's write. The first flagged reads that were 5 to 13 s behind, and a client cannot tell which homes they used. |
 | A late reply on a crowded machine stopped the run, and hid later wrong answers | Drop the limit, or go on. | Promises about time fail the run and let it go on. |
 | A stock client's resend has no token, and the record has one mark for each write | Give each try a mark, which is not what clients do. Or send the same increment again, which base 4 shows. | The same increment, unless its cell was paused or killed: a double there is documented. |
 | New rounds would change what old seeds do | Mix them in, or append them. | They come after the first six, and only if they are enabled. |

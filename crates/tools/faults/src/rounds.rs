@@ -215,7 +215,11 @@ impl Suite {
         let keys = std::mem::take(&mut *self.touched.lock()).into_iter().collect_vec();
         self.log(format_args!("all is healed and writes have stopped; checking {} keys", keys.len()));
         let breaches = self.check_record(&keys, began);
-        if breaches.is_empty() { self.settle(keys, stopped + self.options.patience).await } else { breaches }
+        if breaches.is_empty() {
+            return self.settle(keys, stopped + self.options.patience).await;
+        }
+        _ = self.log_later_reads(&breaches).await;
+        breaches
     }
 
     /// Sessions repeat only their latest tokens, and a cell that lost its disk may refuse those for a while.

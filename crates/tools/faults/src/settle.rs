@@ -17,6 +17,7 @@ use crate::session::outcome;
 
 const BATCH_KEYS: usize = 512;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const LATER: Duration = Duration::from_secs(5);
 const CONTEXT_EVENTS_MAX: usize = 8;
 
 /// A broken promise, in words.
@@ -35,6 +36,18 @@ impl Suite {
             breaches.extend(self.check_key(*key, events).err());
         }
         breaches
+    }
+
+    /// Tells a wrong answer that passes from one that lasts.
+    pub async fn log_later_reads(&self, breaches: &[Breach]) -> Result<()> {
+        sleep(LATER).await;
+        let keys = breaches.iter().filter_map(|(_, words)| self.key_named(words.split(": ").next()?));
+        let mut client = self.connect(0).await?;
+        for key in keys.take(CONTEXT_EVENTS_MAX) {
+            let reply = client.call(key.command(Action::Read)).await?;
+            self.log(format_args!("{LATER:?} later, {key} gives {:?}", outcome(key, Action::Read, &reply, false)));
+        }
+        Ok(())
     }
 
     /// A late reply or a needless refusal leaves the data right, so the run goes on.

@@ -29,8 +29,9 @@ impl Checker<'_> {
             Reads::Merged => in_reach + MERGED_BOUND <= read.sent,
             Reads::Strict if write.answered < linked => linked + STRICT_AFTER_RETURN <= read.sent,
             Reads::Strict => {
-                // One link between two homes, one from there to the reader's cell, and one from a writer in the field.
-                let links = 2 + u32::from(write.cell().is_some_and(|cell| !self.cells[cell].holds.is_empty()));
+                // Two links between homes, since a slot's first home passes writes on, one from there to the reader's cell,
+                // and one from a writer in the field.
+                let links = 3 + u32::from(write.cell().is_some_and(|cell| !self.cells[cell].holds.is_empty()));
                 in_reach + links * STRICT_BOUND <= read.sent
             }
         }

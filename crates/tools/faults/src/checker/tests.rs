@@ -155,7 +155,7 @@ fn a_read_shows_what_has_been_in_reach_for_as_long_as_its_mode_allows() {
         with_checker(&conditions, Model::Set, &[], check).map(|violation| violation.promise)
     };
     for (written, reads, owed) in
-        [(1, Reads::Merged, 160), (200, Reads::Merged, 260), (1, Reads::Strict, 110), (200, Reads::Strict, 210)]
+        [(1, Reads::Merged, 160), (200, Reads::Merged, 260), (1, Reads::Strict, 110), (200, Reads::Strict, 215)]
     {
         assert_eq!(check(written, reads, owed - 1, shows(0)), None);
         assert_eq!(check(written, reads, owed, shows(0)), Some(ReadsAreFresh));
