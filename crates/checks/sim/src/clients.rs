@@ -240,7 +240,10 @@ impl World {
         }
         if session.connection.is_finished() {
             assert!(self.clients.had_faults, "a session was ended though every cell was in reach");
-            assert!(session.waiting.is_empty(), "a connection closed on requests that it had been given");
+            // A stock client sends these again, so they must never run.
+            for request in session.waiting.into_iter().flatten() {
+                self.clients.check(cell, &mut session.seen, request, &Reply::error("BEHIND the connection closed"));
+            }
             return;
         }
         self.process(cell).sessions.insert(index, session);

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Knowledge, Tier};
 
+use super::Census;
 use super::ledger::{Reports, Stamp};
 use super::link::{Link, OWN_LINK};
-use crate::{Config, LinkFacts, Transmits, Work};
+use crate::{Config, LinkFacts, SessionId, Transmits, Work};
 
 /// TCP, TLS and the cells' greeting, with one to spare.
 const ROUND_TRIPS_PER_DIAL: u32 = 5;
@@ -45,6 +48,7 @@ pub(super) struct Peers<W> {
     pub stamp: Stamp,
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
+    pub census: Arc<Census>,
     wants_changed: bool,
     counter: u64,
 }
@@ -64,9 +68,9 @@ impl<W> IndexMut<PeerIndex> for Peers<W> {
 }
 
 impl<W: Work> Peers<W> {
-    pub fn new(cell: CellId, tier: Tier, config: Config) -> Self {
+    pub fn new(cell: CellId, tier: Tier, config: Config, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
-        let mut peers = Self { config, is_field, stamp: 0, list, indexes, wants_changed: false, counter: 0 };
+        let mut peers = Self { config, is_field, stamp: 0, list, indexes, census, wants_changed: false, counter: 0 };
         peers.index_of(&cell);
         peers[HERE].link = Some(Link::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
         peers
@@ -78,6 +82,11 @@ impl<W: Work> Peers<W> {
             self.list.push(Remote { name: name.clone(), link, silent_link, stalled_since, want, reports });
             self.list.len() - 1
         })
+    }
+
+    /// The newest session.
+    pub fn last_session(&self) -> SessionId {
+        self.census.last.load(Ordering::SeqCst)
     }
 
     /// A number that has not been used, above all that have.

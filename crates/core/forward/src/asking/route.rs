@@ -50,6 +50,8 @@ pub(super) struct Route {
     /// Whether a field cell had paid for the range before the present debt arose. Writes to held keys must not wait on
     /// a link, so they wait for that debt only in a session that has seen it.
     pub spares_writes: bool,
+    /// The last session that may have seen any of the debt.
+    pub last_witness: SessionId,
     /// The last session that may have run commands on the range by itself.
     pub last_local_session: SessionId,
 }
@@ -70,6 +72,7 @@ impl Route {
             earlier_writers,
             awaits_writers: false,
             spares_writes: false,
+            last_witness: 0,
             last_local_session: 0,
         }
     }
@@ -171,10 +174,17 @@ impl Route {
 
     /// Owes what a replica other than the server has shown.
     pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Peers<W>, now: Duration) {
-        self.spares_writes |= peers.is_field && self.is_local();
+        self.spares_writes = false;
         self.debt.raise(shown, peers.next_number());
         self.survey.note_change(now);
         self.pay(peers);
+    }
+
+    /// The same for writes that were answered long ago, or only to a session that asked for them by name.
+    pub fn owe_old<W: Work>(&mut self, writes: &Knowledge, peers: &mut Peers<W>, now: Duration) {
+        let spares_writes = self.spares_writes || (peers.is_field && self.is_local());
+        self.owe(writes, peers, now);
+        self.spares_writes = spares_writes;
     }
 
     pub fn pay<W: Work>(&mut self, peers: &Peers<W>) {
@@ -194,12 +204,11 @@ impl Route {
         if server != self.server {
             let shown = self.shown(peers);
             if std::mem::replace(&mut self.server, server).is_some() {
-                self.left_at = peers.next_number();
+                (self.left_at, self.last_witness) = (peers.next_number(), peers.last_session());
             }
             self.debt.sources.extend(server);
             self.survey.forget_goals();
             self.owe(&shown, peers, now);
-            self.spares_writes = false;
         }
     }
 

@@ -41,7 +41,6 @@ pub(super) struct Router<W> {
     direct: Vec<Request<W>>,
     /// Until when some request that is in flight may be overdue.
     overdue_until: Option<Duration>,
-    census: Arc<Census>,
     /// Where this cell's own replica has shown something that is lost.
     lost_here: BTreeSet<Stretch>,
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
@@ -53,8 +52,8 @@ pub(super) struct Router<W> {
 
 impl<W: Work> Router<W> {
     pub fn new(setup: Setup, census: Arc<Census>) -> Self {
-        let mut peers = Peers::new(setup.cell.clone(), setup.tier, setup.config);
-        let routes = Routes::new(setup, census.clone(), &mut peers);
+        let mut peers = Peers::new(setup.cell.clone(), setup.tier, setup.config, census);
+        let routes = Routes::new(setup, &mut peers);
         let (writes, sessions, touched, waiting, direct, has_news, next_look, driver, needs_driver) =
             Default::default();
         Self {
@@ -67,7 +66,6 @@ impl<W: Work> Router<W> {
             direct,
             overdue_until: None,
             lost_here: BTreeSet::new(),
-            census,
             has_news,
             next_look,
             driver,
@@ -118,7 +116,7 @@ impl<W: Work> Router<W> {
             let route = &mut self.routes.list[index];
             if let Some(writes) = route.debt.wake(peer) {
                 probe!("session: a home is back with writes that were out of reach");
-                route.owe(&writes, &mut self.peers, now);
+                route.owe_old(&writes, &mut self.peers, now);
                 self.routes.is_table_stale = true;
             }
             route.awaits_writers |= route.earlier_writers.iter().any(|(writer, _)| *writer == peer);
@@ -292,12 +290,15 @@ impl<W: Work> Router<W> {
                     Some(server) if server == peer => {}
                     // An old server may owe thousands of answers, and the range is soon paid for whole.
                     _ if request.is_usual => drop(left.insert(index)),
-                    _ => self.routes.owe(index, peer, &around(*position), &mut self.peers, now),
+                    _ => {
+                        let source = (peer, matches!(request.job.goal, Goal::Ask(_)));
+                        self.routes.owe(index, source, &around(*position), &mut self.peers, now);
+                    }
                 }
             }
         }
         for index in left {
-            self.routes.owe(index, peer, &self.routes.list[index].stretch.span(), &mut self.peers, now);
+            self.routes.owe(index, (peer, false), &self.routes.list[index].stretch.span(), &mut self.peers, now);
         }
     }
 
@@ -305,7 +306,7 @@ impl<W: Work> Router<W> {
         let Submission { session: id, user, protocol, mailbox, jobs, made_at } = submission;
         self.touched.push(id);
         let session = self.sessions.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
-        if id <= self.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
+        if id <= self.peers.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
             session.lost.extend(&self.lost_here);
         }
         session.user = user;
@@ -403,9 +404,11 @@ impl<W: Work> Router<W> {
         let firsts = Vec::from_iter(firsts);
         let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
         self.lost_here.extend((last_local > 0).then_some(route.stretch));
-        self.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
+        self.peers.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
         let has_seen = |session: &&mut Session<W>| {
-            session.id <= last_local || firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first))
+            session.id <= last_local
+                || (session.id <= route.last_witness
+                    && firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first)))
         };
         let mut ended = Vec::from_iter(self.sessions.values_mut().filter(has_seen));
         ended.sort_unstable_by_key(|session| session.id);

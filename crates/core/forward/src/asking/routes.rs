@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -12,7 +11,6 @@ use cellmesh_mesh::View;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::Census;
 use super::ledger::Writes;
 use super::peers::{HERE, PeerIndex, Peers};
 use super::route::{Holder, Own, Route};
@@ -44,11 +42,10 @@ pub(super) struct Routes {
     own_knowledge: Box<dyn Fn(&Span) -> Knowledge + Send + Sync>,
     /// What the first map has yet to be told of.
     earlier_writes: Vec<(CellId, Stretch, Dot)>,
-    census: Arc<Census>,
 }
 
 impl Routes {
-    pub fn new<W: Work>(setup: crate::Setup, census: Arc<Census>, peers: &mut Peers<W>) -> Self {
+    pub fn new<W: Work>(setup: crate::Setup, peers: &mut Peers<W>) -> Self {
         // Before a restart, clients may have been shown anything that is on the disk.
         let mut first = Route::first();
         first.owe(&(setup.own_knowledge)(&RING), peers, Duration::ZERO);
@@ -60,7 +57,6 @@ impl Routes {
             published: setup.table,
             own_knowledge: setup.own_knowledge,
             earlier_writes: setup.earlier_writes,
-            census,
         }
     }
 
@@ -161,7 +157,8 @@ impl Routes {
     pub fn note_shown_here<W: Work>(&mut self, index: usize, peers: &mut Peers<W>, now: Duration) {
         let route = &mut self.list[index];
         let shown = (self.own_knowledge)(&route.stretch.span());
-        route.last_local_session = self.census.last.load(Ordering::SeqCst);
+        route.last_local_session = peers.last_session();
+        route.last_witness = route.last_local_session;
         if route.server != Some(HERE) {
             route.owe(&shown, peers, now);
         }
@@ -169,11 +166,23 @@ impl Routes {
     }
 
     /// Owes what a replica other than the server has shown of a range, or of some of its keys.
-    pub fn owe<W: Work>(&mut self, index: usize, peer: PeerIndex, span: &Span, peers: &mut Peers<W>, now: Duration) {
+    pub fn owe<W: Work>(
+        &mut self,
+        index: usize,
+        (peer, is_by_name): (PeerIndex, bool),
+        span: &Span,
+        peers: &mut Peers<W>,
+        now: Duration,
+    ) {
         let shown = peers.any_link(peer).map(|link| link.shown.within(span)).unwrap_or_default();
         let route = &mut self.list[index];
         route.debt.sources.insert(peer);
-        route.owe(&shown, peers, now);
+        route.last_witness = peers.last_session();
+        if is_by_name {
+            route.owe_old(&shown, peers, now)
+        } else {
+            route.owe(&shown, peers, now)
+        }
         self.is_table_stale |= route.server == Some(HERE);
         self.survey(index, peers, now);
     }

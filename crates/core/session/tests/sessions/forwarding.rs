@@ -463,3 +463,19 @@ fn a_pipeline_over_unused_ranges_takes_one_round_trip_and_a_scan_two() {
     assert!(world.now.uptime - started <= round_trip * 3 + STEP);
     assert_eq!(world.run(client, "DBSIZE"), "20");
 }
+
+#[test]
+fn a_loss_that_is_found_late_ends_no_session_that_began_after_it() {
+    let mut world = World::new();
+    let [first, second] = world.homes("{far}j");
+    let at = Position::of(b"{far}j").max(Position::of(b"{far}k"));
+    world.map.apply(&Change::Split { slot: world.slot_of("{far}j"), at }).unwrap();
+    world.tell_map(FIELD);
+    assert_eq!(world.run_at(FIELD, "SET {far}j 1"), "OK");
+    [first, second].into_iter().for_each(|home| world.isolate(home));
+    world.pass(Duration::from_secs(5));
+    world.rejoin(second);
+    let later = world.connect(FIELD);
+    world.isolate(first);
+    assert_eq!([world.run(later, "GET {far}k"), world.run(later, "GET {far}j")], ["nil", "nil"]);
+}

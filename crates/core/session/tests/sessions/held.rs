@@ -137,3 +137,16 @@ fn a_transaction_on_a_tag_that_is_held_only_in_part_runs_at_a_home() {
     world.tell_map(FIELD);
     assert_eq!(world.run_at(FIELD, "MULTI; INCR {own}j; INCR {own}k; EXEC"), "OK; QUEUED; QUEUED; [1 1]");
 }
+
+#[test]
+fn a_write_follows_its_sessions_last_one_that_was_answered_after_the_key_came_here() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("{new}k"), world.connect(FIELD));
+    world.send(client, "INCR {new}k");
+    world.step();
+    hold(&mut world, "{new}");
+    assert_eq!(world.receive(client, 1), "1");
+    assert_eq!(run_at_once(&mut world, client, "INCR {new}k"), "");
+    world.replicate(home, FIELD);
+    assert_eq!(world.receive(client, 1), "2");
+}
