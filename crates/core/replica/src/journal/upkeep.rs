@@ -21,6 +21,9 @@ const FLOOR_STRETCHES_MAX: u64 = 16;
 /// together do not all hold up the same batch.
 const GROWTH_MAX: usize = 3;
 
+/// About how tightly the store's files pack small rows. Only those can make the budget bind.
+const ROW_BYTES_PER_STORED_BYTE: u64 = 4;
+
 pub(super) struct Upkeep<'a> {
     pub before: &'a Before<'a>,
     pub batch: &'a mut Batch,
@@ -119,7 +122,7 @@ impl Upkeep<'_> {
         }
         for (border, bytes) in self.sizes {
             let index = journal.leaf_at(border);
-            journal.leaves[index].unflushed_bytes += *bytes as u64;
+            journal.leaves[index].unflushed_bytes += *bytes as u64 / ROW_BYTES_PER_STORED_BYTE;
         }
     }
 
