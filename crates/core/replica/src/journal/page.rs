@@ -1,6 +1,6 @@
-//! One row of a journal: a floor, and a section of marks for each actor.
+//! One row of a journal: a floor, and short sections of marks, each of one actor.
 //!
-//! A section starts with its actor's last dot and its length, so a reader skips those that a peer has seen. In it each
+//! A section's head lets a reader skip it if a peer has seen its last dot, or if it lies outside a span. In it each
 //! position is a step from the one before, and each name is told by how much it shares with the one before.
 
 use std::ops::ControlFlow;
@@ -15,6 +15,40 @@ use crate::store::{damaged, put, take};
 const HAS_NAME: u64 = 1;
 const HAS_BULK: u64 = 2;
 const FLAG_BITS: u32 = 2;
+
+/// A reader decodes about this many marks in vain at each end of its span. A head takes as much as five of them.
+const SECTION_MARKS_MAX: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+struct Head<'a> {
+    newest: Dot,
+    positions: (Position, Position),
+    /// If all its marks are of units of one key: that key, and the first and last unit.
+    #[serde(borrow)]
+    units: Option<[&'a [u8]; 3]>,
+}
+
+impl<'a> Head<'a> {
+    fn of(marks: &'a [Mark]) -> Self {
+        let (first, last) = (&marks[0], &marks[marks.len() - 1]);
+        let unit_of =
+            |mark: &'a Mark| mark.name.as_deref().and_then(|name| Some((&*name.key, &*name.item.as_ref()?.0)));
+        // A mark of a whole position or key sorts before those of its units.
+        let ends = unit_of(first).zip(unit_of(last)).filter(|(first, last)| marks.len() > 1 && first.0 == last.0);
+        Self {
+            newest: marks.iter().map(|mark| mark.dot).max().unwrap_or(first.dot),
+            positions: (first.position, last.position),
+            units: ends.map(|((key, first), (_, last))| [key, first, last]),
+        }
+    }
+
+    fn may_meet(&self, span: &Span) -> bool {
+        let ((first, last), (start, end)) = (self.positions, positions(span));
+        let is_outside =
+            |[key, low, high]: [&[u8]; 3]| !span.start.precedes(last, key, high) || span.end.precedes(first, key, low);
+        last >= start && first <= end && !self.units.is_some_and(is_outside)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Floor(#[serde(with = "Packed")] Knowledge);
@@ -62,19 +96,20 @@ impl LastName {
 pub(super) fn encode(floor: &Knowledge, marks: &[Mark]) -> Vec<u8> {
     let (mut page, mut section) = (Vec::new(), Vec::new());
     put(&mut page, &Floor(floor.clone()));
-    for marks in marks.chunk_by(|left, right| left.dot.actor == right.dot.actor) {
-        let last = marks.iter().map(|mark| mark.dot).max().expect("a chunk is never empty");
-        let (mut position, mut last_name) = (0, LastName::default());
+    let of_actors = marks.chunk_by(|left, right| left.dot.actor == right.dot.actor);
+    for marks in of_actors.flat_map(|marks| marks.chunks(SECTION_MARKS_MAX)) {
+        let head = Head::of(marks);
+        let (mut position, mut last_name) = (head.positions.0.0, LastName::default());
         section.clear();
         for Mark { dot, position: Position(next), name, bulk } in marks {
             let flags = u64::from(name.is_some()) * HAS_NAME + u64::from(*bulk > 0) * HAS_BULK;
             // No actor makes 2^62 writes. A forged dot only makes the older marks look newer.
-            let age = (last.sequence - dot.sequence).min(u64::MAX >> FLAG_BITS);
+            let age = (head.newest.sequence - dot.sequence).min(u64::MAX >> FLAG_BITS);
             put(&mut section, &(next - std::mem::replace(&mut position, *next), age << FLAG_BITS | flags));
             section.extend((*bulk > 0).then_some(bulk));
             name.iter().for_each(|name| last_name.put(name, &mut section));
         }
-        put(&mut page, &(last, section.len()));
+        put(&mut page, &(head, section.len()));
         page.extend_from_slice(&section);
     }
     page
@@ -89,7 +124,7 @@ pub(super) fn open(mut page: &[u8]) -> Result<(Knowledge, Sections<'_>), Storage
 pub(super) struct Sections<'a>(&'a [u8]);
 
 impl Sections<'_> {
-    /// Visits the marks in the span that `known` lacks. A break skips the rest of that actor's.
+    /// Visits the marks in the span that `known` lacks. A break skips the rest of that section.
     pub fn visit(
         mut self,
         span: &Span,
@@ -98,11 +133,12 @@ impl Sections<'_> {
     ) -> Result<(), StorageError> {
         let (first, last) = positions(span);
         while !self.0.is_empty() {
-            let (newest, mut section): (Dot, &[u8]) = take(&mut self.0)?;
-            let Some(ages) = newest.sequence.checked_sub(known.get(newest.actor)).filter(|ages| *ages > 0) else {
+            let (head @ Head { newest, .. }, mut section): (Head, &[u8]) = take(&mut self.0)?;
+            if !head.may_meet(span) || known.has(newest) {
                 continue;
-            };
-            let (mut position, mut last_name) = (Position(0), LastName::default());
+            }
+            let ages = newest.sequence - known.get(newest.actor);
+            let (mut position, mut last_name) = (head.positions.0, LastName::default());
             while !section.is_empty() && position <= last {
                 let (step, tagged): (u64, u64) = take(&mut section)?;
                 position.0 = position.0.checked_add(step).ok_or_else(|| damaged("a mark lies off the ring"))?;

@@ -220,3 +220,21 @@ fn a_large_tag_keeps_its_removals_at_a_new_home_however_much_is_removed_around_i
         assert!(!forgotten.is_empty());
     }
 }
+
+#[test]
+fn a_peer_whose_knowledge_changes_all_through_a_large_key_is_shown_each_change() {
+    let (cell, member) = (Cell::open(MemoryDisk::default(), Config::default(), 1), |index: u32| index.to_be_bytes());
+    let (position, mut theirs) = (Position::of(b"crew"), Knowledge::default());
+    for index in 0..2000 {
+        cell.write("crew", |key| key.put(&member(index * 7 % 2000), b"", 0, "value".into()));
+        cell.write("crew", |key| key.remove(&member(index * 13 % 2000), b""));
+        if index % 40 == 0 {
+            let start = index * 3 % 2000;
+            let span =
+                Border::at(position, b"crew", &member(start))..Border::at(position, b"crew", &member(start + 37));
+            theirs.set(span.clone(), known(&cell).at(&span.start));
+        }
+    }
+    let removals = Vec::from_iter(cell.frames().into_iter().flat_map(|frame| frame.removals.named));
+    check(&cell, &theirs, &removals, 300);
+}

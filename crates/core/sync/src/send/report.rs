@@ -36,7 +36,7 @@ impl Sender {
             *sampled_at = now;
             self.sweep.forget_sizes();
         }
-        let backlog = if has_backlog { self.estimate(replica, path) } else { Backlog::default() };
+        let backlog = if has_backlog { self.estimate(replica, path, now) } else { Backlog::default() };
         (self.reports.last_at, self.peer.lock().outgoing) = (now, backlog);
         // A backlog that stands still, as it does behind a full disk, is not worth a word or a timer.
         if backlog != reported {
@@ -50,10 +50,12 @@ impl Sender {
         self.reports.last_at + Duration::from_millis(self.peer.lock().outgoing.milliseconds)
     }
 
-    fn estimate(&mut self, replica: &Replica, path: Path) -> Backlog {
+    fn estimate(&mut self, replica: &Replica, path: Path, now: Duration) -> Backlog {
+        // Most sweeps between homes are over sooner than anyone asks.
+        let is_worth_sampling = !self.config.is_in_core || now >= self.reports.began_at + self.config.report_every;
         let theirs = |span: &Span| expected(&self.peer, &self.told, span);
         // A replica that cannot be read has stopped, and the sweep says so.
-        let unswept_bytes = self.sweep.size_left(replica, theirs).unwrap_or(0);
+        let unswept_bytes = if is_worth_sampling { self.sweep.size_left(replica, theirs).unwrap_or(0) } else { 0 };
         let weight = (self.tail.queue.weight() + (self.oversize.left_bytes() + self.unpacked.weight())) as f64;
         let bytes = unswept_bytes + (weight * self.outlet.wire_bytes_per_weight()) as u64 + 1;
         Backlog { bytes, milliseconds: bytes.saturating_mul(1000) / self.outlet.bytes_per_second(path) }
