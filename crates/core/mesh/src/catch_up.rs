@@ -292,8 +292,7 @@ impl Mesh {
         let served = staying.iter().filter(|(range, _)| self.may_serve(range));
         let served = served.map(|(range, _)| range.stretch).collect_vec();
         if served != self.catch_up.served {
-            self.replica.set_served(served.iter().map(|stretch| stretch.positions()).collect());
-            self.replica.retry_repeats(self.now);
+            self.replica.set_served_and_settle(served.iter().map(|stretch| stretch.positions()).collect(), self.now);
             self.catch_up.served = served;
         }
         let accepted: Spans = staying.iter().map(|(range, _)| range.span()).collect();

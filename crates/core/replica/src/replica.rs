@@ -40,6 +40,8 @@ pub struct Replica {
     /// Those of this epoch. Whoever adds one holds its key or the knowledge, so that it is cut with its change.
     pub(crate) removals: Mutex<EpochRemovals>,
     pub(crate) receipts: RwLock<ReceiptIndex>,
+    /// Held while repeats are settled, since no merge may bring their writes before that is done.
+    pub(crate) settling: Mutex<()>,
     pub(crate) lanes: Lanes,
     /// It lacks what is still in the lanes: use [`Replica::lock_tail`] for anything but its counts of bytes.
     pub(crate) tail: CachePadded<Mutex<Tail>>,
@@ -107,6 +109,7 @@ impl Replica {
             notes: Mutex::default(),
             removals: Mutex::default(),
             receipts: RwLock::default(),
+            settling: Mutex::default(),
             lanes: Lanes::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),

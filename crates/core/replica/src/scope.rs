@@ -21,6 +21,8 @@ pub(crate) struct Layout {
     actor: Actor,
     /// The served map ranges in order, each with its latest collection round.
     served: Vec<(Positions, u64)>,
+    /// The served spans that only the cell's own upkeep may use yet.
+    held_back: Spans,
     /// The dropped ranges whose rows the store may still have, each with the epoch that deletes them.
     pub dropped: Vec<(Positions, Epoch)>,
     pub closings: ClosingIndex,
@@ -37,10 +39,20 @@ pub(crate) struct Served {
 
 impl Layout {
     pub fn new(actor: Actor) -> Self {
-        Self { actor, served: Vec::new(), dropped: Vec::new(), closings: ClosingIndex::default() }
+        Self {
+            actor,
+            served: Vec::new(),
+            held_back: Spans::new(),
+            dropped: Vec::new(),
+            closings: ClosingIndex::default(),
+        }
     }
 
     pub fn served(&self, position: Position, key: &[u8], access: Access) -> Option<Served> {
+        let is_held_back = !self.held_back.is_empty() && self.held_back.contains(&Border::before(position));
+        if is_held_back && !matches!(access, Access::Upkeep | Access::Relay) {
+            return None;
+        }
         let index = self.served.partition_point(|(range, _)| *range.end() < position);
         let unserved = (access == Access::Relay).then_some((position..=position, 0));
         let (range, round) =
@@ -94,6 +106,16 @@ impl Replica {
             layout.served = ranges.into_iter().map(with_round).collect();
         });
         self.note_served(&shards[0].ledger.layout);
+    }
+
+    /// The same, but no client sees a range that is new until `prepare` has run.
+    pub(crate) fn set_served_after(&self, ranges: Vec<Positions>, prepare: impl FnOnce()) {
+        change_layout(&mut self.cache.lock_all(), |layout| {
+            layout.held_back = layout.served_spans().gaps(&RING).collect()
+        });
+        self.set_served(ranges);
+        prepare();
+        change_layout(&mut self.cache.lock_all(), |layout| layout.held_back.clear());
     }
 
     /// Sets the spans that frames are accepted for. At first there are none.
@@ -227,5 +249,26 @@ impl Replica {
             shard.forget(&self.cache.backing, positions);
             shard.report(&self.cache);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::Now;
+
+    use super::*;
+    use crate::Config;
+    use crate::memory::MemoryDisk;
+
+    #[test]
+    fn a_new_range_is_kept_from_clients_until_it_is_prepared() {
+        let replica = MemoryDisk::default().open(Config::default(), Actor(1)).unwrap();
+        let [old, new] = [b"old", b"new"].map(|key| Position::of(key)..=Position::of(key));
+        let runs = |key: &[u8], access| replica.execute(&[key], access, Now::default(), |_, _| ()).is_ok();
+        replica.set_served(vec![old.clone()]);
+        replica.set_served_after(vec![old, new], || {
+            assert!(runs(b"old", Access::Read) && runs(b"new", Access::Upkeep) && !runs(b"new", Access::Read));
+        });
+        assert!(runs(b"new", Access::Read));
     }
 }

@@ -9,7 +9,7 @@ use cellmesh_crdt::{Dot, Frame, Key, Now, Position, probe};
 use itertools::Itertools;
 
 use super::rows::{BY_TOKEN, Cursor, Dots, Saved, Use, decode_dots, words_in};
-use crate::{Access, Note, Receipt, Refusal, Replica};
+use crate::{Access, Note, Positions, Receipt, Refusal, Replica};
 
 /// Then the token's fingerprint and the position. The note is there until all the token's writes have been settled.
 const UNSETTLED: &[u8] = b"receipt1/unsettled/";
@@ -58,9 +58,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Looks at every unsettled repeat again. Call it when more is served, and now and then.
+    /// Sets the served ranges. The repeats in new ones, which could not be settled before, are settled before they show.
+    pub fn set_served_and_settle(&self, ranges: Vec<Positions>, now: Now) {
+        self.set_served_after(ranges, || self.retry_repeats(now));
+    }
+
+    /// Looks at every unsettled repeat again. Call it now and then.
     pub fn retry_repeats(&self, now: Now) {
         {
+            let _settling = self.settling.lock();
             let repeats = &mut self.receipts.write().repeats;
             repeats.due.extend(std::mem::take(&mut repeats.waiting).into_keys());
         }
@@ -69,6 +75,7 @@ impl Replica {
 
     /// Settles those that are due, or have become so with a frame that was just merged.
     pub fn settle_repeats(&self, merged: Option<&Frame>, now: Now) {
+        let _settling = self.settling.lock();
         let is_idle = |repeats: &Repeats| repeats.due.is_empty() && repeats.waiting.is_empty();
         if is_idle(&self.receipts.read().repeats) {
             return;
