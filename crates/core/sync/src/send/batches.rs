@@ -32,8 +32,12 @@ impl Sender {
         let weight_per_second = self.outlet.bytes_per_second(path) as f64 / self.outlet.wire_bytes_per_weight();
         let has_room =
             self.unpacked.has_room(weight_per_second, path.round_trip, self.share.bytes(&self.config), &self.config);
-        if !self.has_backlog() || !has_room || self.peer.lock().credit_used_bytes() >= credit_bytes {
+        if !self.has_backlog() || self.peer.lock().credit_used_bytes() >= credit_bytes {
             self.share.set_pressing(None);
+            return Ok(None);
+        }
+        // The batches that wait will fill the line, so the link keeps its claim to it.
+        if !has_room {
             return Ok(None);
         }
         let (priority, mut load) = (self.next_priority(replica), None);
@@ -223,7 +227,7 @@ impl Sender {
         self.outlet.packer = packer;
         asked_size.inspect(|size| self.unpacked.note_saving(saved_bytes, *size));
         let means = || Means { slowdown: self.share.slowdown(), bytes: self.share.bytes(&self.config) };
-        self.outlet.note_batch(weight, message.len(), self.has_backlog().then(means), now);
+        self.outlet.note_batch(weight, (message.len(), saved_bytes), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_window { message.len() } else { 0 });
         self.peer.lock().note_packed(number, message.len());
         step.messages.push((Lane::Bulk, message));

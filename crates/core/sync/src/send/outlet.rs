@@ -14,6 +14,9 @@ use crate::{Config, Path, weight};
 
 /// The network's queue is kept at least this full, so that it can find out that the link is faster.
 const QUEUED_BYTES_MIN: usize = 64 << 10;
+/// Patches are expected to shrink values at most so many times. Batches are sized before it is known what the peer has,
+/// and all later frames wait behind them if it has nothing.
+const PATCH_GAIN_MAX: usize = 16;
 
 /// The frames of the next batch.
 #[derive(Default)]
@@ -175,11 +178,18 @@ impl Outlet {
         self.level.get()
     }
 
-    /// Takes note of a batch that was packed.
-    pub fn note_batch(&mut self, weight: usize, wire_bytes: usize, backlog: Option<Means>, now: Duration) {
+    /// Takes note of a batch that was packed, and of the bytes that patches saved in it.
+    pub fn note_batch(
+        &mut self,
+        weight: usize,
+        (wire_bytes, saved_bytes): (usize, usize),
+        backlog: Option<Means>,
+        now: Duration,
+    ) {
         self.level.note_batch(wire_bytes, backlog, now);
         const KEPT: f64 = 0.8;
-        self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + wire_bytes as f64);
+        let expected_bytes = wire_bytes.max(saved_bytes / PATCH_GAIN_MAX);
+        self.recent = (self.recent.0 * KEPT + weight as f64 + 1.0, self.recent.1 * KEPT + expected_bytes as f64);
         self.last_batch_at = now;
         if let Some(rate) = self.bytes_per_second_max {
             self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(wire_bytes as f64 / rate.max(1) as f64);

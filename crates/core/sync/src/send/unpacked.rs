@@ -22,8 +22,6 @@ const SAVING_VALUES: f64 = 48.0;
 /// Otherwise so many values are asked about, in one of so many batches.
 const SAMPLE_UNITS: usize = 16;
 const BATCHES_PER_SAMPLE: u64 = 4;
-/// So many batches may wait before the link's rate is known.
-const WAITING_BATCHES_MIN: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Unpacked {
@@ -91,9 +89,9 @@ impl Unpacked {
             return self.batches.is_empty();
         }
         let needed = 2.0 * weight_per_second * (round_trip + config.batch_time).as_secs_f64();
-        let (weight, needed) = (self.weight(), (needed as usize).max(WAITING_BATCHES_MIN * config.batch_bytes_min));
+        let weight = self.weight();
         self.is_cramped |= weight >= share_bytes && !self.has_ready();
-        weight < needed.min(share_bytes)
+        weight < share_bytes.min(needed as usize)
     }
 
     /// Asks the peer about a batch's values. Returns what was asked, if the batch is to wait for the answer.
