@@ -217,7 +217,7 @@ fn a_small_request_cannot_build_a_huge_reply() {
     on_one_cell(&format!(
         "JSON.SET d $ [\"{}\"]
         JSON.GET d $[{firsts}] -> ERR the reply would be too large
-        JSON.MGET {}$ -> ERR the reply would be too large",
+        JSON.MGET {}$ -> ERR the reply is larger than the limit of 268435456 bytes",
         "x".repeat(1 << 20),
         "d ".repeat(300),
     ));
