@@ -67,8 +67,11 @@ own knowledge lags what other homes have sent. So each replica keeps its knowled
 those for the replicas that it is not linked to. A key with no dot in any report is deleted once all linked replicas have answered.
 Relays need no special case, because a key that reached one dark cell is pinned for that cell, whose own report later names the next.
 
-`SET … EX` leaves no version of the old value, so its deadline keeps one old dot. A plain `SET` over a key with no deadline leaves no
-trace, and giving it one would cost every key. If such a value later expires at the core, a dark cell's `PERSIST` of the old value no longer saves it.
+`SET … EX` leaves no version of the old value, so its deadline keeps one old dot. The first version deleted every key with no old dot, and
+was wrong: a plain `SET` over a key with no deadline leaves no trace, nor does a set whose members have all been replaced. With a later
+`EXPIRE` such a key looked new, and a dark cell's `PERSIST` came too late. A mark of birth would cost every key, so now only keys that can show their age go:
+strings made by `SET … EX`, and keys of increments alone. The lowest bit of an assignment's time could say "replaced one" for nothing, and
+would free strings and documents. It was not built.
 
 A round's roll call stands for as long as a cell is dark, and the map has room for one. So the keeper repeats it with a new dot, and an
 answer to any of its dots serves the round. A counter in the map would have changed the map's stored format.

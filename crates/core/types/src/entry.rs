@@ -162,7 +162,8 @@ impl<'a> Entry<'a> {
 
     /// Gives the key this life, whatever it had. `None` is `PERSIST`.
     pub(crate) fn set_deadline(&mut self, deadline_ms: Option<u64>) {
-        self.set_deadline_after(None, deadline_ms);
+        let origin = self.tags.has(Kind::String).then(|| expiry::origin_in_transaction(self.stored)).flatten();
+        self.set_deadline_after(origin, deadline_ms);
     }
 
     /// The key's earliest known write, to be read before the key is replaced.

@@ -190,13 +190,16 @@ impl Mesh {
             let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
             let is_exposed = |dot| exposed.iter().flat_map(Knowledge::iter).any(|(_, known)| known.has(dot));
             if exposed.is_none() || !rests_on(&expiry, &is_exposed) {
-                next_ms = self.write(&stored.key, |key| {
+                let written = self.replica.execute(&[&stored.key], Access::Upkeep, self.now, |keys, _| {
+                    let key = &mut *keys[0];
                     if exposed.is_none() || !key_rests_on(key, &is_exposed) {
                         probe!("rounds: deleted an expired key");
-                        pass.deletions += usize::from(delete_expired(key, *before_ms));
+                        delete_expired(key, *before_ms);
                     }
                     key.unit(EXPIRY_UNIT).and_then(deadline_ms)
                 })?;
+                next_ms = written.value;
+                pass.deletions += usize::from(written.dot.is_some());
             }
         }
         pass.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < pass.settled_ms).is_some();

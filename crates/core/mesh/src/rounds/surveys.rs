@@ -16,6 +16,9 @@ const UNITS_PER_DELETION_MAX: usize = 8;
 /// How many such walks may take the place of one survey.
 const BUSY_WALKS_PER_GAP: u32 = 6;
 
+/// Roll calls that delete nothing come ever more seldom, down to one in this many surveys.
+const GAPS_PER_CALL_MAX: u32 = 1_024;
+
 /// What a roll call says of longer lives: the keeper has every one that was set before a time.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Settlement {
@@ -30,19 +33,31 @@ pub(super) struct Surveys {
     pub findings: Option<Findings>,
     next_at: Duration,
     next_call_at: Duration,
+    gaps_per_call: u32,
     /// The time of the last settlement. Keys that had expired by then and are still there wait for a dark cell.
     settled_ms: u64,
 }
 
 impl Surveys {
     pub fn new(first_at: Duration) -> Self {
-        Self { pass: None, findings: None, next_at: first_at, next_call_at: Duration::ZERO, settled_ms: 0 }
+        Self {
+            pass: None,
+            findings: None,
+            next_at: first_at,
+            next_call_at: Duration::ZERO,
+            gaps_per_call: 1,
+            settled_ms: 0,
+        }
     }
 
     pub fn end(&mut self, pass: Pass, uptime: Duration, config: &RoundsConfig) {
-        if matches!(pass.work, Work::Expire(_)) {
+        if let Work::Expire(settlement) = &pass.work {
+            // A replica's clock may be far behind, so that keys which are due here cannot be settled yet.
+            let is_in_vain = pass.deletions == 0 && settlement.exposed.is_none();
+            self.gaps_per_call = if is_in_vain { (self.gaps_per_call * 2).min(GAPS_PER_CALL_MAX) } else { 1 };
             let is_busy = pass.units > config.units_per_step && pass.deletions * UNITS_PER_DELETION_MAX >= pass.units;
-            self.next_call_at = uptime + config.survey_gap / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
+            self.next_call_at =
+                uptime + config.survey_gap * self.gaps_per_call / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
             self.next_at = uptime + config.survey_gap;
         }
         self.findings = Some(pass.findings);

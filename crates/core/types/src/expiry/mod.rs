@@ -17,8 +17,8 @@ use std::ops::ControlFlow;
 use cellmesh_crdt::{Closing, Dot, Key, Unit, probe};
 use itertools::Itertools;
 
-pub(crate) use self::exposure::origin;
 pub use self::exposure::{key_rests_on, rests_on};
+pub(crate) use self::exposure::{origin, origin_in_transaction};
 use self::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use self::retired::Retired;
 use self::stored::Successor;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::Actor;
 use cellmesh_types::testing::{Cell, cells, merge_all};
-use cellmesh_types::{delete_expired, key_rests_on};
+use cellmesh_types::{Command, delete_expired, key_rests_on};
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -167,14 +167,26 @@ fn a_key_rests_on_what_a_dark_cell_had_of_it_whatever_came_since() {
         let [mut a, b, _] = play(&format!("a: {had}; merge; a: {since}"));
         a.with_key("k", |key| key_rests_on(key, &|dot| b.known.has(dot)))
     };
-    for had in ["SET k 1", "SET k 1 EX 9", "INCR k"] {
-        for since in ["EXPIRE k 5", "INCR k; a: EXPIRE k 5", "SET k 2 EX 5; a: SET k 3 EX 5; a: EXPIRE k 5"] {
-            assert!(rests(had, since), "{had}; {since}");
-            assert!(!rests("SET other 1", &format!("{had}; a: {since}")), "{had}; {since}");
-        }
+    let changes = ["EXPIRE k 5", "INCR k; a: EXPIRE k 5", "SET k 2 EX 5; a: SET k 3 EX 5", "SET k 2; a: EXPIRE k 5"];
+    for (had, since) in ["SET k 1", "SET k 1 EX 9", "INCR k"].into_iter().cartesian_product(changes) {
+        assert!(rests(had, since), "{had}; {since}");
     }
-    assert!(rests("SET k 1 EX 9", "SET k 2; a: EXPIRE k 5"));
-    assert!(rests("SADD k m; a: EXPIRE k 9", "SADD k m; a: EXPIRE k 5"));
+    assert!(rests("SET k 1", "SET k 2; a: SET k 3 EX 5"));
+    assert!(rests("SADD k m", "SADD k n; a: SREM k m; a: EXPIRE k 5"));
+    assert!(rests("JSON.SET k $ 1", "JSON.SET k $ 2; a: EXPIRE k 5"));
+    for new in
+        ["SET k 1 EX 9", "SET k 1 EX 9; a: SET k 2 EX 9; a: SET k 3 EX 9; a: EXPIRE k 5", "INCR k; a: EXPIRE k 5"]
+    {
+        assert!(!rests("SET other 1", new), "{new}");
+    }
+
+    let [mut a, b, _] = play("a: SET k 1; merge");
+    a.with_key("k", |key| {
+        for args in [[&b"SET"[..], b"k", b"2"], [b"EXPIRE", b"k", b"5"]] {
+            Command::find(args[0]).unwrap().run(&args, &mut [&mut *key]);
+        }
+    });
+    assert!(a.with_key("k", |key| key_rests_on(key, &|dot| b.known.has(dot))), "in one transaction");
 }
 
 /// One cell gives the key an endless life in the dark. The others add to it, slide its deadline and let it expire.
