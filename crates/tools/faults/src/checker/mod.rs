@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use self::freshness::{MERGED_BOUND, STRICT_AFTER_RETURN};
 use crate::history::{Cell, Conditions, Event, Outcome, Reads, Source};
-use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Shown, each};
+use crate::keys::{Action, ELEMENTS_MAX, Elements, Family, Key, LIFE_MAX, Model, Shown, each};
 
 /// A link that comes back is in use within this time.
 const RELINK_TIME: Duration = Duration::from_secs(5);
@@ -195,7 +195,7 @@ impl Checker<'_> {
                 require_none(ranking.above(shown.elements) & past.added, on_loss, "it is older than")?;
             } else {
                 require_none(past.added & !shown.elements & !removable, on_loss, "it lacks")?;
-                require_none(past.removed & shown.elements, on_revival, "it has the removed")?;
+                require_none(past.removed & shown.elements & !self.made_again(), on_revival, "it has the removed")?;
             }
         }
         Ok(())
@@ -234,13 +234,20 @@ impl Checker<'_> {
     }
 
     fn first_try_may_be_lost(&self, repeat: &Event) -> bool {
-        // A cell with a new disk may run the write again, and gives the reply to that from then on.
-        let may_have_run = |again: &Event| {
-            let mut new_disks = self.conditions.new_disks.iter();
-            again.is_repeat && new_disks.any(|(cell, new)| again.cell() == Some(*cell) && new.contains(&again.answered))
-        };
         let mut tries = self.events.iter().filter(|other| other.action == repeat.action && other.sent <= repeat.sent);
-        tries.any(|other| other.is_saved() && self.may_be_lost(other) || may_have_run(other))
+        tries.any(|other| other.is_saved() && self.may_be_lost(other) || self.may_have_run(other))
+    }
+
+    /// A cell with a new disk may run a token's write again, and gives the reply to that from then on.
+    fn may_have_run(&self, again: &Event) -> bool {
+        let mut new_disks = self.conditions.new_disks.iter();
+        again.is_repeat && new_disks.any(|(cell, new)| again.cell() == Some(*cell) && new.contains(&again.answered))
+    }
+
+    /// Only an increment is taken back when it has run twice. A document that was made again outlives its removal.
+    fn made_again(&self) -> Elements {
+        let makes_again = |event: &Event| event.action == Action::Add(0) && self.may_have_run(event);
+        (self.key.model == Model::DocumentCounter && self.events.iter().any(makes_again)).into()
     }
 
     /// Whether `request` must see `write` because both went to one cell. A write that was forwarded may be out of reach.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Promise::*;
 use super::*;
 use crate::keys::Action::{Add, Clear, Read, Remove, Reset};
-use crate::keys::{Model, Tag};
+use crate::keys::Tag;
 
 const CORE: Source = session(0, 0);
 const CORE_AGAIN: Source = session(0, 1);
