@@ -12,7 +12,8 @@ use cellmesh_map::{Map, Member, Range, Status};
 use itertools::Itertools;
 
 use crate::message::Message;
-use crate::view::{affinity, ranked_homes};
+use crate::spread::Spread;
+use crate::view::affinity;
 use crate::{Effect, Mesh};
 
 /// The longest chain of neighbours that counts as a link to a home.
@@ -25,6 +26,7 @@ const SCOUTS: usize = 2;
 pub(crate) struct Tree {
     /// The home that each range is attached to, by the range's first position.
     pub parents: BTreeMap<Position, CellId>,
+    pub spread: Spread,
     pub has_backlog: bool,
     /// Since when no link has had a backlog.
     pub calm_since: Option<Duration>,
@@ -96,19 +98,20 @@ impl Mesh {
         homes.into_iter().find(is_usable).map(|home| home.cell.clone())
     }
 
-    /// The present home while it lasts, or else the best one that is linked already, since a dial costs round trips.
+    /// The present home while it lasts, or else the preferred one if it answers soon, or else the best that is linked.
     fn parent_of_holder(&mut self, map: &Map, range: &Range, plan: &mut Plan) -> Option<CellId> {
-        let mut homes = ranked_homes(map, range, self.name());
+        let mut homes = self.tree.spread.ranked_homes(map, range, &self.identity.spec.name);
         if homes.is_empty() {
             // The range has lost its homes' disks, and its holders are all that can fill the new ones.
             homes.extend(range.members().iter().filter(|m| m.is_staying_home()).map(|m| m.cell.clone()));
         }
         let preferred = homes.first()?.clone();
+        let is_awaited = self.is_worth_waiting_for(&preferred, self.config.dial_stagger);
         let usable = homes.iter().filter(|home| self.may_attach(map, range, home)).collect_vec();
         let present = self.tree.parents.range(..=range.stretch.start).next_back().map(|(_, home)| home);
         let present = present.filter(|home| usable.contains(home));
         let present = present.filter(|home| self.peers[*home].attached_out.0.contains(&range.span().start));
-        let mut parent = present.or(usable.first().copied()).cloned();
+        let mut parent = present.or(usable.first().copied().filter(|home| **home == preferred || !is_awaited)).cloned();
         let is_staying = range.member(self.name()).is_some_and(|own| own.status != Status::Leaving);
         let is_away = parent.as_ref() != Some(&preferred) && usable.contains(&&preferred);
         if is_away && is_staying && self.may_return_to(&preferred, range) {
@@ -118,7 +121,7 @@ impl Mesh {
         if parent.is_none() {
             plan.orphaned.insert(range.span());
             // An old disk must hear of any home in reach before it gives up and serves.
-            if self.is_suspect() || !self.is_worth_waiting_for(&preferred, self.config.dial_stagger) {
+            if self.is_suspect() || !is_awaited {
                 plan.dials.extend(homes);
             }
         }

@@ -24,6 +24,7 @@ mod retired;
 mod round_trip;
 mod rounds;
 mod seal;
+mod spread;
 mod stock;
 mod view;
 

@@ -88,9 +88,13 @@ impl View {
 /// The hash leaves out the range, so a cell picks the same few homes for all its ranges and needs few links.
 pub(crate) fn ranked_homes(map: &Map, range: &Range, cell: &CellId) -> Vec<CellId> {
     let mut homes: Vec<_> = range.active_homes().cloned().collect();
-    let is_far = |home: &CellId| !map.cell(cell).zip(map.cell(home)).is_some_and(|(a, b)| a.shares_zone(b));
-    homes.sort_by_cached_key(|home| (is_far(home), affinity(cell, home)));
+    homes.sort_by_cached_key(|home| (is_far(map, cell, home), affinity(cell, home)));
     homes
+}
+
+/// Whether the two are not known to be in one zone.
+pub(crate) fn is_far(map: &Map, cell: &CellId, other: &CellId) -> bool {
+    !map.cell(cell).zip(map.cell(other)).is_some_and(|(a, b)| a.shares_zone(b))
 }
 
 /// A fixed random order of the other cells, different for each cell.

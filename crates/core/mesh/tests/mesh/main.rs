@@ -7,6 +7,7 @@ mod disks;
 mod moves;
 mod random;
 mod routes;
+mod spread;
 mod stock;
 mod trust;
 mod world;
