@@ -20,6 +20,8 @@ TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 # A device holds this many packets for a line that is late to take them, so that only the line's own queue drops any.
 DEVICE_QUEUE_PACKETS = 10_000
 IDLE_SECONDS = 0.05
+# The way beside a line takes the largest packets, so that it never slows the load.
+DIRECT_MTU = 65_535
 
 
 class Shape(NamedTuple):
@@ -66,7 +68,7 @@ def join_directly(host: str, other: str, number: int) -> str:
     ip(host, f"link add clients{number} type veth peer name clients netns {other}")
     for end, device, address in ((host, f"clients{number}", near), (other, "clients", far)):
         ip(end, f"address add {address}/30 dev {device}")
-        ip(end, f"link set {device} up")
+        ip(end, f"link set {device} mtu {DIRECT_MTU} up")
     return far
 
 
