@@ -37,7 +37,7 @@ pub struct Merge {
 impl Drill {
     pub(super) async fn merge(self: &Arc<Self>, dark_ns: u64) -> Result<Merge> {
         let changed = self.oracle.keys_written(&(dark_ns..u64::MAX));
-        let targets = self.keys_by_cell(&mut self.cluster.connect(&self.names[0]).await?, &changed).await?;
+        let targets = self.locate_everywhere(&changed).await?;
         let (sample, rest) = take_sample(targets, self.options.seed);
 
         let (traffic_before, return_ns) = (self.traffic().await?, self.restore_links().await?);

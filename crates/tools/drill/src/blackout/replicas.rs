@@ -31,7 +31,7 @@ pub struct Checked {
 
 impl Drill {
     /// The keys that each cell keeps, by the map. The map must name the field cells that hold them, and enough homes.
-    pub(super) async fn keys_by_cell(&self, client: &mut Client, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
+    async fn keys_by_cell(&self, client: &mut Client, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
         let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
         let copies = self.options.copy_count();
         for batch in keys.chunks(BATCH_KEYS) {
@@ -44,6 +44,20 @@ impl Drill {
                 ensure!(is_complete, "the map gives {key} the replicas {:?}", location.replicas);
                 cells.into_iter().for_each(|cell| by_cell.entry(cell).or_default().push(*key));
             }
+        }
+        Ok(by_cell)
+    }
+
+    /// The same, with the keys shared out among the core cells that are asked.
+    pub(super) async fn locate_everywhere(self: &Arc<Self>, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
+        let shares = keys.chunks(keys.len().div_ceil(self.options.core.into()).max(1));
+        let located = shares.zip(&self.names).map(|(share, name)| {
+            let (drill, share, name) = (Arc::clone(self), share.to_vec(), name.clone());
+            tokio::spawn(async move { drill.keys_by_cell(&mut drill.cluster.connect(&name).await?, &share).await })
+        });
+        let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
+        for share in try_join_all(located).await? {
+            share?.into_iter().for_each(|(cell, keys)| by_cell.entry(cell).or_default().extend(keys));
         }
         Ok(by_cell)
     }
