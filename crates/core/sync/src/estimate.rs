@@ -14,15 +14,16 @@ const READ_WEIGHT_MAX: usize = 512 << 10;
 
 /// About the bytes on a link for all that a cell that knows `theirs` lacks of a snapshot, within the span.
 pub fn backlog_bytes(replica: &Replica, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<u64, Refusal> {
-    Ok(sizes(replica, snapshot, span, theirs)?.iter().map(|(_, bytes)| bytes).sum())
+    Ok(sizes(replica, snapshot, span, theirs, Effort::Strong)?.iter().map(|(_, bytes)| bytes).sum())
 }
 
-/// The same, shared out among some places.
+/// The same at this effort, shared out among some places.
 pub(crate) fn sizes(
     replica: &Replica,
     snapshot: &Snapshot,
     span: &Span,
     theirs: &Knowledge,
+    effort: Effort,
 ) -> Result<Vec<(Border, u64)>, Refusal> {
     let mut sample = replica.sample(snapshot, span, theirs)?;
     sample.written.sort_by_cached_key(|(stored, _)| stored.border());
@@ -44,7 +45,7 @@ pub(crate) fn sizes(
     removed.read_weight = removed.weights.len();
     removed.removals =
         Removals::new(sample.removed.into_iter().map(|(removal, _)| removal).collect(), Vector::default());
-    Ok([light, heavy, removed].into_iter().flat_map(Kind::sizes).collect())
+    Ok([light, heavy, removed].into_iter().flat_map(|kind| kind.sizes(effort)).collect())
 }
 
 /// Sampled changes that pack alike.
@@ -59,19 +60,19 @@ struct Kind {
 }
 
 impl Kind {
-    fn sizes(self) -> impl Iterator<Item = (Border, u64)> {
+    fn sizes(self, effort: Effort) -> impl Iterator<Item = (Border, u64)> {
         let Self { weights, keys, removals, read_weight } = self;
         let bytes_per_weight =
-            if read_weight == 0 { 1.0 } else { packed_bytes(keys, removals) as f64 / read_weight as f64 };
+            if read_weight == 0 { 1.0 } else { packed_bytes(keys, removals, effort) as f64 / read_weight as f64 };
         weights.into_iter().map(move |(border, weight)| (border, (weight * bytes_per_weight).ceil() as u64))
     }
 }
 
-fn packed_bytes(keys: Vec<KeyDelta>, removals: Removals) -> usize {
+fn packed_bytes(keys: Vec<KeyDelta>, removals: Removals, effort: Effort) -> usize {
     let parts = keys.iter().flat_map(|delta| &delta.units).flat_map(|unit| &unit.parts);
     let dots = parts.flat_map(|part| &part.versions).map(|version| version.dot);
     let upto = dots.chain(removals.named.iter().map(|removal| removal.dot)).collect();
     let keys = KeyDelta::merge(removals.deltas(), keys);
     let frame = Frame { keys, removals, ..Frame::rise(RING.clone(), Vector::default(), upto) };
-    Packer::default().pack(&[frame.into()], &FirstKnown::default(), Effort::Strong).len()
+    Packer::default().pack(&[frame.into()], &FirstKnown::default(), effort).len()
 }

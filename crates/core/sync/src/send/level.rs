@@ -27,7 +27,7 @@ const HOLD_MAX: Duration = Duration::from_secs(60);
 /// A link that has had no backlog for this long forgets the last.
 const CALM_AFTER: Duration = Duration::from_secs(10);
 /// Up to this slowdown the cell has time to spare. From the second on, even a full link's effort starves other links.
-const SLOWDOWN_SPARE: f32 = 1.5;
+pub(super) const SLOWDOWN_SPARE: f32 = 1.5;
 const SLOWDOWN_STARVED: f32 = 3.0;
 /// Up to this many bytes a second on the wire, a strong effort takes a twentieth of a core and saves an eighth of them.
 const THIN_BYTES_PER_SECOND: f64 = 350e3;

@@ -199,6 +199,7 @@ impl Sender {
         }
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
+        self.sweep.note_means(self.share.slowdown() > level::SLOWDOWN_SPARE, now);
         self.report(replica, path, now, &mut step);
         if self.config.is_in_core {
             self.throttle.review(&self.facts(is_full, credit_bytes, path, now), replica, now, &mut step);

@@ -2,17 +2,23 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cellmesh_crdt::{Border, Frame, Knowledge, Removals, Span, Spans, Vector};
 use cellmesh_replica::{Refusal, Replica};
 
 use super::chunk;
 use crate::spans::{Priorities, overlay, within, without};
+use crate::wire::Effort;
 use crate::{Config, estimate};
 
 /// A peer that has nothing is told of this many removals, and of one more for each so many units that it is sent.
 const FILLING_REMOVALS_FREE: usize = 16;
 const FILLING_UNITS_PER_REMOVAL: usize = 16;
+
+/// A sample costs as much as several batches. A home that passes on what it is still receiving begins sweeps all the time,
+/// so one that is short of processors leaves this long between the samples of a link.
+const SAMPLE_GAP: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -23,6 +29,10 @@ pub(super) struct Sweep {
     sampled: Spans,
     /// About the bytes on the wire that belong to places here and there.
     sizes: Vec<(Border, u64)>,
+    /// When a sample was last taken, the present time, and whether the cell is short of processors.
+    sampled_at: Option<Duration>,
+    now: Duration,
+    is_frugal: bool,
     /// The units and the removals that were sent where the peer had nothing.
     filled: (usize, usize),
     batches_this_turn: u32,
@@ -128,12 +138,20 @@ impl Sweep {
         self.sampled.clear();
     }
 
-    /// About what is still to be sent. What has not been sampled since it became unswept is sampled now.
+    pub fn note_means(&mut self, is_frugal: bool, now: Duration) {
+        (self.is_frugal, self.now) = (is_frugal, now);
+    }
+
+    /// About what is still to be sent. What has not been sampled since it became unswept is sampled now, if the cell can afford it.
     pub fn size_left(&mut self, replica: &Replica, theirs: impl Fn(&Span) -> Knowledge) -> Result<u64, Refusal> {
-        for span in without(&self.unswept, &self.sampled) {
+        let is_rationed = self.is_frugal && self.sampled_at.is_some_and(|at| self.now < at + SAMPLE_GAP);
+        // A frugal cell's batches are packed lightly too.
+        let effort = if self.is_frugal { Effort::Light } else { Effort::Strong };
+        for span in without(&self.unswept, &self.sampled).into_iter().filter(|_| !is_rationed) {
+            self.sampled_at = Some(self.now);
             let snapshot = chunk::snapshot(replica, &span, &theirs(&span))?;
             self.sizes.retain(|(border, _)| !span.contains(border));
-            self.sizes.extend(estimate::sizes(replica, &snapshot, &span, &theirs(&span))?);
+            self.sizes.extend(estimate::sizes(replica, &snapshot, &span, &theirs(&span), effort)?);
             self.sampled.insert(span);
         }
         self.sizes.retain(|(border, _)| self.unswept.contains(border));
