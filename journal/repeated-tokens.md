@@ -75,3 +75,14 @@ the receipts are complete, and the receiver tells the next link. That is kept in
 
 Pages are also stored by column and compressed. Those 60,000 increments of 100 keys took 1.9 MB, at 32 B a receipt, and
 now take 0.65 MB with their effects (one run, bytes at the relay). Of those 11 B, 8 are the fingerprint and 2.5 the run's state.
+
+## Three races that only real threads showed
+
+The simulator runs one thread, and passed. The fault suite, under load, counted about one repeat in 4,000 twice for good, and one
+for a moment. None could be reproduced at will, so the causes were found by reading.
+
+- A write entered the log before its receipt was filed. A link that woke in between saw no receipt, sent the write, and never
+  looked there again. The receipt is now filed first.
+- Saving a peer's receipts read the token's earlier writes from the store, and then checked only the unstored notes. A write-back in
+  between lost one. It now reads again.
+- A range began to serve before its waiting repeats were settled, and one merging thread could pass another that was settling.

@@ -193,9 +193,12 @@ impl Replica {
         let unstored_notes = (!notes.is_empty()).then(|| self.notes.lock());
         let mut tail = self.lock_tail();
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
+        // Once the write is in the log a link may send it, and must then find its receipts.
+        if let (Some(dot), Some(unstored_notes)) = (dot, &unstored_notes) {
+            self.file_receipts(&mut notes, dot, unstored_notes);
+        }
         let appended = self.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
-            dot.inspect(|dot| self.file_receipts(&mut notes, *dot, &unstored_notes));
             unstored_notes.record(notes, appended.lsn);
         }
         (appended, dot)

@@ -46,6 +46,8 @@ pub(crate) struct UnstoredNotes {
     cut: Values,
     /// The record of the last change to any note.
     lsn: Lsn,
+    /// How many cuts have gone to the store. What was read there before the last may be out of date.
+    pub stored_cuts: u64,
 }
 
 impl UnstoredNotes {
@@ -87,6 +89,7 @@ impl UnstoredNotes {
     }
 
     pub fn cut_is_stored(&mut self) {
+        self.stored_cuts += u64::from(!self.cut.is_empty());
         self.cut.clear();
     }
 }

@@ -136,23 +136,36 @@ impl Replica {
     /// Saves receipts from another cell.
     pub fn add_receipts(&self, receipts: &[Receipt]) -> Result<(), Refusal> {
         self.health()?;
-        let mut known = BTreeMap::new();
+        while !self.try_to_add_receipts(receipts)? {}
+        Ok(())
+    }
+
+    /// Returns false, having saved nothing, if another receipt of one of the tokens may have gone to the store meanwhile.
+    fn try_to_add_receipts(&self, receipts: &[Receipt]) -> Result<bool, Refusal> {
+        let (stored_cuts, mut known) = (self.notes.lock().stored_cuts, BTreeMap::new());
         for token_use in receipts.iter().map(Receipt::token_use) {
             known.insert(token_use, decode_dots(self.note(&token_use.note_name(BY_TOKEN))?));
         }
         let new = receipts.iter().filter(|receipt| !known[&receipt.token_use()].contains(&receipt.dot)).collect_vec();
-        if new.is_empty() {
-            return Ok(());
+        let mut is_saved = true;
+        if !new.is_empty() {
+            self.log_notes_with(|unstored| {
+                is_saved = unstored.stored_cuts == stored_cuts;
+                if !is_saved {
+                    return Vec::new();
+                }
+                for (token_use, dots) in &mut known {
+                    unstored
+                        .get(&token_use.note_name(BY_TOKEN))
+                        .into_iter()
+                        .for_each(|newer| *dots = decode_dots(newer));
+                }
+                let mut index = self.receipts.write();
+                let seconds = index.seconds;
+                new.iter().flat_map(|it| index.file(it, seconds, known.entry(it.token_use()).or_default())).collect()
+            });
         }
-        self.log_notes_with(|unstored| {
-            for (token_use, dots) in &mut known {
-                unstored.get(&token_use.note_name(BY_TOKEN)).into_iter().for_each(|newer| *dots = decode_dots(newer));
-            }
-            let mut index = self.receipts.write();
-            let seconds = index.seconds;
-            new.iter().flat_map(|it| index.file(it, seconds, known.entry(it.token_use()).or_default())).collect()
-        });
-        Ok(())
+        Ok(is_saved)
     }
 
     /// Notes that this peer has sent the receipts of all these writes, which may be long in coming.
