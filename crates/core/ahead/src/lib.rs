@@ -28,7 +28,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span};
+use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span, Spans};
 use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
 use cellmesh_sync::{Error, Link, Path};
 use parking_lot::{Mutex, RwLock};
@@ -195,6 +195,15 @@ impl ReadAhead {
         step
     }
 
+    /// Call it when a link has been given these spans. The cell may serve new ones before the next poll has run, and reads
+    /// there then wait for that poll.
+    pub fn note_spans(&self, spans: &Spans) {
+        let mut watch = self.watch.write();
+        let new = knowledge::without(spans, &watch.heard);
+        self.is_behind.fetch_or(!new.is_empty(), Ordering::Release);
+        watch.unexamined.extend(new);
+    }
+
     /// What it has cost so far.
     pub fn totals(&self) -> Totals {
         *self.totals.lock()
@@ -204,9 +213,12 @@ impl ReadAhead {
     fn update_reach(&self, neighbors: &[Neighbor], now: Duration) -> bool {
         let (replica, mut reach) = (&self.overlay.replica, self.reach.write());
         let before = knowledge::outline(reach.goal(Mode::Strict));
-        let watch = reach.update(neighbors, &replica.published().knowledge, &replica.accepted(), &self.config, now);
-        self.is_behind.store(!watch.behind.is_empty(), Ordering::Release);
-        *self.watch.write() = watch;
+        let examined = self.watch.read().unexamined.clone();
+        let mut new = reach.update(neighbors, &replica.published().knowledge, &replica.accepted(), &self.config, now);
+        let mut watch = self.watch.write();
+        new.unexamined = knowledge::without(&watch.unexamined, &examined);
+        self.is_behind.store(!new.behind.is_empty() || !new.unexamined.is_empty(), Ordering::Release);
+        *watch = new;
         before != knowledge::outline(reach.goal(Mode::Strict))
     }
 

@@ -94,7 +94,10 @@ impl Worker {
         let has_fallen_silent = ahead.reach.read().next_silence(config).is_some_and(|at| uptime >= at);
         let has_new_spans = neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
         let ticks = uptime >= self.tick_at;
-        let is_late = ahead.watch.read().strict_until.is_some_and(|at| uptime >= at);
+        let is_late = {
+            let watch = ahead.watch.read();
+            !watch.unexamined.is_empty() || watch.strict_until.is_some_and(|at| uptime >= at)
+        };
         if has_heard || is_late || has_fallen_silent || has_new_spans || ticks {
             self.has_news |= ahead.update_reach(neighbors, uptime) || has_new_spans;
         }
@@ -191,7 +194,7 @@ impl Worker {
     fn tick(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Now) {
         let (config, replica, uptime) = (&ahead.config, &ahead.overlay.replica, now.uptime);
         self.tick_at = uptime + config.tick();
-        let needs_rounds = self.channels.values().any(|channel| channel.lister.needs_rounds());
+        let needs_rounds = self.channels.values().any(|channel| channel.lister.is_listing);
         let is_new_round = self.rounds.advance(needs_rounds, replica, &ahead.reach, config, uptime);
         for to in neighbors {
             let Channel { lister, announcer, fetcher, .. } =

@@ -43,6 +43,7 @@ pub(crate) fn start(
     let (ahead, (woken, waker)) = (ReadAhead::new(config, storage.replica().clone()), notifying_waker());
     let driver =
         Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });
+    syncer.report_spans_to(ahead.clone());
     network.add_handler(&[Lane::Fetch], driver.clone());
     tokio::spawn(driver.run(woken, storage.clone()));
     ahead

@@ -37,6 +37,7 @@ struct Shared {
     changed: watch::Sender<()>,
     /// Tells reading ahead that a link, or what it syncs, has changed.
     pending_changed: Arc<Notify>,
+    ahead: std::sync::OnceLock<Arc<cellmesh_ahead::ReadAhead>>,
 }
 
 #[derive(Default)]
@@ -82,6 +83,7 @@ impl Syncer {
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
+            ahead: Default::default(),
         });
         network.add_handler(&[Lane::SyncControl, Lane::SyncBulk], Arc::new(Self(shared.clone())));
         Self(shared)
@@ -90,7 +92,9 @@ impl Syncer {
     /// Sets the spans to sync over a link, which starts with none. Data flows where both ends have set a span.
     pub fn set_spans(&self, socket: &cellmesh_net::Link, spans: Spans) {
         if let Some(connection) = self.0.connect(socket) {
-            connection.link.set_spans(spans);
+            connection.link.set_spans(spans.clone());
+            self.0.ahead.get().inspect(|ahead| ahead.note_spans(&spans));
+            self.0.pending_changed.notify_one();
             connection.wake(Half::Send);
             connection.wake(Half::Receive);
         }
@@ -173,6 +177,11 @@ impl Syncer {
 
     pub(crate) fn connections(&self) -> Vec<Arc<Connection>> {
         self.0.state.read().connections.values().cloned().collect()
+    }
+
+    /// Has reading ahead hear of new spans before the cell can serve them.
+    pub(crate) fn report_spans_to(&self, ahead: Arc<cellmesh_ahead::ReadAhead>) {
+        self.0.ahead.get_or_init(|| ahead);
     }
 
     pub(crate) fn pending_changed(&self) -> Arc<Notify> {

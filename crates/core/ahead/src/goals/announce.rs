@@ -151,7 +151,9 @@ impl Announcer {
         // A peer must hear at once of a cell that has come or gone, but not of each write.
         let is_news = spans != self.spans || outline(&told) != outline(&self.told);
         // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
-        let goes_on = !is_empty(&told) || own.has_changed(&spans);
+        // They also go on while the peer offers something: its network confirms them, so a link that works is never silent.
+        let is_offered = || reach.read().sources.get(&to.id).is_some_and(|source| source.has_offer());
+        let goes_on = !is_empty(&told) || own.has_changed(&spans) || is_offered();
         let is_time = (goes_on || self.goes_on) && now >= self.told_at + 2 * config.tick();
         if !(is_news || is_time) || !self.share.has_room(now) {
             return None;

@@ -33,6 +33,9 @@ pub(crate) struct Reach {
 #[derive(Default)]
 pub(crate) struct Watch {
     pub behind: Spans,
+    /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
+    pub heard: Spans,
+    pub unexamined: Spans,
     /// From these times on, that and the goals may be out of date, for a `MERGED` and a `STRICT` read. The first passes
     /// when a write falls due, and the second when an announcement is late.
     pub merged_until: Option<Duration>,
@@ -94,6 +97,8 @@ impl Reach {
             .filter_map(|source| source.announced_at);
         Watch {
             behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged,
+            heard: self.heard.clone(),
+            unexamined: Spans::new(),
             merged_until: self.timeline.first_due(&self.in_reach).map(|at| at + config.margin() / 2),
             strict_until: announced_at.min().map(|at| at + config.strict - config.lag()).filter(|at| *at > now),
         }
@@ -103,10 +108,12 @@ impl Reach {
         let (mut merged, mut strict, mut by_homes) = (Spans::new(), Spans::new(), Spans::new());
         let working = || self.sources.values().filter(|source| !source.is_down && !source.has_ended);
         for source in working().filter(|source| !source.is_holder) {
-            self.heard.extend(source.spoken.iter().cloned());
             by_homes.extend(source.spoken.iter().cloned());
         }
-        self.heard = &self.heard & accepted;
+        // The first to speak may be as new here as this cell is.
+        let towards_core = working().filter(|source| !source.is_holder);
+        let awaited = towards_core.flat_map(|source| without(&source.synced, &source.spoken)).collect();
+        self.heard = &(&self.heard | &without(&by_homes, &awaited)) & accepted;
         for source in working() {
             let unspoken = without(&source.synced, &source.spoken);
             // A span that is new to this cell may have a backlog that is due elsewhere.

@@ -119,6 +119,10 @@ impl Source {
         most(&self.offer, span)
     }
 
+    pub(super) fn has_offer(&self) -> bool {
+        !is_empty(&self.offer)
+    }
+
     pub fn can_be_asked(&self, border: &Border) -> bool {
         !self.has_ended && self.spoken.contains(border)
     }

@@ -50,7 +50,7 @@ impl Tenures {
         let with_core = match link.is_to_holder() {
             true => config.merged,
             // An idle link is silent for as long as one that is down.
-            false if link.is_uplink() || link.is_in_core() => tenure(None, 2 * config.silence),
+            false if link.is_uplink() || link.is_in_core() => tenure(None, config.silence * 5 / 4),
             false => Duration::ZERO,
         };
         Tenure { with_core, with_peer }

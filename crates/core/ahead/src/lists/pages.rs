@@ -1,6 +1,7 @@
 //! Makes the list for one peer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap};
@@ -19,13 +20,14 @@ use crate::{Config, Neighbor};
 /// Fetches wait behind a page, so it has about this many marks, at 3 bytes each.
 const PAGE_MARKS: usize = 1024;
 
-/// The states of this cell that lists are made from. One serves all links, since it costs a write to the store.
+/// The states of this cell that lists are made from. One serves all links, since it may cost a write to the store.
 #[derive(Default)]
 pub(crate) struct Rounds {
     /// The last that has begun, and when.
     pub number: u64,
     began_at: Duration,
-    next: Option<Snapshot>,
+    /// What this cell knew then, until the round is ready.
+    next: Option<Arc<Knowledge>>,
     /// A round is used only after a pause, in which peers that keep up confirm this cell's own writes.
     ready: Option<(u64, Snapshot)>,
 }
@@ -40,26 +42,28 @@ impl Rounds {
         config: &Config,
         now: Duration,
     ) -> bool {
-        if now >= self.began_at + config.lag() {
-            self.ready = self.next.take().map(|snapshot| (self.number, snapshot)).or(self.ready.take());
+        if let Some(known) = self.next.take_if(|_| now >= self.began_at + config.lag()) {
+            // By now the store mostly has it, and nothing needs to be written.
+            let stored =
+                || replica.stored_snapshot(&RING).ok().filter(|snapshot| snapshot.knowledge().covers_all(&known));
+            let snapshot = is_needed.then(|| stored().or_else(|| replica.snapshot(&RING).ok())).flatten();
+            self.ready = snapshot.map(|snapshot| (self.number, snapshot));
         }
-        if !is_needed {
-            (self.next, self.ready) = (None, None);
-        }
+        self.ready.take_if(|_| !is_needed);
         if now < self.began_at + config.round() {
             return false;
         }
         // A peer's list leaves out what this cell had confirmed, so the snapshot must be the later of the two.
         reach.write().sources.values_mut().for_each(|source| source.list.begin_round());
         (self.number, self.began_at) = (self.number + 1, now);
-        self.next = is_needed.then(|| replica.snapshot(&RING).ok()).flatten();
+        self.next = Some(replica.published().knowledge);
         self.ready.take_if(|(number, _)| *number + 1 < self.number);
         true
     }
 
     /// What the oldest round in use has. A mark that it covers need not be passed on.
     pub fn known(&self) -> Option<&Knowledge> {
-        self.ready.as_ref().map(|(_, snapshot)| snapshot).or(self.next.as_ref()).map(|snapshot| &**snapshot.knowledge())
+        self.ready.as_ref().map(|(_, snapshot)| snapshot.knowledge()).or(self.next.as_ref()).map(|known| &**known)
     }
 }
 
@@ -69,7 +73,7 @@ pub(crate) struct Lister {
     told: Knowledge,
     behind: Spans,
     behind_since: Duration,
-    is_listing: bool,
+    pub is_listing: bool,
     /// Where this cell no longer knows all that it has removed.
     forgotten: Spans,
     /// The writes of this cell's own that are listed, and the round in which each span last was.
