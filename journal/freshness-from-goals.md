@@ -77,3 +77,17 @@ field `level` gives the exact test.
   start, though a sweep had stopped inside it.
 - Trimming a goal by what the peer has confirmed would cut it at every key that a write had merged. A stretch is now kept whole
   if any part of it is lacking.
+- The fault suite, on a starved machine with slots moving, found default reads that were stale after the minute. No single
+  cause was traced, but reading the code gave five. A cell that was held up took its own silence for a dark link. A new home
+  could serve before reading ahead had looked at the span, could trust a home as new as itself, and did not learn the age of
+  what it was filled with. And a link whose peer was too busy to announce fell silent between two pings.
+- It also found reads refused far too early. A restarted cell dated all that it had as due, which was a wrong guess: its peers
+  remember the ages. And a tenure that bridged short gaps made the writes of the gap itself old.
+- With a failed disk, answers that waited for the log held up the goals behind them, and the link passed for dark (simulator).
+- A job that read and rewrote 40,000 keys took its home 2 cores. Two thirds were in publishing, which walked every stretch of the
+  range for each write. A third of what was left went into goals over those stretches, which are now dropped first.
+
+## Left open
+
+Each key that a write merges still cuts the knowledge, and each write-back then raises every piece on every link. The cost
+grows with the keys rewritten until the backlog passes. Knowledge as a base with exceptions would end that.
