@@ -186,6 +186,9 @@ impl<'a> Entry<'a> {
         if std::mem::replace(&mut self.is_writing, true) {
             return;
         }
+        if self.tags.has_collection() {
+            index::note_vacancy(self.stored);
+        }
         if self.tags.has_expiry() || self.survivors.is_some() {
             self.expiry = Some(Rc::new(expiry::read_for_write(self.stored, &mut self.survivors)));
         }

@@ -25,7 +25,7 @@ use self::orders::{Hashed, Incoming, Order, Placing};
 pub(crate) use self::rank_tree::RankTree;
 pub(crate) use self::ranking::{Border, Ranking};
 use self::remains::Occupied;
-pub(crate) use self::remains::few_occupied;
+pub(crate) use self::remains::{few_occupied, note_vacancy};
 pub use self::stored::derive;
 pub(crate) use self::writers::Writers;
 use crate::expiry::Survivors;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cellmesh_crdt::{Blob, Key, Unit};
+use cellmesh_crdt::{Blob, Index, Key, Unit};
 
 use super::stored;
 use crate::kind::{Kind, for_each_unit};
@@ -35,8 +35,20 @@ impl Occupied {
     }
 }
 
+/// Begins the names afresh if a large key shows nothing, so that no walk is needed after it has left memory.
+pub(crate) fn note_vacancy(key: &mut dyn Key) {
+    let shown = |index: &dyn Index, kind: Kind| match kind.is_collection() {
+        true => stored::count(index, kind),
+        false => index.tally(stored::tally_of(kind)),
+    };
+    if stored::trusted(key).is_some_and(|index| Kind::ALL.into_iter().all(|kind| shown(index, kind) == 0)) {
+        super::of(key).occupied.get_or_insert_default();
+    }
+}
+
 /// The names of the units that hold a value, in order, if the key is large and they are few of its units.
 pub(crate) fn few_occupied(key: &mut dyn Key) -> Option<Vec<Blob>> {
+    note_vacancy(key);
     let index = key.index()?;
     let units: usize = Kind::ALL.iter().map(|kind| index.tally(stored::tally_of(*kind))).sum();
     let members: usize = Kind::ALL.iter().map(|kind| stored::count(index, *kind)).sum();
