@@ -74,6 +74,8 @@ pub(crate) struct Worker {
     own: Own,
     rounds: Rounds,
     tick_at: Duration,
+    /// Whether a goal or a link's spans have changed since the reach was worked out.
+    has_heard: bool,
     /// Whether peers should hear of something before the next tick, and when they last could.
     has_news: bool,
     announced_at: Duration,
@@ -83,26 +85,33 @@ pub(crate) struct Worker {
 impl Worker {
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
-        let mut has_heard = self.follow_links(ahead, neighbors, uptime);
+        let have_links_changed = self.follow_links(ahead, neighbors, uptime);
         for (id, bytes) in messages {
             let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == id) else { continue };
             match self.receive(ahead, &bytes, from, now) {
-                Ok(is_goal) => has_heard |= is_goal,
+                Ok(is_goal) => self.has_heard |= is_goal,
                 Err(error) => step.failures.push((id, error)),
             }
         }
         let has_fallen_silent = ahead.reach.read().next_silence(config).is_some_and(|at| uptime >= at);
-        let has_new_spans = neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
         let ticks = uptime >= self.tick_at;
         let is_late = {
             let watch = ahead.watch.read();
             !watch.unexamined.is_empty() || watch.strict_until.is_some_and(|at| uptime >= at)
         };
-        if has_heard || is_late || has_fallen_silent || has_new_spans || ticks {
-            self.has_news |= ahead.update_reach(neighbors, uptime) || has_new_spans;
+        // Goals cost in proportion to the links, so a cell with many gathers news for longer.
+        let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);
+        self.has_heard |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
+        let is_due = ticks || (has_rested && (self.has_heard || self.has_news));
+        if is_due || have_links_changed || is_late || has_fallen_silent {
+            self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
         }
-        if ticks || (self.has_news && uptime >= self.announced_at + config.look()) {
-            self.announce(ahead, neighbors, ticks, uptime);
+        if is_due {
+            self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
+            (self.has_heard, self.announced_at) = (false, uptime);
+            if std::mem::take(&mut self.has_news) || ticks {
+                self.announce(ahead, neighbors, ticks, uptime);
+            }
         }
         if ticks {
             self.tick(ahead, neighbors, now);
@@ -167,7 +176,6 @@ impl Worker {
 
     fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], is_tick: bool, now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
-        (self.has_news, self.announced_at) = (false, now);
         self.own.sample(replica, &ahead.reach, is_tick, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
@@ -291,7 +299,7 @@ impl Worker {
             let has_said_all = neighbors.is_empty() || (self.own.is_settled(&known) && neighbors.iter().all(is_quiet));
             has_said_all && reach.is_idle() && ahead.overlay.is_idle() && ahead.evidence.lock().is_empty()
         };
-        if self.has_news || !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
+        if self.has_news || self.has_heard || !ahead.wants.lock().is_empty() || neighbors.iter().any(is_busy) {
             step.again = Some(self.tick_at.min(now + config.look()));
         } else if is_idle() {
             step.on_history = !neighbors.is_empty();

@@ -86,7 +86,7 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = shrunken_net(random, journal);
     if reads_ahead {
-        (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 10 * TICK);
+        (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 60 * TICK);
         (0..CELLS).for_each(|cell| net.restart(cell, MemoryDisk::default()));
     }
     let mut backups = vec![MemoryDisk::default(); CELLS];
