@@ -195,7 +195,7 @@ link frees the stream, and sends nothing.
 ## Replicas, links and the balancer
 
 A cell that is dark or restored may know the only core cells that are left as retired. So one that reaches no voter
-links to each retired core cell every 20 s, just long enough to take a later map. A cluster's only voter does so ever less often.
+links to each retired core cell every 20 s, just long enough to take a later map.
 
 ### The life of a replica
 

@@ -27,7 +27,7 @@ impl Mesh {
     /// Ends the links to retired cells that have had their say, and chooses those that may have it next.
     pub(crate) fn review_retired(&mut self) {
         let Some(map) = self.map().cloned() else { return };
-        // While the only voter runs, no other cell can come by a later map. So it asks at once, and then seldom.
+        // The only voter has no other to wait for, and may be a restored copy of one that has since been retired.
         let is_only_voter = map.voters() == [self.name().clone()];
         let patience = if is_only_voter { Duration::ZERO } else { self.config.reach_patience };
         let period = self.config.hearing_period;
@@ -43,9 +43,7 @@ impl Mesh {
                     continue;
                 }
                 if heard.contains(name) || has_nothing_new {
-                    let pause =
-                        if is_only_voter { period.max((self.now.uptime - self.started_at) * 2) } else { period };
-                    self.retired.again_at.insert(name.clone(), self.now.uptime + pause);
+                    self.retired.again_at.insert(name.clone(), self.now.uptime + period);
                 }
                 probe!("mesh: closed a link to a retired cell");
                 self.close(name, "it is retired".into());
