@@ -87,7 +87,15 @@ field `level` gives the exact test.
 - A job that read and rewrote 40,000 keys took its home 2 cores. Two thirds were in publishing, which walked every stretch of the
   range for each write. A third of what was left went into goals over those stretches, which are now dropped first.
 
-## Left open
+## Jobs that rewrite what they read
 
-Each key that a write merges still cuts the knowledge, and each write-back then raises every piece on every link. The cost
-grows with the keys rewritten until the backlog passes. Knowledge as a base with exceptions would end that.
+Each key that a write merges cuts the knowledge, and each write-back then raises every piece on every link. The job read and
+rewrote 40,000 keys in pipelines of 1,000, behind 60 MB under another tag, at 2 Mbit/s on a busy machine.
+
+| design | outcome |
+| --- | --- |
+| no limit but memory | 19,000 keys in 77 s, most pipelines refused. The home took 134 CPU-seconds, and stalled until its links counted as down. |
+| cheaper publishing and goals | 16,000 keys in 52 s, and 90 CPU-seconds. |
+| also send a range first once it is cut up, and fetch singly from 8,000 keys on | Chosen. All keys in 12 s, none refused, 4 CPU-seconds. |
+
+That helps little when the backlog's bulk lies among the job's own keys. Knowledge as a base with exceptions would end the cost itself.

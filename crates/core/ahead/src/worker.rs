@@ -208,7 +208,7 @@ impl Worker {
             let Channel { lister, announcer, fetcher, .. } =
                 self.channels.get_mut(&to.id).expect("every link has a channel");
             is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach, config, uptime));
-            fetcher.tick();
+            fetcher.tick(to, !is_empty(&announcer.told));
         }
         let published = replica.published().knowledge;
         let links = Vec::from_iter(ahead.reach.read().sources.keys().copied());

@@ -53,7 +53,9 @@ impl Fetcher {
         !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
     }
 
-    pub fn tick(&mut self) {
+    pub fn tick(&mut self, to: &Neighbor, is_behind: bool) {
+        let cut_up = is_behind.then(|| crate::knowledge::cut_up_spans(&to.link.confirmed()));
+        self.responder.set_cut_up(cut_up.unwrap_or_default());
         self.answered.clear();
     }
 

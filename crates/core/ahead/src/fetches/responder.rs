@@ -60,9 +60,16 @@ pub(super) struct Responder {
     deliveries: BTreeMap<Blob, (Knowledge, Said)>,
     /// Whether the link has yet to hear of a change.
     has_news: bool,
+    /// Where writes have merged many fetched keys at the peer. That costs every replica until the backlog has passed there.
+    cut_up: Spans,
 }
 
 impl Responder {
+    pub fn set_cut_up(&mut self, spans: Spans) {
+        self.has_news |= spans != self.cut_up;
+        self.cut_up = spans;
+    }
+
     pub fn is_idle(&self) -> bool {
         self.deliveries.is_empty()
     }
@@ -120,7 +127,9 @@ impl Responder {
         let has_news = std::mem::take(&mut self.has_news);
         if has_news || !answers.is_empty() {
             let positions = self.deliveries.keys().map(|key| Position::of(key));
-            to.link.set_urgent(Spans::from_iter(positions.map(|position| Border::around(position..=position))));
+            to.link.set_urgent(
+                &Spans::from_iter(positions.map(|position| Border::around(position..=position))) | &self.cut_up,
+            );
         }
         has_news.then(|| to.link.hurry());
         (answers, has_news)

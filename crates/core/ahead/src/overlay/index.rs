@@ -15,9 +15,10 @@ use crate::{Config, Name};
 /// The keys that are tidied in one go, since reads wait for the index meanwhile.
 const KEYS_PER_STEP: usize = 256;
 
-/// The cell and each of its links have the knowledge of a key that was merged by itself, and of the stretch after it.
-/// Together they may take twice the overlay's memory.
-const STRETCH_BYTES: usize = 256;
+/// A key that was merged by itself has a stretch of knowledge, and so has the gap after it. Each takes this much memory at
+/// the cell and its links, and some time at every write-back.
+const STRETCH_BYTES: usize = 512;
+const STRETCHES_MAX: usize = 32_768;
 
 struct Entry {
     kept: Option<Kept>,
@@ -70,8 +71,9 @@ impl Overlay {
     /// reader cannot take it all.
     pub fn has_room(&self, is_alone: bool) -> bool {
         let (index, bytes_max) = (self.index.read(), if is_alone { self.bytes_max } else { self.bytes_max / 4 * 3 });
-        let stretches = self.replica.published().knowledge.stretch_count();
-        index.entry_bytes + index.state_bytes <= bytes_max && stretches <= 256 + 2 * bytes_max / STRETCH_BYTES
+        let stretches_max = (self.bytes_max / STRETCH_BYTES).clamp(4096, STRETCHES_MAX) / if is_alone { 1 } else { 2 };
+        index.entry_bytes + index.state_bytes <= bytes_max
+            && self.replica.published().knowledge.stretch_count() <= stretches_max
     }
 
     /// Whether states should go to the disk without waiting for the next tick.
