@@ -30,7 +30,7 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     assert_eq!(cluster.run("core-3", "STOCK.GIVE blankets field-2 30").await?, "25");
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 40, field-2, 30]").await?;
 
-    for (ship, cut, left) in [("field-1", Cut::Stall, "20"), ("field-2", Cut::Reset, "10")] {
+    for (ship, cut, left) in [("field-1", Cut::BlackHole, "20"), ("field-2", Cut::Reset, "10")] {
         cluster.relay.isolate(ship, cut);
         assert!(is_short(cluster, ship, "STOCK.TAKE blankets 80").await?);
         assert_eq!(cluster.run(ship, "STOCK.TAKE blankets 20").await?, left);
@@ -39,6 +39,7 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     assert!(reply(cluster, "core-1", "DEL blankets").await?.starts_with("ERR a stock key"));
 
     cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 20, field-2, 10]").await?;
     assert!(is_short(cluster, "field-1", "STOCK.TAKE blankets 56").await?);
     assert_eq!(cluster.run("field-1", "MESH ONCE order-1 STOCK.TAKE blankets 52").await?, "0");
@@ -54,6 +55,19 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 4]").await?;
     assert_eq!(cluster.run("core-3", "DEL blankets").await?, "1");
     cluster.wait_for_reply_everywhere("EXISTS blankets", "0").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_for_stock_that_arrives_too_late_issues_and_loses_none() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("field-1", "STOCK.ADD blankets 10").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 0, field-1, 10]").await?;
+    cluster.relay.isolate("field-1", Cut::Stall);
+    assert!(is_short(cluster, "core-1", "STOCK.TAKE blankets 3").await?);
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    cluster.wait_for_reply("field-1", "STOCK.TAKE blankets 10", "0").await?;
+    cluster.wait_for_reply_everywhere("STOCK.GET blankets", "[0, 0]").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
