@@ -51,3 +51,16 @@ async fn a_folder_of_the_second_release_opens_with_its_receipts_and_a_large_keys
     ];
     check_folder("0.2.0", &content).await
 }
+
+#[tokio::test]
+async fn a_folder_of_the_third_release_opens_with_its_stock_and_its_journals_too() -> Result<()> {
+    let content = [
+        ("DBSIZE", "12"),
+        ("MESH ONCE order-3 STOCK.TAKE blankets 30", "70"),
+        ("STOCK.GET blankets", "[70, 70]"),
+        ("GET limit", "1"),
+        ("ZCARD queue", "32999"),
+        ("EXISTS gone kept", "0"),
+    ];
+    check_folder("0.3.0", &content).await
+}

@@ -218,3 +218,12 @@ fn a_file_of_the_second_release_is_read_with_its_receipts() {
     assert_eq!(read, [(TokenId::new(&"ship-1".into(), None, b"order-1"), Position::of(b"{s}stock"))]);
     while !matches!(reader.read().unwrap(), Record::End) {}
 }
+
+/// And this one by 0.3.0, at a ship that had taken the first release's file and then ran `DEL depot` and `INCR stock`.
+#[test]
+fn a_file_of_the_third_release_is_read_with_its_removals() {
+    let depot = Cell::new(2);
+    depot.unpack(include_bytes!("release-0.1.0.courier")).unwrap();
+    depot.unpack(include_bytes!("release-0.3.0.courier")).unwrap();
+    assert_eq!(["GET stock", "EXISTS depot"].map(|line| depot.run(line)), [Reply::bulk("8"), Reply::Integer(0)]);
+}
