@@ -18,7 +18,6 @@ use crate::net::{Net, TICK, everything};
 use crate::oracle::Change;
 
 const CELLS: usize = 4;
-const THREADS: u64 = 4;
 
 fn pick<T: Copy>(random: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(random).expect("there are choices")
@@ -86,7 +85,7 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut net = shrunken_net(random, journal);
     if reads_ahead {
-        (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 60 * TICK);
+        (net.ahead_config.merged, net.ahead_config.strict) = (2000 * TICK, 10 * TICK);
         (0..CELLS).for_each(|cell| net.restart(cell, MemoryDisk::default()));
     }
     let mut backups = vec![MemoryDisk::default(); CELLS];
@@ -139,12 +138,13 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
 /// Runs this many seeds, or as many as `SYNC_SEEDS` says.
 pub fn run_seeds(seeds: u64, run: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("SYNC_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
+    let threads = std::thread::available_parallelism().expect("there are processors").get();
     let run_share = &|first: u64| {
-        for seed in (first..seeds).step_by(THREADS as usize) {
+        for seed in (first..seeds).step_by(threads) {
             assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
         }
     };
-    std::thread::scope(|scope| (0..THREADS).for_each(|first| _ = scope.spawn(move || run_share(first))));
+    std::thread::scope(|scope| (0..threads as u64).for_each(|first| _ = scope.spawn(move || run_share(first))));
 }
 
 #[test]
