@@ -185,3 +185,24 @@ async fn a_transaction_on_one_tag_runs_after_the_tag_was_split_and_moved() -> Re
     }
     Ok(())
 }
+
+/// Such a transaction asks the map to make its tag whole, which takes 15 s to fail without a majority.
+#[tokio::test]
+async fn a_transaction_on_a_split_tag_holds_up_nothing_while_the_map_has_no_majority() -> Result<()> {
+    let cluster = start_unbalanced(4, 0, 1).await?;
+    let keys = ["{stock}:water", "{stock}:tents"].map(String::from);
+    let mut client = cluster.connect("core-1").await?;
+    let last = client.locate_all(&keys).await?.into_iter().map(|place| place.position).max().context("no keys")?;
+    let (slot, homes, _) = placement(&cluster, &keys[0]).await?;
+    if homes != ["core-4"] {
+        cluster.move_slot("core-1", slot, &homes[0], "core-4").await?;
+    }
+    cluster.change_map("core-1", command!["MESH", "SPLIT", slot, last]).await?;
+    cluster.wait_until_caught_up().await?;
+    try_join_all(["core-2", "core-3"].map(|cell| cluster.kill(cell))).await?;
+
+    let pipeline = ["MULTI", "INCR {stock}:water", "INCR {stock}:tents", "EXEC", "MESH READS LOCAL"].map(Command::from);
+    let replies = timeout(Duration::from_secs(10), client.pipeline(&pipeline)).await??;
+    assert_eq!([render(&replies[3]), render(&replies[4])], ["[1, 1]", "OK"]);
+    Ok(())
+}
