@@ -53,6 +53,8 @@ async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_aft
         ensure!(
             row["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4) && row["seconds_left"].as_u64() > Some(10)
         );
+        // The size may come first, since a cell tells which writes it has saved only once a second.
+        ensure!(row["unsent_writes"] == true, "{row}");
         Ok(())
     };
     cluster.wait_for("the backlog's size", has_figures).await?;
