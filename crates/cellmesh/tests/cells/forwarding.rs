@@ -12,6 +12,16 @@ use tokio::time::{sleep, timeout};
 use crate::data::{Crates, placement, run_all, start_unbalanced};
 use crate::plan;
 
+async fn wait_until_cut_off(cluster: &Cluster, cell: &str, others: &[String]) -> Result<()> {
+    let is_cut_off = || async {
+        let status: Value = serde_json::from_str(&cluster.run(cell, "MESH STATUS").await?)?;
+        let mut links = status["links"].as_array().into_iter().flatten();
+        ensure!(!links.any(|link| link["up"] == true && others.iter().any(|other| link["cell"] == **other)));
+        Ok(())
+    };
+    cluster.wait_for(&format!("{cell} to lose {others:?}"), is_cut_off).await
+}
+
 /// Cuts the homes of `{k}` off from each other, writes `{k}:a` through a cell that is none, and returns that cell, the
 /// home that has the write, and the writer's connection.
 async fn with_a_write_at_one_home(cluster: &Cluster) -> Result<(String, String, Client)> {
@@ -22,13 +32,7 @@ async fn with_a_write_at_one_home(cluster: &Cluster) -> Result<(String, String, 
         homes[..index].iter().for_each(|other| cluster.relay.separate(home, other, Cut::Reset));
     }
     for home in &homes {
-        let is_cut_off = || async {
-            let status: Value = serde_json::from_str(&cluster.run(home, "MESH STATUS").await?)?;
-            let mut links = status["links"].as_array().into_iter().flatten();
-            ensure!(!links.any(|link| link["up"] == true && homes.iter().any(|home| link["cell"] == **home)));
-            Ok(())
-        };
-        cluster.wait_for("the homes to lose each other", is_cut_off).await?;
+        wait_until_cut_off(cluster, home, &homes).await?;
     }
     let (mut writer, mut holders) = (cluster.connect(&others[0]).await?, Vec::new());
     writer.run("SET {k}:a new").await?;
@@ -68,6 +72,8 @@ async fn a_cell_that_restarts_still_shows_the_writes_that_it_forwarded() -> Resu
     cluster.relay.heal();
     cluster.wait_until_caught_up().await?;
     cluster.relay.separate(&others[0], &preferred, Cut::Reset);
+    // A write that is forwarded into the cut would rightly get `UNCERTAIN`.
+    wait_until_cut_off(&cluster, &others[0], std::slice::from_ref(&preferred)).await?;
     let (forwarder, home, _) = with_a_write_at_one_home(&cluster).await?;
     ensure!(home != preferred && homes.contains(&home));
     cluster.kill(&forwarder).await?;
