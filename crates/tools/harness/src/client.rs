@@ -1,14 +1,20 @@
 //! One connection to a RESP server, with pipelining.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BytesMut};
 use cellmesh_resp::{Reply, parse_reply};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpStream, ToSocketAddrs};
 use tokio::time::timeout;
 
 use crate::{Command, PATIENCE, ReplyExt, command, render};
+
+/// A machine that loses power closes no connection, so a client that only listens must probe to find that it is gone.
+const PROBE_AFTER: Duration = Duration::from_secs(2);
 
 const READ_BYTES: usize = 64 * 1024;
 
@@ -23,6 +29,8 @@ impl Client {
     pub async fn connect(address: impl ToSocketAddrs + std::fmt::Display, password: Option<&str>) -> Result<Self> {
         let stream = TcpStream::connect(&address).await.with_context(|| format!("cannot connect to {address}"))?;
         stream.set_nodelay(true)?;
+        SockRef::from(&stream)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_AFTER).with_interval(PROBE_AFTER))?;
         let (reader, writer) = stream.into_split();
         let mut client = Self {
             requests: Requests { writer, unsent: Vec::new() },
