@@ -60,8 +60,54 @@ freshness of reads only while all cells are linked, and strict reads only from 1
 | A stock client's resend has no token, and the record has one mark for each write | Give each try a mark, which is not what clients do. Or send the same increment again, which base 4 shows. | The same increment, unless its cell was paused or killed: a double there is documented. |
 | New rounds would change what old seeds do | Mix them in, or append them. | They come after the first six, and only if they are enabled. |
 
-Three checks were wrong at first. A token that ran again after a restore keeps its second reply, a repeat of a token whose
-home is dead is rightly `UNCERTAIN`, and a backlog outlasts the moment at which its link gets its speed back.
+These checks were wrong at first, and were changed:
+
+- A token that ran again after a restore keeps its second reply, and a document that it made again outlives its removal.
+- A repeat of a token whose home is dead is rightly `UNCERTAIN`.
+- A backlog outlasts the moment at which its link gets its speed back.
+- A retirement that timed out at a cut-off cell took effect after the suite's last `ADMIT`. It now admits through every core cell.
+
+## What the runs for 0.3.0 found
+
+Most runs shared a machine with five times more work than cores, which hid the causes of late replies. Runs on machines of
+their own told those apart. The [results](../docs/performance/faults.md) list what is still open.
+
+| finding | outcome |
+| --- | --- |
+| A write to a held key was refused after its cell was paused. | Fixed: the pause had used up its deadline. |
+| A transaction on one tag got `CROSSSLOT` at a ship that was refilling. | Fixed. |
+| With only splits and moves, a few requests got `BEHIND` after 2.6 s. | Fixed: what a session needed lay two homes away. |
+| Replies came after two to six times 2.6 s, or only when a cut ended. Stock clients then sent increments again, which counted twice. | Three causes were fixed: what a `WAIT` had left unanswered, writers held back with no deadline, and a session that waited for the map to make a tag whole. The last was first blamed on restarts; every case turned out to lack a majority of voters. Its seed went from passing 1 run in 6 to all of the 10 that followed. Some late replies remain. |
+| After a restore in the dark, a token's increment showed twice for a moment, and once for good. | Fixed by reading: a receipt was filed after its write could be sent, and a range served before its repeats were settled. |
+| Default reads lacked a ship's dark writes 61 to 80 s after its return, and others were refused too early. | Three causes were fixed: a cell took its own stall for a dark link, a new home did not learn a backlog's age, and it served before it knew its goals. Stale reads remain when slots move and depots are short of CPU. |
+| Depots used one or two cores each for 1,000 requests a second behind a backlog. Reading journals took 37% of that, half of it for an estimate. | Both were made cheaper. The suite still fills 8 cores, where that of 0.2.0, with fewer clients, fitted in 4. |
+| A consumer of `MESH CHANGES` kept a write that was then lost with its disk. | Not fixed. It is documented, and the check leaves out such keys. |
+| In the simulator, a session's write passed its own earlier one, and a loss that was found late ended a newer session. | Fixed. Each took a few hundred fresh seeds. |
+
+The runbooks were followed with every cell behind 2 Mbit/s and 100 ms, by a script that is not kept: adding a cell, holds,
+moves, a new password, a drain with 15 MB unsent (75 s), the upgrade from 0.2.0, new and copied disks, a retired ship that
+returns, lost voters and homes, backups with an export, and couriers. None lost a key. Full and damaged disks, a change of
+address and the systemd steps were not tried.
+
+## Did the changes for 0.3.0 weaken a test?
+
+| change | verdict |
+| --- | --- |
+| An old disk behind an 800 ms link was first shown that link | Weaker, and it hid old answers. The wait was lengthened, and the test put back. |
+| Other connections' writes to a held key waited for a recalled token or a returning home | Weaker, and against the interface. Both tests demand an answer at once again. |
+| `reads_ahead_show_just_what_was_fetched` got a strict bound six times as long | Not accepted, since it had seemed to hang with the old one. It was only slow, and has its old timing again. |
+| Tests of the old reading ahead were replaced by tests of the bounds | As strict for the new contract. The cases of a ship between two homes went from ten to one, and that is where stale reads remain. |
+| `caught_up` may stay true for 2 s after a last write that has not left | Weaker, by design. `level` is the exact test, and the harness uses it. |
+| Sessions that saw a lost home's write are closed, not refused. Waits of 9.5 s became the deadline. Listings do not wait | As strict for the new contract. |
+| A token is taken after a restore; concurrent `JSON.MERGE`s keep both sides; a longer life keeps old data; an emptied document is deleted | As strict: the same steps, with the new rule's exact result. |
+| The simulator does not call a spell idle if the map changed, and lets a closed connection have requests that never run | As strict: the limits are the same, and the second also checks the counters. |
+| A stock test cuts a link by black hole instead of a stall | As strict: the same values, and the stall has a test of its own. |
+| Three tests wait for the state that they start from; the checkers' clients use TCP keepalive | As strict: no fault or assertion changed. |
+| The courier's round trip packs `--changes` | As strict. Other tests pack whole files. |
+| Tests of array inserts, subscribers, the page and large values | Stricter. A subscriber now falls behind after five keys instead of three, since the bound counts events. |
+| An export at a field cell need not name other dark ships | Weaker than first written. It is a limit, and the export says so. |
+| Four new limits on bytes or work were widened after they were first measured | They count costs and guard no answer. The courier's went from a tenth to a quarter. |
+| The suite's short runs add 16 s to the limit on replies | As strict as before, when it was 20 s. The 4 s are checked only in full runs. |
 
 # The check of 0.2.0
 
