@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::data::{Crates, placement, run_all, start_unbalanced};
 use crate::plan;
 
-async fn wait_until_cut_off(cluster: &Cluster, cell: &str, others: &[String]) -> Result<()> {
+pub async fn wait_until_cut_off(cluster: &Cluster, cell: &str, others: &[String]) -> Result<()> {
     let is_cut_off = || async {
         let status: Value = serde_json::from_str(&cluster.run(cell, "MESH STATUS").await?)?;
         let mut links = status["links"].as_array().into_iter().flatten();

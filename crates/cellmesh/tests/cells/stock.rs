@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::data::{placement, start_unbalanced};
+use crate::forwarding::wait_until_cut_off;
 use crate::start;
 
 async fn reply(cluster: &Cluster, cell: &str, command: &str) -> Result<String> {
@@ -30,7 +31,7 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     assert_eq!(cluster.run("core-3", "STOCK.GIVE blankets field-2 30").await?, "25");
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 40, field-2, 30]").await?;
 
-    for (ship, cut, left) in [("field-1", Cut::BlackHole, "20"), ("field-2", Cut::Reset, "10")] {
+    for (ship, cut, left) in [("field-1", Cut::Stall, "20"), ("field-2", Cut::Reset, "10")] {
         cluster.relay.isolate(ship, cut);
         assert!(is_short(cluster, ship, "STOCK.TAKE blankets 80").await?);
         assert_eq!(cluster.run(ship, "STOCK.TAKE blankets 20").await?, left);
@@ -38,6 +39,8 @@ async fn two_dark_ships_issue_only_their_shares_and_ask_for_more_when_linked() -
     assert!(is_short(cluster, "core-1", "STOCK.TAKE blankets 26").await?);
     assert!(reply(cluster, "core-1", "DEL blankets").await?.starts_with("ERR a stock key"));
 
+    // A link that outlived the stall would deliver the request for stock late.
+    wait_until_cut_off(cluster, "field-1", &cluster.names()).await?;
     cluster.relay.heal();
     cluster.wait_until_caught_up().await?;
     cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 25, field-1, 20, field-2, 10]").await?;
