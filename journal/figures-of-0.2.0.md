@@ -861,3 +861,167 @@ About 28 MB of the resident size is the program's code, which all cells on a mac
 
 The larger cluster passes 40 MB a cell. It is the worst case for its size: every field cell of `up` holds everything, so
 every range of the map lists every field cell.
+
+## Large clusters and the balancer
+
+Unless its section says otherwise, each figure is from one run on 8-core AMD EPYC virtual machines with 32 GB. Their network has an MTU of 60,000 and loses no
+packets. Every answer is checked, and none was wrong. Runs marked † used a build without link-time optimisation.
+
+    cargo build --release -p cellmesh -p cellmesh-scale
+
+| aim | measured | |
+| --- | --- | --- |
+| 280 cells take 1.5 million requests a second | they take 3 million | met |
+| at a p99 of 10 ms plus one round trip | 24 to 40 ms at core cells, 7 to 284 ms at field cells | **missed** |
+| a merge storm and a power loss at peak lose and double nothing | nothing | met |
+| and merge within 1.25 × floor + 5 s | 62.4 s, for an aim of 49.6 s | **missed** |
+| throughput per cell within 20% from 5 to 40 core cells | it falls by more than half | **missed** |
+| a 41st core cell moves at most 1.2 × its share | 0.77 to 0.95 × | met |
+| at a p99 of at most 2 × calm | 1.1 to 1.5 × for an 11th cell; for the 41st, 6 × and more before the last fixes | met on 10 cells, **not shown** on 40 |
+| a hot spot is within 1.3 × the mean in 2 minutes | about 1.2 ×, in 20 to 30 s | met |
+| 1,000 cells pass the drill, and a map change reaches all in 5 s | passed; 0.7 s | met |
+| no cell's cost grows with the cluster, beyond the map | a field cell's memory does, and a core cell's links | **missed** |
+
+### Peak load
+
+40 core cells have a machine each, 2 ms apart and capped at 1 Gbit/s, with `--memory 8GiB`. 240 field cells run twenty to a
+machine with one thread each, 60 ms away, and share a cap of 14 Mbit/s for each. Every machine runs the load for its own
+cells. A fifth of the requests are writes, and field cells take a quarter. A core cell forwards nearly all of its requests.
+
+    cellmesh bench --tests mix --keys 20000 --connections 16 --duration 10s --rate 28125 --start-at TIME --address CORE
+    cellmesh bench --tests mix --keys 200 --connections 40 --duration 10s --rate 31260 --start-at TIME \
+        --first-field N --address FIELDS
+
+| asked a second | answered | core: p50, p99, p99.9 in ms | field: p99 | a core cell: cores, MB/s sent |
+| --- | --- | --- | --- | --- |
+| 1.5 million, just after the start | all | 8.9, 40, 76 | 284 | |
+| 1.5 million | all | 8.1, 24, 57 | 6.6 | 2.3, 46 |
+| 3 million | all | 22, 93, 144 | 38 | 2.8, 89 |
+| 3.6 million of the core alone | 2.7 million | p99 4,400 | | near its cap |
+
+No request was refused in these runs, even in overload. At peak a field cell uses 0.12 of a core, a load generator 0.6, and a
+machine's virtual network 1.6. A ping between the loaded machines has a p99 of 5.6 ms. With half the load, on the core
+alone, p99 is 10 ms†. [Where the time goes](forwarding-among-many.md).
+
+The keys fit in memory, and each load generator has its own, so a shared counter has 20 writers and not 240.
+
+### A merge storm at peak
+
+The same cluster, at 1.49 million requests a second. 60 field cells return over a shared 120 Mbit/s and 600 ms, after 71 splits
+and 410 moves, with the balancer on. Ten seconds later a core machine loses power and its unsynced writes, and is back in 3 s.
+
+    cellmesh drill --core 40 --field 240 --dark 60 --keys 200 --data 1100MB --rate 20000 --link-mbit 2 --direct --balance \
+        --outage core-7 --hosts HOSTS --cut COMMAND --restore COMMAND
+
+| | |
+| --- | --- |
+| lost or doubled | none, in 1.68 million copies of keys |
+| merge time, and floor | 62.4 s, 35.6 s. The floor leaves out the peak load's own writes, which the returning cells also receive. |
+| link bytes over the floor's | 1.26 |
+| peak load at core cells: p50, p99, p99.9 | 45 ms, 12.8 s, 15.5 s |
+| peak load at field cells: p99.9 | 10.5 s |
+| refused or uncertain | 3,058 of the core cells' requests |
+
+Without the peak load and the power loss, version 0.1.0 merged 3 GB over 60 × 14 Mbit/s in 22.9 s, for a floor of 13.7 s.
+
+### From 5 to 40 core cells
+
+The core cells' command from above, without `--rate`†.
+
+| core cells | 5 | 10 | 20 | 40 |
+| --- | --- | --- | --- | --- |
+| requests a second for each | 120,000 | 84,000 | 77,000 | 51,000 |
+| share that is forwarded | 40% | 70% | 85% | 93% |
+
+With a fixed number of requests in flight, each forwarded one waits a round trip. Pushed harder, 40 cells take 68,000 each.
+
+### While slots move
+
+    target/release/cellmesh-scale --core 10 --rate 4000 moves --values 200000
+    target/release/cellmesh-scale --core 10 --rate 4000 join --values 200000
+
+Ten core cells with one thread each share a machine of 32 cores, and take 40,000 requests a second in one pipeline each. A slot
+has 5 MB. `moves` moves two slots a second for 10 s, and then splits as many. These are three runs† of commit `5127f02`. No request
+was refused.
+
+| ms | p99, calm | p99 | p99.9 | slowest |
+| --- | --- | --- | --- | --- |
+| moves | 5.2, 4.3, 4.4 | 6.8, 6.4, 6.4 | 12 to 19 | 34 |
+| splits | the same | 8.2, 5.3, 8.6 | 9 to 15 | 38 |
+| an 11th cell joins: the worst 10 s | 6.1, 6.5, 6.0 | 9.0, 8.4, 6.5 | 16 to 20 | 46 |
+
+[Where requests waited before](waits-during-moves.md).
+
+### A 41st core cell
+
+It joins the 40 while they take their 1.1 million requests a second. Cells hold under 1 GB, and the moves end in about 20 s.
+Calm, p99 is about 25 ms.
+
+| run | moved, over the new cell's fair share | p99, moving |
+| --- | --- | --- |
+| first† | 0.77 | 137 ms |
+| second, in which the balancer also moved slots for load | 0.77, and 1.49 with those | 158 ms |
+| third† | 0.95 | 3.8 s |
+
+In the third run, 25 of the cells [stood still](#stalls-during-moves) once for 4.2 s, and refused 930 requests.
+
+### A hot spot
+
+    target/release/cellmesh-scale --rate 250 hot-spot
+
+40 core cells on one machine take 10,000 requests a second, and half of them turn to the keys of one hash tag. Load is the
+number of keys that each cell's replica served in the last 10 s.
+
+| seconds | 0 | 10 | 20 | 30 | 60 | 120 |
+| --- | --- | --- | --- | --- | --- | --- |
+| busiest cell over the mean | 1.08 | 5.92 | 1.20 | 1.18 | 1.19 | 1.17 |
+| slots | 160 | 193 | 197 | 197 | 197 | 197 |
+| p99, ms | 117 | 548 | 4,387 | 3.4 | 4.0 | 4.1 |
+
+The map did not change after 20 s. All 260,683 increments counted once, and 230 requests were refused. That run had a
+[stall](#stalls-during-moves). Twenty later runs† of 30 s had none: the busiest cell ended at 1.16 to 1.35, and p99 during the
+moves was 58 to 132 ms, and 591 ms in one.
+
+### Stalls during moves
+
+In the runs on 40 cells, a move under load at times held a range's requests for just over 4 s. Replies leave in order, so whole
+pipelines waited, and those that had waited 3 s were refused with `BEHIND` or `NOTREADY`. [Several causes](waits-during-moves.md)
+were removed after these runs. **The storm, the 41st cell and the hot spot have not been run since.**
+
+### 1,000 cells
+
+40 core cells run on two machines, 960 field cells on seven, and the drill on another†. They do not fit in one machine's 32 GB.
+
+    cellmesh drill --core 40 --field 960 --dark 60 --direct --keys 100 --data 300MB --balance --hosts HOSTS
+
+It passes, with 71 splits, 390 moves, 1.17 million copies of keys compared, and 5 writes uncertain. Two of the three runs
+before it failed on a move that took over 60 s, because a core cell's router worked through all its peers for each range. That
+is fixed. The machines are crowded, so the drill says little of speed.
+
+### Size
+
+    target/release/cellmesh-scale --field 960 --hosts HOSTS size
+
+Each field cell holds a tag of its own, one that six share, and one that all share. Traffic leaves out packet headers. Pairs are
+the mean and the most. The first two columns are of version 0.1.0, on one busy machine, and leave out the program's code. The
+last is of the cells above, after the drill's load.
+
+| | 100 cells | 280 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| a map change reaches every cell | 0.4 s | 1.1 s | 0.7 s |
+| idle field cell: links | 2.9 / 3 | 2.9 / 3 | 2.8 / 3 |
+| memory | 11 / 12 MB | 15 / 17 MB | 44 / 51 MB |
+| traffic a day | 3.9 / 4.0 MB | 3.8 / 4.0 MB | 4.2 / 4.5 MB |
+| idle core cell: links | 25 / 45 | 38 / 106 | 106 / 132 |
+| memory | 19 / 23 MB | 28 / 44 MB | 148 / 205 MB |
+| traffic a day | 33 / 59 MB | 51 / 142 MB | 160 / 199 MB |
+| processor | 0.15 / 0.26% | 0.20 / 0.38% | 0.27 / 0.40% |
+
+A field cell's links and traffic do not grow with the cluster. Its memory grows by about 22 KB for each cell, which is more than
+its copy of the map. A core cell has about three links for each field cell in its share. A tag that all hold gets
+[more homes](widely-held-tags.md), which took the most links at one cell from 387 to 132.
+
+### Not measured
+
+- Packet loss, or an MTU of 1,500, at any of these sizes.
+- Peak load for more than a few minutes, or on data beyond memory.

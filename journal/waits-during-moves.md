@@ -22,7 +22,7 @@ until the next tick, 250 ms later. The first read then started a survey of the w
 | Switch routes key by key | Removes the smaller wait, and hot keys would still have it. On paper. |
 | Announce nothing among core cells for the first second | A home that is far behind would serve old values uncounted. On paper. |
 | Keep forwarding past a new home while it has anything pending | No help when the old homes pair anew. On paper. |
-| Wait 25 ms before the first announcement, end one as soon as it is confirmed, and survey only after 500 ms of fetches (chosen) | p99 fell from 15.5, 20.1 and 53.4 ms to [6.4 to 6.8](../docs/performance/scale.md#while-slots-move), in alternating runs. |
+| Wait 25 ms before the first announcement, end one as soon as it is confirmed, and survey only after 500 ms of fetches (chosen) | p99 fell from 15.5, 20.1 and 53.4 ms to [6.4 to 6.8](figures-of-0.2.0.md#while-slots-move), in alternating runs. |
 
 A join gained less in p99. Before, its worst 10 s had 8.1, 8.7 and 25.8 ms, in a separate benchmark with a calm 3.7 ms. Its p99.9 fell
 from 48 to 102 ms to 20 at most.
