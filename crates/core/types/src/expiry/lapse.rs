@@ -10,6 +10,7 @@
 use cellmesh_crdt::{Dot, Unit};
 use serde::{Deserialize, Serialize};
 
+use super::has_passed;
 use super::stored::Dots;
 use super::stretches::Stretches;
 use crate::payload;
@@ -80,7 +81,7 @@ impl Lapse {
     /// Whether a life that ends at this time was still going when the key was started anew. The reader's clock bounds
     /// that moment, so that a cell whose clock is ahead ends no other cell's life.
     pub(super) fn is_outlasted_by(&self, at_ms: Option<u64>, clock_ms: u64) -> bool {
-        at_ms.is_none_or(|at_ms| at_ms >= self.past.restarted_ms.min(clock_ms))
+        at_ms.is_none_or(|at_ms| !has_passed(at_ms, self.past.restarted_ms.min(clock_ms)))
     }
 
     /// Whether the life was set before its cell saw this end, and goes on beyond it.

@@ -109,6 +109,15 @@ fn a_life_keeps_only_what_had_not_ended_when_it_was_set() {
     }
 }
 
+/// A cell that knows its clock to be wrong reads it as 0.
+#[test]
+fn a_deadline_in_the_past_is_no_longer_life_at_a_cell_with_no_clock() {
+    let [mut a, mut b, _] =
+        play("a: SET k old; merge; a: PEXPIRE k 0; b: PEXPIRE k 0; b: SADD k new; b: PERSIST k; merge");
+    a.clock_ms = 0;
+    assert_eq!([a.run("SMEMBERS k"), b.run("SMEMBERS k")], ["[new]"; 2]);
+}
+
 #[test]
 fn a_cell_whose_clock_is_ahead_ends_no_other_cells_life() {
     let [mut a, mut b, _] = play("a: SADD k m; a: EXPIRE k 10; merge; a: SADD k n; a: EXPIRE k 20");
