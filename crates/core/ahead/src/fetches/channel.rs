@@ -11,7 +11,7 @@ use cellmesh_sync::{Error, Malformed};
 use super::fair::FairQueue;
 use super::responder::{KEY_WIRE_BYTES, Request, Responder, Said};
 use super::{Claim, Note};
-use crate::overlay::{Fetched, bare};
+use crate::overlay::{Fetched, bare, versions};
 use crate::share::Share;
 use crate::{Neighbor, ReadAhead, name_of};
 
@@ -85,6 +85,12 @@ impl Fetcher {
         }
     }
 
+    fn ask_again(&mut self, key: &Blob) {
+        if let Some(claim) = self.asked.get(key).map(|asked| asked.claim) {
+            self.queue_ask(key, claim);
+        }
+    }
+
     fn end(&mut self, key: &Blob) -> Option<Asked> {
         let asked = self.asked.remove(key)?;
         self.background_count -= usize::from(matches!(asked.claim, Claim::Background(_)));
@@ -130,6 +136,11 @@ impl Fetcher {
             }
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
+            Note::Same if has_gained_from_the_past(&key, &base, &upto, ahead, now) => {
+                probe!("ahead: a backlog overtook an answer");
+                self.ask_again(&key);
+                return Ok(());
+            }
             Note::Same => news,
             Note::State(_, receipts) if receipts.iter().any(|receipt| receipt.position != name.0) => {
                 return Err(Malformed::new("a receipt lies outside its key").into());
@@ -143,11 +154,7 @@ impl Fetcher {
                     news.join(&more)
                 } else {
                     self.too_large.insert(key.clone());
-                    self.asked
-                        .get(&key)
-                        .map(|asked| asked.claim)
-                        .into_iter()
-                        .for_each(|claim| self.queue_ask(&key, claim));
+                    self.ask_again(&key);
                     return Ok(());
                 }
             }
@@ -229,4 +236,12 @@ impl Fetcher {
     fn make_answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
         self.owed.contains(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
     }
+}
+
+/// Whether a key that was asked for at `base` has since got a version that the peer, at `upto`, may have seen removed.
+fn has_gained_from_the_past(key: &Blob, base: &Vector, upto: &Vector, ahead: &ReadAhead, now: Now) -> bool {
+    ahead.overlay.look(key, now).filter(|mine| !mine.frame.upto.covers(upto)).is_some_and(|mine| {
+        let both = mine.frame.upto.meet(upto);
+        versions(&mine.delta().units).any(|version| both.has(version.dot) && !base.has(version.dot))
+    })
 }

@@ -378,28 +378,51 @@ fn a_bulk_reader_slows_nobody_else() {
 }
 
 /// History brings an item, and only much later its removal.
-#[test]
-fn a_key_that_was_the_same_is_fetched_again_when_a_backlog_replays_its_past() {
-    let ([key], mut net) = (late(), Net::new(2, 64 << 20));
+fn replaying_ship(key: &str, keys_between: usize) -> Net {
+    let mut net = Net::new(2, 64 << 20);
     (net.bytes_per_second, net.config.pace) = (50_000, Pace::FIELD);
     net.connect(SHIP, HOME);
     net.catch_up();
     for (prefix, change) in [("first", Change::Put(0, 0, "gone".into())), ("second", Change::Clear)] {
-        fill(&mut net, SHIP, prefix, 200, 5000);
+        fill(&mut net, SHIP, prefix, keys_between, 5000);
         net.run(Duration::from_secs(4));
-        net.write(SHIP, &key, change);
+        net.write(SHIP, key, change);
         net.run(Duration::from_secs(4));
     }
-    let mut was_replayed = false;
+    net
+}
+
+fn is_replayed(net: &Net, key: &str) -> bool {
+    let replica = &net.cells[HOME].replica;
+    let local =
+        replica.execute(&[key.as_bytes()], Access::Read, net.clock(), |keys, _| keys[0].unit(&[0; 4]).is_some());
+    local.expect("the key is served").value
+}
+
+#[test]
+fn a_key_that_was_the_same_is_fetched_again_when_a_backlog_replays_its_past() {
+    let [key] = late();
+    let (mut net, mut was_replayed) = (replaying_ship(&key, 200), false);
     while !net.is_caught_up() {
-        let local = net.cells[HOME]
-            .replica
-            .execute(&[key.as_bytes()], Access::Read, net.clock(), |keys, _| keys[0].unit(&[0; 4]).is_some());
-        was_replayed |= local.expect("the key is served").value;
+        was_replayed |= is_replayed(&net, &key);
         assert!(read(&mut net, HOME, &key).is_empty(), "at {:?}", net.now);
         net.run(Duration::from_millis(200));
     }
     assert!(was_replayed);
+}
+
+#[test]
+fn an_answer_that_the_replay_has_overtaken_is_not_believed() {
+    let [key] = late();
+    let mut net = replaying_ship(&key, 260);
+    assert!(!is_replayed(&net, &key));
+    assert!(net.poll_read(HOME, &key, Mode::Strict, (0, net.now)).is_pending());
+    while !is_replayed(&net, &key) {
+        assert!(!net.is_caught_up(), "the past was never replayed");
+        net.ends.get_mut(&(SHIP, HOME)).expect("they are linked").hold_back_fetches(crate::net::TICK);
+        net.tick();
+    }
+    assert!(read(&mut net, HOME, &key).is_empty());
 }
 
 #[test]

@@ -47,6 +47,11 @@ impl End {
         self.lanes.iter_mut().chain([&mut self.fetch_lane]).flatten().for_each(|(at, _)| *at += time);
     }
 
+    /// The same for fetches and their answers alone.
+    pub fn hold_back_fetches(&mut self, time: Duration) {
+        self.fetch_lane.iter_mut().for_each(|(at, _)| *at += time);
+    }
+
     pub fn wake(&mut self) {
         self.waits.iter_mut().for_each(|wait| wait.again = Some(Duration::ZERO));
     }
