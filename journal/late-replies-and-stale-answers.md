@@ -30,6 +30,12 @@ A cell that knows its clock to be wrong reads it as 0, so that nothing expires. 
 took that for a life still going. That cell showed a value which the others hid (seed 8012683). Shrinking the seed gave no result
 in minutes. Printing each replica's items and clock showed equal items at once.
 
+## A token that overtook its pipeline
+
+Pipelined tokens choose their cells one after another. In seed 8016069 the key moved to this cell between two choices. The first write
+went to the router, to be turned back, and the second ran here at once. Now a job that is bound elsewhere sends the session's later
+ones through the router too, as any other diverted job does.
+
 ## Not mended: goals that are lost in moves
 
 The overtaken answer was not the cause of the suite's stale reads with `--only long-backlog,move,split --seed 29372`: 4 of 7 later runs

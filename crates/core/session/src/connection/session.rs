@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now};
+use cellmesh_crdt::{Blob, Now, probe};
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
@@ -376,7 +376,11 @@ impl Session {
                 return self.deliver(ticket, Outcome::Failed(Failure::Behind));
             }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
-            Goal::RunAt(cell) if *cell != executor.cell => {}
+            // The router will turn it back, and later jobs on its keys must not run here before it.
+            Goal::RunAt(cell) if *cell != executor.cell => {
+                is_local.then(|| probe!("session: a token is bound to a cell that has handed over its key"));
+                self.is_diverted |= is_local;
+            }
             Goal::Run | Goal::RunAt(_) if is_local => match executor.run_own(&job, self.protocol, now) {
                 Ok(outcome) => return self.deliver(ticket, outcome),
                 Err(_) => self.is_diverted = true,
