@@ -1,46 +1,53 @@
 //! A simulated cell: its disk, which outlives a crash, and its process, which does not.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, RING, Tier};
-use cellmesh_map::{CellSpec, Map};
-use cellmesh_mesh::{Identity, Mesh, Proof};
+use cellmesh_map::{CellSpec, Map, Version};
+use cellmesh_mesh::{Identity, Mesh, Proof, ProposalError, Ticket, View};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Lsn, Replica};
-use cellmesh_session::{OwnHome, Service};
+use cellmesh_session::{OwnHome, Service, Users};
 use cellmesh_sync::Budget;
 use rand::RngExt;
 
-use crate::Script;
 use crate::clients::Session;
-use crate::driver::Task;
-use crate::generate::Random;
-use crate::keys::Keys;
+use crate::driver::{Task, TaskKind};
 use crate::network::End;
 use crate::serving::Surroundings;
 use crate::world::World;
 
 const START_UNIX_MS: i64 = 1_800_000_000_000;
 
+/// One cell. While it runs, it also stands for its [`Process`].
 pub struct Cell {
+    /// What it tells the cluster of itself.
     pub spec: CellSpec,
-    pub disk: Disk,
-    pub backup: Option<Disk>,
-    pub fault: Fault,
+    /// What it shows for that.
+    pub proof: Proof,
+    /// Its disk.
+    pub disk: MemoryDisk,
+    /// Where the disk's files lie. A copy of them changes this, and a snapshot of the device does not.
+    pub place: u64,
+    /// How far its wall clock is ahead.
     pub clock_error_ms: i64,
+    /// None while it is down.
     pub process: Option<Process>,
+    pub(crate) on_disk: OnDisk,
+    pub(crate) backup: Option<Backup>,
+    pub(crate) fault: Fault,
+    /// The least time between two turns, for the tasks that a test has slowed.
+    pub(crate) gaps: BTreeMap<TaskKind, Duration>,
 }
 
-/// A disk, and what the checker remembers of it.
-#[derive(Default)]
-pub struct Disk {
-    pub device: MemoryDisk,
-    /// A copy of its files changes this, and a snapshot of its device does not.
-    pub place: u64,
+/// What the checker remembers of a disk.
+#[derive(Clone, Default)]
+pub struct OnDisk {
     /// What it surely has, and the map under which it has that.
     pub durable: Arc<Knowledge>,
     pub map: Option<Arc<Map>>,
@@ -48,77 +55,101 @@ pub struct Disk {
     pub reach: Knowledge,
 }
 
-impl Disk {
-    pub fn copy(&self) -> Self {
-        Self {
-            device: self.device.copy(),
-            place: self.place,
-            durable: self.durable.clone(),
-            map: self.map.clone(),
-            reach: self.reach.clone(),
-        }
-    }
+#[derive(Default)]
+pub struct Backup {
+    pub disk: MemoryDisk,
+    pub place: u64,
+    pub on_disk: OnDisk,
 }
 
+/// One run of a cell.
 pub struct Process {
-    pub run: u64,
+    /// Its store.
     pub replica: Arc<Replica>,
-    pub mesh: Mesh,
+    /// None if the limits have no settings for one.
+    pub(crate) mesh: Option<Mesh>,
+    /// The random bits that its mesh was given, which name the disk if that was empty.
+    pub entropy: u64,
+    /// The view that its sessions were last given.
+    pub(crate) told_view: Arc<View>,
+    /// What has come of the proposals made here.
+    pub outcomes: BTreeMap<Ticket, Result<Version, ProposalError>>,
+    /// What its new links share.
     pub budget: Arc<Budget>,
-    /// By the index of the peer.
+    /// Its links, by the index of the peer.
     pub ends: BTreeMap<usize, End>,
+    /// Its reading ahead.
     pub ahead: Arc<ReadAhead>,
-    /// What has arrived for it, by connection, and whether it waits for the log.
-    pub fetch_messages: Vec<(u64, Bytes)>,
-    pub ahead_awaits_log: bool,
+    /// What its sessions share.
     pub service: Arc<Service>,
-    pub own_home: OwnHome,
-    pub surroundings: Arc<Surroundings>,
-    pub sessions: BTreeMap<usize, Session>,
-    /// What each session's client has sent since the session's last poll.
-    pub inputs: BTreeMap<usize, Vec<u8>>,
-    /// The cells that the mesh wants links to, and those that forwarding does.
+    /// The cells that the mesh wants links to.
     pub dials: BTreeSet<CellId>,
-    pub forwards_to: BTreeSet<CellId>,
+    /// The same for forwarding.
+    pub(crate) forwards_to: BTreeSet<CellId>,
+    pub(crate) run: u64,
+    /// What has arrived for reading ahead, by connection, and whether that waits for the log.
+    pub(crate) fetch_messages: Vec<(u64, Bytes)>,
+    pub(crate) ahead_awaits_log: bool,
+    pub(crate) notifier_awaits_log: bool,
+    pub(crate) own_home: OwnHome,
+    pub(crate) surroundings: Arc<Surroundings>,
+    pub(crate) sessions: BTreeMap<usize, Session>,
+    /// What each session's client has sent since the session's last poll.
+    pub(crate) inputs: BTreeMap<usize, Vec<u8>>,
     /// When each scheduled task is due.
-    pub due: BTreeMap<Task, Duration>,
-    pub replica_events: mpsc::Receiver<cellmesh_replica::Event>,
-    pub woken: mpsc::Receiver<Task>,
+    pub(crate) due: BTreeMap<Task, Duration>,
+    pub(crate) replica_events: mpsc::Receiver<cellmesh_replica::Event>,
+    pub(crate) woken: mpsc::Receiver<Task>,
     /// The oracle's operations that wait for their sync.
-    pub unsaved: Vec<(Lsn, usize)>,
-    pub paused_until: Duration,
+    pub(crate) unsaved: Vec<(Lsn, usize)>,
+    pub(crate) paused_until: Duration,
     started_at: Duration,
 }
 
+impl Deref for Cell {
+    type Target = Process;
+
+    fn deref(&self) -> &Process {
+        self.process.as_ref().expect("the cell is running")
+    }
+}
+
+impl DerefMut for Cell {
+    fn deref_mut(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the cell is running")
+    }
+}
+
 impl Cell {
-    pub fn cluster(script: &Script, keys: &Keys, random: &mut Random) -> Vec<Self> {
-        let field_name = |index: usize| format!("field-{}", script.cores + index);
-        let cores = (0..script.cores).map(|index| CellSpec::new(&format!("core-{index}"), Tier::Core));
-        let fields = (0..script.fields).map(|index| CellSpec {
-            holds: (0..random.random_range(0..3))
-                .map(|_| keys.stretch(random.random_range(0..60), random.random_range(0..3)))
-                .collect(),
-            neighbors: Vec::from_iter(index.checked_sub(1).map(|before| CellId::from(&*field_name(before)))),
-            ..CellSpec::new(&field_name(index), Tier::Field)
-        });
-        let cell = |spec: CellSpec| Self {
-            spec: CellSpec { peer: Some(spec.name.to_string()), ..spec },
-            disk: Disk::default(),
-            backup: None,
-            fault: Fault::None,
+    /// The secret of every simulated core.
+    pub const CORE_SECRET: &[u8] = b"secret";
+
+    /// A cell with an empty disk, which is down.
+    pub fn new(spec: CellSpec) -> Self {
+        let is_core = spec.tier == Tier::Core;
+        Self {
+            spec,
+            proof: if is_core { Proof::CoreSecret(Self::CORE_SECRET.into()) } else { Proof::Permit(Vec::new()) },
+            disk: MemoryDisk::default(),
+            place: 0,
             clock_error_ms: 0,
             process: None,
-        };
-        cores.chain(fields).map(cell).collect()
+            on_disk: OnDisk::default(),
+            backup: None,
+            fault: Fault::None,
+            gaps: BTreeMap::new(),
+        }
     }
 
+    /// Whether it is a core cell.
     pub fn is_core(&self) -> bool {
         self.spec.tier == Tier::Core
     }
 
+    /// Starts or ends a fault of its disk. A full one stays so through a crash.
     pub fn set_fault(&mut self, fault: Fault) {
         self.fault = fault;
-        self.disk.device.set_fault(fault);
+        self.disk.set_fault(fault);
     }
 
     /// The cell's clocks at this true time.
@@ -130,48 +161,73 @@ impl Cell {
 }
 
 impl Process {
+    /// Its duties under the map. After a change to it, [`Task::Mesh`] is due.
+    pub fn mesh(&mut self) -> &mut Mesh {
+        self.mesh.as_mut().expect("the cell has a mesh")
+    }
+
+    /// What its mesh makes of the map, or without one what it was told.
+    pub fn view(&self) -> &Arc<View> {
+        self.mesh.as_ref().map_or(&self.told_view, Mesh::view)
+    }
+
     /// The true time at which this process has been up for so long.
-    pub fn time_at(&self, uptime: Duration) -> Duration {
+    pub(crate) fn time_at(&self, uptime: Duration) -> Duration {
         self.started_at + uptime
     }
 }
 
 impl World {
-    pub fn process(&mut self, cell: usize) -> &mut Process {
-        self.cells[cell].process.as_mut().expect("the cell is running")
+    pub(crate) fn process(&mut self, cell: usize) -> &mut Process {
+        &mut self.cells[cell]
+    }
+
+    /// The clocks of a cell.
+    pub fn clock(&self, cell: usize) -> Now {
+        self.cells[cell].now(self.now)
     }
 
     /// The cell's process, unless it is down or frozen.
-    pub fn awake(&self, cell: usize) -> Option<&Process> {
+    pub(crate) fn awake(&self, cell: usize) -> Option<&Process> {
         self.cells[cell].process.as_ref().filter(|process| process.paused_until <= self.now)
     }
 
+    /// Starts the cell, if it is down.
     pub fn start(&mut self, index: usize) {
+        self.start_with(index, Users::open());
+    }
+
+    /// The same for a cell whose clients must sign in.
+    pub fn start_with(&mut self, index: usize, users: Users) {
         if self.cells[index].process.is_some() {
             return;
         }
         let seeds = self.cells.iter().filter(|cell| cell.is_core()).map(|cell| cell.spec.name.clone()).collect();
         let cell = &mut self.cells[index];
         let replica =
-            cell.disk.device.open(self.limits.replica.clone(), Actor::of_cell(&cell.spec.name, self.random.random()));
+            cell.disk.open(self.limits.replica.clone(), Actor::of_cell(&cell.spec.name, self.random.random()));
         let replica = Arc::new(replica.unwrap_or_else(|error| panic!("{} does not start: {error}", cell.spec.name)));
         let (announce, replica_events) = mpsc::channel();
         replica.observe(move |event| _ = announce.send(event));
-        let proof = if cell.is_core() { Proof::CoreSecret(b"secret".into()) } else { Proof::Permit(Vec::new()) };
-        let identity =
-            Identity { spec: cell.spec.clone(), seeds, proof, place: cell.disk.place, entropy: self.random.random() };
-        let mesh = Mesh::open(self.limits.mesh.clone(), identity, replica.clone(), cell.now(self.now));
-        cell.disk.durable = replica.published().knowledge;
+        let (proof, entropy) = (cell.proof.clone(), self.random.random());
+        let identity = Identity { spec: cell.spec.clone(), seeds, proof, place: cell.place, entropy };
+        let open = |config| Mesh::open(config, identity, replica.clone(), cell.now(self.now));
+        let mesh = self.limits.mesh.clone().map(open).transpose();
+        cell.on_disk.durable = replica.published().knowledge;
         let (wake, woken) = mpsc::channel();
         let surroundings = Surroundings::new(wake);
         let ahead = ReadAhead::new(self.limits.ahead, replica.clone());
-        let service = surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session);
+        let service = surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session, users);
         cell.process = Some(Process {
             own_home: OwnHome::new(service.clone()),
             service,
             ahead,
             fetch_messages: Vec::new(),
             ahead_awaits_log: false,
+            notifier_awaits_log: false,
+            entropy,
+            told_view: Arc::new(View::empty(cell.spec.name.clone())),
+            outcomes: BTreeMap::new(),
             surroundings,
             sessions: BTreeMap::new(),
             inputs: BTreeMap::new(),
@@ -206,14 +262,21 @@ impl World {
     pub fn crash(&mut self, index: usize) {
         let cell = &mut self.cells[index];
         let Some(process) = cell.process.take() else { return };
-        cell.disk.reach.join(&process.replica.latest(&RING).0);
+        cell.on_disk.reach.join(&process.replica.latest(&RING).0);
         if self.random.random() {
-            cell.disk.device.set_fault(Fault::FailingSync);
+            cell.disk.set_fault(Fault::FailingSync);
             process.replica.write_log().ok();
         }
-        cell.disk.device.crash(self.random.random());
+        cell.disk.crash(self.random.random());
         cell.set_fault(if cell.fault == Fault::Full { Fault::Full } else { Fault::None });
         process.sessions.into_values().for_each(|session| self.clients.hang_up(index, session));
         self.doubt_connections();
+    }
+
+    /// Crashes the cell if it runs, and starts it on this disk.
+    pub fn start_on(&mut self, index: usize, disk: MemoryDisk) {
+        self.crash(index);
+        self.cells[index].disk = disk;
+        self.start(index);
     }
 }

@@ -148,7 +148,7 @@ impl World {
     }
 
     /// By `which`, one of the cell's sessions reads, increments, increments with a token, or sends a token again.
-    pub fn ask(&mut self, cell: usize, counter: usize, which: usize) {
+    pub(crate) fn ask(&mut self, cell: usize, counter: usize, which: usize) {
         let (counter, session, kind) = (counter % COUNTERS, which % SESSIONS_PER_CELL, which / SESSIONS_PER_CELL % 5);
         if self.cells[cell].process.is_none() {
             return;
@@ -172,7 +172,7 @@ impl World {
     }
 
     /// One of the cell's sessions increments two counters in a transaction with a token.
-    pub fn transact(&mut self, cell: usize, counter: usize, which: usize) {
+    pub(crate) fn transact(&mut self, cell: usize, counter: usize, which: usize) {
         let (counter, other) = (counter % COUNTERS, (counter + 1 + which % (COUNTERS - 1)) % COUNTERS);
         let counters = &mut self.clients.counters;
         if self.cells[cell].process.is_some() && counters[counter].sent.max(counters[other].sent) < INCREMENTS_MAX {
@@ -185,7 +185,7 @@ impl World {
     }
 
     /// Once the replicas agree, no lost disk can make a repeat count twice.
-    pub fn repeat_every_token(&mut self) {
+    pub(crate) fn repeat_every_token(&mut self) {
         for (cell, request) in std::mem::take(&mut self.clients.tokens) {
             if self.clients.counters[request.counter].possible & request.increment != 0 {
                 self.send_request(cell, SESSIONS_PER_CELL + 1, Request { is_repeat: true, ..request });
@@ -222,7 +222,7 @@ impl World {
         self.run_soon(cell, Task::Session(session));
     }
 
-    pub fn poll_session(&mut self, cell: usize, index: usize) {
+    pub(crate) fn poll_session(&mut self, cell: usize, index: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
         let Some(mut session) = process.sessions.remove(&index) else { return };
@@ -251,14 +251,14 @@ impl World {
     }
 
     /// Has a new session at every cell read every counter.
-    pub fn ask_everywhere(&mut self) {
+    pub(crate) fn ask_everywhere(&mut self) {
         for (cell, counter) in (0..self.cells.len()).cartesian_product(0..COUNTERS) {
             self.send_request(cell, SESSIONS_PER_CELL, Request { counter, ..Request::default() });
         }
     }
 
     /// Every request has had its answer, and the last sessions have all read all that was saved or ever shown.
-    pub fn check_last_answers(&self) {
+    pub(crate) fn check_last_answers(&self) {
         let sessions = self.cells.iter().flat_map(|cell| &cell.process).map(|process| &process.sessions).collect_vec();
         let unanswered = sessions.iter().flat_map(|sessions| sessions.values()).flat_map(|session| &session.waiting);
         assert_eq!(unanswered.map(|request| format!("{request:?}")).join(", "), "", "requests were never answered");

@@ -17,7 +17,7 @@ const BURST_ACTIONS: [Action; 6] =
 
 impl World {
     /// Runs a command, unless the cell refuses it. The time is what an assignment would carry.
-    pub fn execute(&self, cell: usize, line: &str) -> Option<Executed<(Reply, u64)>> {
+    pub(crate) fn execute(&self, cell: usize, line: &str) -> Option<Executed<(Reply, u64)>> {
         let arguments = line.split(' ').map(str::as_bytes).collect_vec();
         let command = Command::find(arguments[0]).unwrap_or_else(|| panic!("there is no command for `{line}`"));
         let access = if command.is_write { Access::Write } else { Access::Browse };
@@ -28,22 +28,22 @@ impl World {
         executed.ok()
     }
 
-    pub fn read(&self, cell: usize, line: &str) -> Option<String> {
+    pub(crate) fn read(&self, cell: usize, line: &str) -> Option<String> {
         self.execute(cell, line).map(|executed| testing::show(&executed.value.0))
     }
 
-    pub fn knowledge_of(&self, cell: usize, key: &Key) -> Option<Knowledge> {
+    pub(crate) fn knowledge_of(&self, cell: usize, key: &Key) -> Option<Knowledge> {
         Some(self.awake(cell)?.replica.latest(&Border::around_key(key.position, key.name.as_bytes())).0)
     }
 
-    pub fn burst(&mut self, cell: usize, count: usize) {
+    pub(crate) fn burst(&mut self, cell: usize, count: usize) {
         for _ in 0..count {
             let [action, key, member] = [BURST_ACTIONS.len(), 840, 840].map(|most| self.random.random_range(0..most));
             self.write(cell, BURST_ACTIONS[action], key, member);
         }
     }
 
-    pub fn write(&mut self, cell: usize, action: Action, key_index: usize, member: usize) {
+    pub(crate) fn write(&mut self, cell: usize, action: Action, key_index: usize, member: usize) {
         let amount = self.random.random_range(1..1_000_000);
         let key = self.keys.get(key_index);
         let member = if key.members.is_empty() { member } else { member % key.members.len() };
@@ -63,7 +63,7 @@ impl World {
         }
         let touched = key.members.iter().enumerate().filter(|(index, _)| action == Action::Delete || *index == member);
         for (dot, (_, member)) in dot.into_iter().cartesian_product(touched) {
-            let operation = Self::operation(key, member, dot, &known, effect);
+            let operation = Self::operation(key, member, dot, &known, effect.clone());
             let process = self.cells[cell].process.as_mut().expect("the cell has just written");
             process.unsaved.push((lsn, self.oracle.record(operation)));
         }
@@ -99,7 +99,7 @@ impl World {
     }
 
     /// Panics unless the cell, if it serves the key, shows exactly the merge of the operations that it has seen.
-    pub fn check_key(&self, cell: usize, key: usize) {
+    pub(crate) fn check_key(&self, cell: usize, key: usize) {
         let key = self.keys.get(key);
         let Some(known) = self.knowledge_of(cell, key).filter(|_| key.kind != Kind::Mixed) else { return };
         let name = &self.cells[cell].spec.name;

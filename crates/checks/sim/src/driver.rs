@@ -1,11 +1,13 @@
 //! Drives one cell's state machines as the server does. Each is polled only when its contract says so, which makes a
 //! missed wake-up show as a cluster that never converges.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_mesh::Effect;
+use cellmesh_mesh::{Effect, Mesh, View};
+use cellmesh_replica::memory::Fault;
 use cellmesh_replica::{Event as ReplicaEvent, Refusal};
-use cellmesh_sync::{Half, Path};
+use cellmesh_sync::Half;
 use itertools::Itertools;
 use rand::RngExt;
 
@@ -17,7 +19,10 @@ const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 /// Something that a cell has to do. A peer is named by its index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, strum::EnumDiscriminants)]
+#[strum_discriminants(name(TaskKind), derive(PartialOrd, Ord), doc = "A task, for whichever peer or session.")]
+#[strum_discriminants(allow(missing_docs))]
+#[expect(missing_docs, reason = "each is named for the call that it makes")]
 pub enum Task {
     WriteLog,
     Publish,
@@ -33,26 +38,26 @@ pub enum Task {
     Home(usize),
     OwnHome,
     Session(usize),
+    Notify,
 }
 
 impl Task {
-    pub fn of(half: Half, peer: usize) -> Self {
+    pub(crate) fn of(half: Half, peer: usize) -> Self {
         if half == Half::Send { Self::Send(peer) } else { Self::Receive(peer) }
     }
 }
 
 impl World {
     /// Has the task run by this time.
-    pub fn run_at(&mut self, cell: usize, task: Task, at: Duration) {
-        let (at, process) = (at.max(self.now), self.process(cell));
-        if process.due.get(&task).is_none_or(|due| at < *due) {
-            process.due.insert(task, at);
-            let run = process.run;
-            self.schedule(at, Event::Task { cell, run, task });
+    pub(crate) fn run_at(&mut self, cell: usize, task: Task, at: Duration) {
+        let at = self.next_turn(cell, task, at.max(self.now));
+        if self.cells[cell].due.get(&task).is_none_or(|due| at < *due) {
+            let due = self.schedule(at, Event::Task { cell, run: self.cells[cell].run, task });
+            self.cells[cell].due.insert(task, due);
         }
     }
 
-    pub fn run_within(&mut self, cell: usize, task: Task, most: Duration) {
+    pub(crate) fn run_within(&mut self, cell: usize, task: Task, most: Duration) {
         let at = self.now + self.up_to(most);
         self.run_at(cell, task, at);
     }
@@ -63,13 +68,13 @@ impl World {
     }
 
     /// Has the task run at the uptime that its last poll asked for, but lets a moment pass first.
-    pub fn run_again(&mut self, cell: usize, task: Task, uptime: Option<Duration>) {
+    pub(crate) fn run_again(&mut self, cell: usize, task: Task, uptime: Option<Duration>) {
         if let Some(at) = uptime.map(|uptime| self.process(cell).time_at(uptime)) {
             self.run_at(cell, task, at.max(self.now + Duration::from_micros(50)));
         }
     }
 
-    pub fn run_task(&mut self, cell: usize, run: u64, task: Task, due: Duration) {
+    pub(crate) fn run_task(&mut self, cell: usize, run: u64, task: Task, due: Duration) {
         let is_wanted = |process: &&mut Process| process.run == run && process.due.get(&task) == Some(&due);
         let Some(process) = self.cells[cell].process.as_mut().filter(is_wanted) else { return };
         process.due.remove(&task);
@@ -93,6 +98,7 @@ impl World {
             Task::Route => self.poll_router(cell),
             Task::Home(peer) => self.poll_home(cell, peer),
             Task::OwnHome => self.poll_own_home(cell),
+            Task::Notify => self.poll_notifier(cell),
             Task::Session(session) => self.poll_session(cell, session),
         }
         if outcome == Err(Refusal::DiskFull) {
@@ -107,16 +113,22 @@ impl World {
         let replica = self.process(cell).replica.clone();
         for event in self.process(cell).replica_events.try_iter().collect_vec() {
             match event {
-                ReplicaEvent::LogPending => self.run_within(cell, Task::WriteLog, disk_time),
+                ReplicaEvent::LogPending => {
+                    let at = self.end_within(disk_time);
+                    self.run_at(cell, Task::WriteLog, at);
+                }
                 ReplicaEvent::Synced(_) => {
                     self.run_within(cell, Task::Publish, disk_time);
                     self.wake_watchers(cell, false);
                 }
                 ReplicaEvent::Published => {
-                    self.cells[cell].disk.durable = replica.published().knowledge;
+                    self.cells[cell].on_disk.durable = replica.published().knowledge;
                     self.wake_watchers(cell, true);
                 }
-                ReplicaEvent::Changed => self.run_within(cell, Task::WriteBack, WRITE_BACK_DELAY),
+                ReplicaEvent::Changed => {
+                    let at = self.end_within(WRITE_BACK_DELAY);
+                    self.run_at(cell, Task::WriteBack, at);
+                }
                 ReplicaEvent::WriteBackDue => self.run_within(cell, Task::WriteBack, disk_time),
                 ReplicaEvent::SpareNeeded => self.run_within(cell, Task::PrepareLog, disk_time),
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
@@ -138,9 +150,10 @@ impl World {
     fn wake_watchers(&mut self, cell: usize, has_published: bool) {
         let process = self.process(cell);
         let synced = process.replica.synced();
-        let mut tasks = Vec::from_iter(process.mesh.watches_replica().then_some(Task::Mesh));
+        let mut tasks = Vec::from_iter(process.mesh.as_ref().is_some_and(Mesh::watches_replica).then_some(Task::Mesh));
         let sessions = process.sessions.iter().filter(|(_, session)| session.awaits_sync());
         tasks.extend(process.ahead_awaits_log.then_some(Task::Ahead));
+        tasks.extend(process.notifier_awaits_log.then_some(Task::Notify));
         tasks.extend(process.own_home.awaited_lsn().map(|_| Task::OwnHome));
         tasks.extend(sessions.map(|(&index, _)| Task::Session(index)));
         for (&peer, end) in &process.ends {
@@ -156,7 +169,8 @@ impl World {
 
     fn poll_mesh(&mut self, cell: usize) {
         let now = self.cells[cell].now(self.now);
-        for effect in self.process(cell).mesh.poll(now) {
+        let Some(mesh) = &mut self.process(cell).mesh else { return };
+        for effect in mesh.poll(now) {
             match &effect {
                 Effect::Send(..) => {}
                 Effect::Publish(view) => self.trace(format_args!(
@@ -170,11 +184,12 @@ impl World {
             }
             self.carry_out(cell, effect);
         }
-        let again = self.process(cell).mesh.wake_at();
+        let again = self.process(cell).mesh().wake_at();
         self.run_again(cell, Task::Mesh, again);
     }
 
-    fn carry_out(&mut self, cell: usize, effect: Effect) {
+    /// Does what the cell's mesh has asked for.
+    pub fn carry_out(&mut self, cell: usize, effect: Effect) {
         match effect {
             Effect::Send(to, bytes) => self.send(cell, self.index_of(&to), Lane::Control, bytes.into()),
             Effect::Dial(names) => {
@@ -183,27 +198,32 @@ impl World {
             }
             Effect::Sync(name, spans) => {
                 let peer = self.index_of(&name);
-                if let Some(end) = self.process(cell).ends.get(&peer) {
-                    end.link.set_spans(spans);
+                if let Some(end) = self.process(cell).ends.get_mut(&peer) {
+                    end.link.set_spans(spans.clone());
+                    end.spans = spans;
                     self.wake_link(cell, peer);
                 }
             }
             Effect::Close(name, _) => self.close_end(cell, self.index_of(&name)),
             Effect::Propose(ticket, change) => self.propose(cell, ticket, change),
-            Effect::Outcome(..) => {}
-            Effect::Publish(view) => {
-                self.cells[cell].disk.map.clone_from(&view.map);
-                let now = self.cells[cell].now(self.now);
-                self.process(cell).service.handle_view(view.clone(), now);
-                let priorities = view.map.as_ref().map(|map| map.send_order()).unwrap_or_default();
-                for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {
-                    self.process(cell).ends[&peer].link.set_priorities(&priorities);
-                    self.wake_link(cell, peer);
-                }
-            }
+            Effect::Outcome(ticket, outcome) => _ = self.process(cell).outcomes.insert(ticket, outcome),
+            Effect::Publish(view) => self.tell_view(cell, view),
         }
     }
 
+    /// Gives a cell's sessions and links a view, as its mesh does.
+    pub fn tell_view(&mut self, cell: usize, view: Arc<View>) {
+        self.cells[cell].on_disk.map.clone_from(&view.map);
+        self.cells[cell].service.handle_view(view.clone(), self.clock(cell));
+        let priorities = view.map.as_ref().map(|map| map.send_order()).unwrap_or_default();
+        for peer in self.process(cell).ends.keys().copied().filter(|_| !priorities.is_empty()).collect_vec() {
+            self.process(cell).ends[&peer].link.set_priorities(&priorities);
+            self.wake_link(cell, peer);
+        }
+        self.process(cell).told_view = view;
+    }
+
+    /// Has both halves of a link polled, as is due after a change to it.
     pub fn wake_link(&mut self, cell: usize, peer: usize) {
         self.run_soon(cell, Task::Send(peer));
         self.run_soon(cell, Task::Receive(peer));
@@ -211,16 +231,19 @@ impl World {
 
     fn poll_link(&mut self, cell: usize, peer: usize, half: Half) {
         let now = self.cells[cell].now(self.now);
-        let path = Path { round_trip: self.limits.delay_max, ..Path::default() };
-        let process = self.process(cell);
+        let process = &mut *self.cells[cell];
         let Some(end) = process.ends.get_mut(&peer) else { return };
-        let step = match half {
+        let path = self.limits.path(end.bulk_free_at.saturating_sub(self.now));
+        let lightly = self.limits.polls_lightly.then(|| end.link.poll_lightly(half, &process.replica, path, now));
+        let step = lightly.and_then(Result::transpose).unwrap_or_else(|| match half {
             Half::Send => end.link.poll_send(&process.replica, path, now),
             Half::Receive => end.link.poll_receive(&process.replica, now),
-        };
+        });
         let mut step = match step {
             Ok(step) => step,
-            Err(cellmesh_sync::Error::Replica(_)) => return self.close_end(cell, peer),
+            Err(cellmesh_sync::Error::Replica(_)) if self.cells[cell].fault != Fault::None => {
+                return self.close_end(cell, peer);
+            }
             Err(error) => panic!("the link from cell {cell} to cell {peer} failed: {error}"),
         };
         let (messages, pending_changed) = (std::mem::take(&mut step.messages), step.pending_changed);
@@ -237,7 +260,7 @@ impl World {
                 bytes,
             );
         }
-        if half == Half::Receive && self.random.random_ratio(1, 4) {
+        if half == Half::Receive && self.happens(1, 4) {
             let key = self.random.random_range(0..self.keys.all.len());
             self.check_key(cell, key);
         }

@@ -19,7 +19,7 @@ const SPELLS_MAX: usize = 4;
 const IDLE_BYTES_MAX: usize = 3300;
 
 impl World {
-    pub fn end(&mut self) {
+    pub(crate) fn end(&mut self) {
         self.trace(format_args!("HEAL"));
         self.is_healed = true;
         self.network.blocked.clear();
@@ -96,10 +96,10 @@ impl World {
     fn check_cell(&self, cell: usize) -> Result<(), String> {
         let name = &self.cells[cell].spec.name;
         let process = self.awake(cell).ok_or("a cell is frozen")?;
-        let (view, held) = (process.mesh.view(), self.map.held_by(name));
+        let (view, held) = (process.view(), self.map.held_by(name));
         let known: Spans = process.replica.latest(&RING).0.iter().map(|(span, _)| span.clone()).collect();
         let lagging = process.ends.iter().find(|(_, end)| !end.link.status(&process.replica).caught_up);
-        let fault = if view.map.as_ref() != Some(&self.map) {
+        let fault = if view.map.as_deref() != Some(&self.map) {
             "has an old map".to_owned()
         } else if view.served != held || !view.attached {
             format!("serves {:?} of {held:?}; attached: {}", view.served, view.attached)

@@ -8,7 +8,7 @@ use cellmesh_replica::memory::Fault;
 use cellmesh_replica::{Origin, Source, Verdict};
 
 use crate::Action;
-use crate::cell::{Cell, Disk};
+use crate::cell::{Backup, Cell};
 use crate::driver::Task;
 use crate::world::World;
 
@@ -16,7 +16,7 @@ const YEAR_MS: i64 = 365 * 86_400_000;
 const CLOCK_ERRORS_MS: [i64; 6] = [0, 30_000, -30_000, 3_600_000, 10 * YEAR_MS, -60 * YEAR_MS];
 
 impl World {
-    pub fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
+    pub(crate) fn inflict(&mut self, action: Action, cell: usize, second: usize, third: usize) {
         let other = second % self.cells.len();
         let others = (0..self.cells.len()).filter(move |&other| other != cell);
         self.clients.had_faults |= !matches!(action, Action::Stray | Action::Tidy | Action::Clock | Action::Backup);
@@ -40,11 +40,12 @@ impl World {
             }
             Action::Backup => self.back_up(cell),
             Action::Restore => {
-                if let Some(disk) = self.cells[cell].backup.as_ref().map(Disk::copy) {
-                    self.swap_disk(cell, Disk { place: disk.place + second as u64 % 2, ..disk });
+                if let Some(Backup { disk, place, on_disk }) = &self.cells[cell].backup {
+                    let place = place + second as u64 % 2;
+                    self.swap_disk(cell, Backup { disk: disk.copy(), place, on_disk: on_disk.clone() });
                 }
             }
-            Action::Wipe => self.swap_disk(cell, Disk::default()),
+            Action::Wipe => self.swap_disk(cell, Backup::default()),
             Action::Fill if self.cells[cell].fault == Fault::None => self.cells[cell].set_fault(Fault::Full),
             Action::FailSync if self.awake(cell).is_some() => self.cells[cell].set_fault(Fault::FailingSync),
             Action::Repair if self.cells[cell].fault == Fault::Full => self.cells[cell].set_fault(Fault::None),
@@ -87,29 +88,31 @@ impl World {
 
     fn back_up(&mut self, index: usize) {
         let cell = &mut self.cells[index];
-        let mut backup = cell.disk.copy();
-        backup.device.set_fault(Fault::None);
+        let mut backup = Backup { disk: cell.disk.copy(), place: cell.place, on_disk: cell.on_disk.clone() };
+        backup.disk.set_fault(Fault::None);
         if let Some(process) = &cell.process {
-            backup.reach.join(&process.replica.latest(&cellmesh_crdt::RING).0);
+            backup.on_disk.reach.join(&process.replica.latest(&cellmesh_crdt::RING).0);
         }
         cell.backup = Some(backup);
     }
 
     /// A write may go with a disk only if no replica that is to stay has it. Those on the new disk must arrive.
-    fn swap_disk(&mut self, index: usize, disk: Disk) {
+    fn swap_disk(&mut self, index: usize, Backup { disk, place, on_disk }: Backup) {
         self.crash(index);
         self.clients.had_disk_loss = true;
-        let lost = std::mem::replace(&mut self.cells[index].disk, disk);
+        let lost = std::mem::replace(&mut self.cells[index].on_disk, on_disk);
+        (self.cells[index].disk, self.cells[index].place) = (disk, place);
         self.cells[index].set_fault(Fault::None);
         let (cells, map) = (&self.cells, &self.map);
         self.oracle.review(|operation| {
-            let has = |cell: &Cell| operation.is_in(&cell.disk.durable) && stays(cell, map, operation.position);
+            let has = |cell: &Cell| operation.is_in(&cell.on_disk.durable) && stays(cell, map, operation.position);
             if operation.is_in(&lost.reach) { Some(cells.iter().any(has)) } else { None }
         });
         let restored = &cells[index];
         self.oracle.review(|operation| {
-            let was_staying = restored.disk.map.as_ref().is_some_and(|then| stays(restored, then, operation.position));
-            (was_staying && operation.is_in(&restored.disk.durable)).then_some(true)
+            let was_staying =
+                restored.on_disk.map.as_ref().is_some_and(|then| stays(restored, then, operation.position));
+            (was_staying && operation.is_in(&restored.on_disk.durable)).then_some(true)
         });
         self.start(index);
     }
@@ -121,5 +124,5 @@ fn stays(cell: &Cell, map: &Map, position: Position) -> bool {
         let member = map.range_at(position).member(&cell.spec.name)?;
         (member.status != Status::Leaving).then_some(member.since)
     };
-    listing(map).is_some() && listing(map) == cell.disk.map.as_deref().and_then(listing)
+    listing(map).is_some() && listing(map) == cell.on_disk.map.as_deref().and_then(listing)
 }

@@ -45,7 +45,7 @@ pub fn shorten(config: &mut cellmesh_ahead::Config) {
 
 impl World {
     /// Lets the cells return over links that carry next to nothing, while keys are written and the map changes.
-    pub fn read_behind_backlogs(&mut self) {
+    pub(crate) fn read_behind_backlogs(&mut self) {
         self.trace(format_args!("BACKLOGS"));
         (0..self.cells.len()).for_each(|cell| self.burst(cell, 8));
         self.network.blocked.clear();
@@ -114,7 +114,7 @@ impl World {
 
     fn check_read(&mut self, cell: usize, index: usize, mode: Mode, samples: &VecDeque<Sample>) {
         let (key, now, config) = (self.keys.get(index), self.cells[cell].now(self.now), self.limits.ahead);
-        let Some(process) = self.awake(cell).filter(|process| process.mesh.view().serves(key.position)) else { return };
+        let Some(process) = self.awake(cell).filter(|process| process.view().serves(key.position)) else { return };
         let read = Read { mode, since: now.uptime, reader: 0, waker: Waker::noop() };
         let poll = process.ahead.poll_current(&[key.name.as_bytes()], read, now);
         let links = samples.iter().map(|(.., links)| *links).max().unwrap_or(0).max(1);

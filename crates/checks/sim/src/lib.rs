@@ -3,7 +3,10 @@
 //!
 //! A [`Script`] names a cluster and the steps that befall it. Replicas are checked against the true causal pasts of
 //! the writes all along. Then everything is healed, and all must be right within 60 simulated seconds, and go quiet.
-//! Raft is the one part that is not run: [`voters`] stands in for it.
+//! Raft is the one part that is not run: `voters` stands in for it.
+//!
+//! Tests that need a cluster in one process drive the same [`World`] themselves, with a [`Timing`] that has no chance in
+//! it, and check it against the same [`Oracle`].
 
 mod cell;
 mod clients;
@@ -18,8 +21,10 @@ mod limits;
 mod network;
 mod operator;
 mod oracle;
+mod play;
 mod script;
 mod serving;
+mod timing;
 mod voters;
 mod world;
 
@@ -28,8 +33,15 @@ use std::panic::catch_unwind;
 
 use cellmesh_crdt::planted;
 
+pub use cell::{Cell, Process};
+pub use driver::{Task, TaskKind};
 pub use generate::{KNOWN_CASES, KnownCase};
+pub use limits::Limits;
+pub use network::{End, Lane, LinkPlan, Network};
+pub use oracle::{Effect, Operation, Oracle};
 pub use script::{Action, Script, Step};
+pub use timing::Timing;
+pub use world::World;
 
 /// What a run that passed did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,7 +55,7 @@ pub struct Report {
 /// Runs a script, and with `traces` prints all that happens. The error says which promise broke.
 pub fn run(script: &Script, traces: bool) -> Result<Report, String> {
     planted::take_probes();
-    let fingerprint = catch_unwind(|| world::World::new(script, traces).play(&script.steps)).map_err(|panic| {
+    let fingerprint = catch_unwind(|| play::play(script, traces)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         message.unwrap_or("a panic with no message").to_owned()
     })?;

@@ -1,27 +1,50 @@
-//! Shrinks limits at random, so that short runs cut frames, evict keys, trim logs and outrun history.
+//! The limits of a run. A seed shrinks them at random, so that short runs cut frames, evict keys, trim logs and outrun history.
 
 use std::time::Duration;
 
 use cellmesh_mesh::RoundsConfig;
 use cellmesh_replica::{JournalLimits, LargeKeys};
+use cellmesh_sync::Path;
 use rand::RngExt;
 
 use crate::generate::Random;
 use crate::{Action, Script};
 
+/// The settings of the cells, and the speed of their links and disks.
+#[derive(Clone, Default)]
 pub struct Limits {
+    /// Those of a replica.
     pub replica: cellmesh_replica::Config,
+    /// Those of a link, but for what depends on the tiers of its cells.
     pub sync: cellmesh_sync::Config,
+    /// Those of reading ahead.
     pub ahead: cellmesh_ahead::Config,
-    pub mesh: cellmesh_mesh::Config,
+    /// Without these no mesh runs, and the test makes the links and says what each cell serves.
+    pub mesh: Option<cellmesh_mesh::Config>,
+    /// Those of sessions.
     pub session: cellmesh_session::Config,
-    /// The longest that a message is on its way, and that a step of the disk takes.
+    /// The longest that a message is on its way.
     pub delay_max: Duration,
+    /// The round trip that cells measure.
+    pub round_trip: Duration,
+    /// What each link carries each way, of batches and again of fetches. It is 0 for no cap.
+    pub bytes_per_second: u64,
+    /// The longest that a step of the disk takes.
     pub disk_time_max: Duration,
+    /// Whether a link is first given the chance to do without a thread of its own.
+    pub polls_lightly: bool,
+    /// Whether forwarded requests of the first stream and those of the others overtake each other.
+    pub parts_streams: bool,
 }
 
 impl Limits {
-    pub fn draw(script: &Script, random: &mut Random) -> Self {
+    /// What a cell has measured of a link whose queue is this long.
+    pub(crate) fn path(&self, queue: Duration) -> Path {
+        let queued_bytes = (queue.as_secs_f64() * self.bytes_per_second as f64) as usize;
+        Path { round_trip: self.round_trip, bytes_per_second: self.bytes_per_second, queued_bytes }
+    }
+
+    pub(crate) fn draw(script: &Script, random: &mut Random) -> Self {
         let mut shrink = |limit: &mut usize, small: std::ops::RangeInclusive<usize>| {
             if random.random() {
                 *limit = random.random_range(small);
@@ -79,7 +102,8 @@ impl Limits {
                 (delay_max, Duration::from_secs(6), Duration::from_secs(2));
             ahead.memory_bytes = random.random_range(1000..=100_000);
         }
-        Self { replica, sync, ahead, mesh: Self::draw_mesh(script, random), session, delay_max, disk_time_max }
+        let (mesh, round_trip) = (Some(Self::draw_mesh(script, random)), delay_max);
+        Self { replica, sync, ahead, mesh, session, delay_max, round_trip, disk_time_max, ..Self::default() }
     }
 
     /// In a quarter of the runs the balancer acts on a few commands or bytes, and gives up on a cell within seconds.
@@ -90,7 +114,7 @@ impl Limits {
             mesh.rest_after_move = Duration::from_secs(1);
             (mesh.balance.heat_min, mesh.balance.holders_per_home_max) = (1.0, 1);
         }
-        // Old disks are exact only inside the horizon. `cellmesh-scenarios` tests what happens beyond it.
+        // Old disks are exact only inside the horizon. The scenarios test what happens beyond it.
         if script.steps.iter().any(|step| matches!(step.action, Action::Restore | Action::Retire)) {
             mesh.rounds = RoundsConfig::for_horizon(Duration::from_hours(24 * 1000));
         } else if random.random() {

@@ -1,17 +1,18 @@
 //! Connections between cells. As with TCP, each lane is ordered and loses only its tail, and the two ends learn of a
 //! break at different times. Lanes overtake each other freely.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Spans};
 use cellmesh_session::{Home, LinkFacts};
 use cellmesh_sync::{Link, Pace, Step};
-use rand::RngExt;
+use strum::EnumCount;
 
 use crate::driver::Task;
+use crate::timing::Timing;
 use crate::world::{self, World};
 
 /// How long an end may take to give up on a silent connection.
@@ -20,37 +21,89 @@ const STALL_TIME: Duration = Duration::from_millis(500);
 const RESEND_DELAY: Duration = Duration::from_millis(700);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+/// A part of a connection that keeps its messages in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::EnumCount)]
 pub enum Lane {
+    /// Between meshes.
     Control,
+    /// Forwarded requests and their answers.
     Forward,
+    /// What links tell each other.
     SyncControl,
+    /// Reading ahead.
     Fetch,
+    /// Batches.
     SyncBulk,
+    /// Notifications.
+    Notify,
+    /// The first stream of forwarded requests, if the limits part it from the others.
+    FirstStream,
 }
 
-const LANES: usize = 5;
+/// How one end of a new connection is set up.
+pub struct LinkPlan {
+    /// The settings of its data link.
+    pub sync: cellmesh_sync::Config,
+    /// The round trip that its handshake took.
+    pub handshake: Duration,
+}
 
 /// One cell's end of a connection.
 pub struct End {
+    /// Names the connection at both ends.
     pub connection: u64,
+    /// Its data link.
     pub link: Arc<Link>,
+    /// What the mesh has told that link to sync.
+    pub spans: Spans,
+    /// Runs the peer's forwarded requests.
     pub home: Home,
+    /// When the wire will have carried all the batches that this end has sent.
+    pub bulk_free_at: Duration,
+    /// The same for fetches, which overtake those.
+    pub(crate) fetches_free_at: Duration,
     is_stalled: bool,
     /// When it last received anything.
-    pub heard_at: Duration,
+    pub(crate) heard_at: Duration,
     /// What the sending and the receiving half asked for at their last polls.
-    pub waits: [Step; 2],
-    /// What is on its way to this end.
-    incoming: [VecDeque<Bytes>; LANES],
+    pub(crate) waits: [Step; 2],
+    /// What is on its way to this end, and the time before which none of it arrives.
+    incoming: [(VecDeque<Bytes>, Duration); Lane::COUNT],
 }
 
+impl End {
+    /// Lets nothing arrive here on this lane before that time.
+    pub fn hold_back(&mut self, lane: Lane, until: Duration) {
+        self.incoming[lane as usize].1 = until;
+    }
+
+    /// How many messages of this lane are on their way here.
+    pub fn awaited(&self, lane: Lane) -> usize {
+        self.incoming[lane as usize].0.len()
+    }
+}
+
+/// What can be cut and counted between cells.
 #[derive(Default)]
 pub struct Network {
     /// Each (from, to) between which nothing passes.
-    pub blocked: BTreeSet<(usize, usize)>,
-    pub bytes_sent: usize,
+    pub(crate) blocked: BTreeSet<(usize, usize)>,
+    /// The cells whose messages are lost, though their links stay up.
+    pub muted: BTreeSet<usize>,
+    /// The bytes of data links that have arrived, by sender and receiver.
+    pub carried: BTreeMap<(usize, usize), usize>,
+    /// Those of reading ahead, over all links.
+    pub fetch_bytes: usize,
+    pub(crate) bytes_sent: usize,
+    messages_sent: [usize; Lane::COUNT],
     connections: u64,
+}
+
+impl Network {
+    /// How many messages all cells have sent on these lanes.
+    pub fn messages_sent(&self, lanes: &[Lane]) -> usize {
+        lanes.iter().map(|lane| self.messages_sent[*lane as usize]).sum()
+    }
 }
 
 /// Something that happens to the end that `cell` has of a connection to `peer`.
@@ -60,6 +113,8 @@ pub struct Event {
     peer: usize,
     connection: u64,
     kind: Kind,
+    /// Whether it comes after the other arrivals of its tick.
+    pub goes_last: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +126,7 @@ enum Kind {
 
 impl World {
     /// Whether a request from one cell can be answered by the other now.
-    pub fn reaches(&self, from: usize, to: usize) -> bool {
+    pub(crate) fn reaches(&self, from: usize, to: usize) -> bool {
         let is_blocked = |pair| self.network.blocked.contains(&pair);
         self.awake(from).is_some() && self.awake(to).is_some() && !is_blocked((from, to)) && !is_blocked((to, from))
     }
@@ -81,7 +136,7 @@ impl World {
     }
 
     /// Dials those of these cells that nothing wanted so far.
-    pub fn dial_newcomers(&mut self, cell: usize, names: &BTreeSet<CellId>) {
+    pub(crate) fn dial_newcomers(&mut self, cell: usize, names: &BTreeSet<CellId>) {
         let process = self.process(cell);
         for name in names - &(&process.dials | &process.forwards_to) {
             let at = self.arrival();
@@ -89,36 +144,60 @@ impl World {
         }
     }
 
-    pub fn dial(&mut self, cell: usize, peer: usize) {
+    pub(crate) fn dial(&mut self, cell: usize, peer: usize) {
         let name = self.cells[peer].spec.name.clone();
         let process = self.process(cell);
         if !(process.dials.contains(&name) || process.forwards_to.contains(&name)) || process.ends.contains_key(&peer) {
             return;
         }
         if self.reaches(cell, peer) {
-            self.network.connections += 1;
-            self.open_end(cell, peer);
-            return self.open_end(peer, cell);
+            return self.connect(cell, peer, |_, _| ());
         }
         // A dial into the dark may fail at once, or just never be answered.
-        if self.random.random() {
-            self.process(cell).mesh.handle_dial_failed(&name);
+        if self.is_noticed_at_once() {
+            self.process(cell).mesh().handle_dial_failed(&name);
             self.run_soon(cell, Task::Mesh);
         }
         self.redial(cell, peer);
     }
 
     fn redial(&mut self, cell: usize, peer: usize) {
-        let at = self.arrival() + REDIAL_DELAY_MAX / 10 + self.up_to(REDIAL_DELAY_MAX);
+        let at = self.arrival() + self.redial_delay();
         self.run_at(cell, Task::Dial(peer), at);
     }
 
-    fn open_end(&mut self, cell: usize, peer: usize) {
-        self.close_end(cell, peer);
-        let (name, tier) = (self.cells[peer].spec.name.clone(), self.cells[peer].spec.tier);
-        self.trace(format_args!("{} links to {name}", self.cells[cell].spec.name));
+    /// Without chance, a cell dials again as soon as it has heard.
+    fn redial_delay(&mut self) -> Duration {
+        let drawn = self.up_to(REDIAL_DELAY_MAX);
+        if self.timing == Timing::Random { REDIAL_DELAY_MAX / 10 + drawn } else { drawn }
+    }
+
+    /// Links two running cells, in place of any link that they have. `adjust` is given the plan of each with its index.
+    pub fn connect(&mut self, one: usize, other: usize, adjust: impl Fn(usize, &mut LinkPlan)) {
+        self.network.connections += 1;
+        for (cell, peer) in [(one, other), (other, one)] {
+            let mut plan = self.plan_link(cell, peer);
+            adjust(cell, &mut plan);
+            self.open_end(cell, peer, plan);
+        }
+    }
+
+    /// Ends the link between two cells, and both notice at once.
+    pub fn hang_up(&mut self, one: usize, other: usize) {
+        self.close_end(one, other);
+        self.close_end(other, one);
+    }
+
+    /// Lets nothing pass for just these pairs of sender and receiver. Their links end when their cells notice.
+    pub fn block_only(&mut self, pairs: BTreeSet<(usize, usize)>) {
+        let has_more = !pairs.is_subset(&self.network.blocked);
+        self.network.blocked = pairs;
+        has_more.then(|| self.doubt_connections());
+    }
+
+    fn plan_link(&self, cell: usize, peer: usize) -> LinkPlan {
         let pace = if self.cells[cell].is_core() && self.cells[peer].is_core() { Pace::CORE } else { Pace::FIELD };
-        let config = cellmesh_sync::Config {
+        let sync = cellmesh_sync::Config {
             pace,
             shares_line: !self.cells[cell].is_core() && self.cells[peer].is_core(),
             is_to_holder: self.cells[cell].is_core() && !self.cells[peer].is_core(),
@@ -126,37 +205,53 @@ impl World {
             receipts_per_read: [1, 3, 4096][self.network.connections as usize % 3],
             ..self.limits.sync.clone()
         };
+        LinkPlan { sync, handshake: self.limits.round_trip }
+    }
+
+    fn open_end(&mut self, cell: usize, peer: usize, plan: LinkPlan) {
+        self.close_end(cell, peer);
+        let (name, tier) = (self.cells[peer].spec.name.clone(), self.cells[peer].spec.tier);
+        self.trace(format_args!("{} links to {name}", self.cells[cell].spec.name));
         let (now, connection) = (self.cells[cell].now(self.now), self.network.connections);
         let heard_at = self.now;
-        let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: self.limits.delay_max };
+        let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: plan.handshake };
         let process = self.process(cell);
-        let link = Arc::new(Link::new(&name, config, &process.budget));
+        let link = Arc::new(Link::new(&name, plan.sync, &process.budget));
         process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
         let home = Home::new(process.service.clone(), name.clone(), tier);
         process.service.handle_link_up(facts, now);
+        process.service.notifier().handle_link_up(&name, tier);
         process.ends.insert(
             peer,
             End {
                 connection,
                 link,
+                spans: Spans::new(),
                 home,
+                bulk_free_at: heard_at,
+                fetches_free_at: heard_at,
                 is_stalled: false,
                 heard_at,
                 waits: Default::default(),
                 incoming: Default::default(),
             },
         );
-        process.mesh.handle_link_up(&name, tier, now);
+        if let Some(mesh) = &mut process.mesh {
+            mesh.handle_link_up(&name, tier, now);
+        }
         self.run_soon(cell, Task::Mesh);
         self.run_soon(cell, Task::Ahead);
     }
 
-    pub fn close_end(&mut self, cell: usize, peer: usize) {
+    pub(crate) fn close_end(&mut self, cell: usize, peer: usize) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let Some(process) = &mut self.cells[cell].process else { return };
         if let Some(end) = process.ends.remove(&peer) {
-            process.mesh.handle_confirmed(&name, end.link.confirmed());
-            process.mesh.handle_link_down(&name);
+            if let Some(mesh) = &mut process.mesh {
+                mesh.handle_confirmed(&name, end.link.confirmed());
+                mesh.handle_link_down(&name);
+            }
+            process.service.notifier().handle_link_down(&name);
             process.service.handle_link_down(&name, now);
             process.surroundings.links.lock().remove(&peer);
             self.trace(format_args!("{} loses its link to {name}", self.cells[cell].spec.name));
@@ -168,7 +263,7 @@ impl World {
     }
 
     /// After a fault, each end finds out in its own time whether its connection still works.
-    pub fn doubt_connections(&mut self) {
+    pub(crate) fn doubt_connections(&mut self) {
         for cell in 0..self.cells.len() {
             (0..self.cells.len()).for_each(|peer| self.doubt(cell, peer));
         }
@@ -176,35 +271,54 @@ impl World {
 
     fn doubt(&mut self, cell: usize, peer: usize) {
         if let Some(end) = self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer)) {
-            let event = Event { cell, peer, connection: end.connection, kind: Kind::Doubt };
-            let at = if self.random.random() { self.arrival() } else { self.now + self.up_to(SILENCE_MAX) };
+            let event = Event { cell, peer, connection: end.connection, kind: Kind::Doubt, goes_last: false };
+            let at = if self.is_noticed_at_once() { self.arrival() } else { self.now + self.up_to(SILENCE_MAX) };
             self.schedule(at, world::Event::Network(event));
             self.schedule(self.now + STALL_TIME, world::Event::Network(Event { kind: Kind::Stall, ..event }));
         }
     }
 
-    pub fn send(&mut self, from: usize, to: usize, lane: Lane, bytes: Bytes) {
+    pub(crate) fn send(&mut self, from: usize, to: usize, lane: Lane, bytes: Bytes) {
         self.note((from, to, lane, &bytes));
         self.network.bytes_sent += bytes.len();
-        let Some(connection) = self.process(from).ends.get(&to).map(|end| end.connection) else { return };
+        self.network.messages_sent[lane as usize] += 1;
+        let Some(near) = self.cells[from].ends.get_mut(&to).filter(|_| !self.network.muted.contains(&from)) else {
+            return;
+        };
+        let (connection, rate) = (near.connection, self.limits.bytes_per_second as f64);
+        let free_at = match lane {
+            Lane::SyncBulk => Some(&mut near.bulk_free_at),
+            Lane::Fetch => Some(&mut near.fetches_free_at),
+            _ => None,
+        };
+        let queued = free_at.filter(|_| rate > 0.0).map_or(Duration::ZERO, |free_at| {
+            *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes.len() as f64 / rate);
+            *free_at - self.now
+        });
+        // The first stream goes before or after the others by turns.
+        let goes_last = (lane == Lane::FirstStream) == self.network.bytes_sent.count_ones().is_multiple_of(2);
+        let goes_last = goes_last && matches!(lane, Lane::FirstStream | Lane::Forward);
         if let Some(end) = self.end_of(to, from, connection) {
-            end.incoming[lane as usize].push_back(bytes);
-            let at = self.arrival();
-            self.schedule(
-                at,
-                world::Event::Network(Event { cell: to, peer: from, connection, kind: Kind::Arrival(lane) }),
-            );
+            end.incoming[lane as usize].0.push_back(bytes);
+            let (at, kind) = (self.arrival() + queued, Kind::Arrival(lane));
+            self.schedule(at, world::Event::Network(Event { cell: to, peer: from, connection, kind, goes_last }));
         }
     }
 
-    pub fn handle_network(&mut self, event: Event) {
-        let Event { cell, peer, connection, kind } = event;
-        if self.end_of(cell, peer, connection).is_none() {
+    pub(crate) fn handle_network(&mut self, event: Event) {
+        let Event { cell, peer, connection, kind, .. } = event;
+        let Some(end) = self.end_of(cell, peer, connection) else { return };
+        if let Kind::Arrival(lane) = kind
+            && let (_, until) = end.incoming[lane as usize]
+            && until > self.now
+        {
+            self.schedule(until, world::Event::Network(event));
             return;
         }
         let is_held_up = matches!(kind, Kind::Arrival(_)) && self.network.blocked.contains(&(peer, cell));
         if is_held_up || self.awake(cell).is_none() {
-            return self.schedule(self.now + RESEND_DELAY, world::Event::Network(event));
+            self.schedule(self.now + RESEND_DELAY, world::Event::Network(event));
+            return;
         }
         match kind {
             Kind::Stall | Kind::Doubt if self.reaches(cell, peer) && self.end_of(peer, cell, connection).is_some() => {
@@ -229,30 +343,40 @@ impl World {
         }
     }
 
-    fn receive(&mut self, cell: usize, peer: usize, lane: Lane) {
+    /// Hands a cell the next message that is on its way from the peer on this lane.
+    pub fn receive(&mut self, cell: usize, peer: usize, lane: Lane) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
-        let time = self.now;
-        let process = self.process(cell);
+        let process = &mut *self.cells[cell];
         let end = process.ends.get_mut(&peer).expect("the end is open");
-        end.heard_at = time;
-        let bytes = end.incoming[lane as usize].pop_front().expect("each arrival has its message");
+        end.heard_at = self.now;
+        let bytes = end.incoming[lane as usize].0.pop_front().expect("each arrival has its message");
         let task = match lane {
             Lane::Control => {
-                process.mesh.handle_message(&name, &bytes, now);
+                process.mesh().handle_message(&name, &bytes, now);
                 Task::Mesh
             }
-            Lane::Forward => {
+            Lane::Notify => {
+                let handled = process.service.notifier().handle_message(&name, &bytes);
+                handled.unwrap_or_else(|error| panic!("cell {cell} refused notifications from cell {peer}: {error}"));
+                Task::Notify
+            }
+            Lane::Forward | Lane::FirstStream => {
                 self.receive_forwarded(cell, peer, &bytes);
                 Task::Home(peer)
             }
             Lane::Fetch => {
+                self.network.fetch_bytes += bytes.len();
                 process.fetch_messages.push((end.connection, bytes));
                 Task::Ahead
             }
-            Lane::SyncControl | Lane::SyncBulk => match end.link.handle_message(&bytes) {
-                Ok(half) => Task::of(half, peer),
-                Err(error) => panic!("cell {cell} refused a message from cell {peer}: {error}"),
-            },
+            Lane::SyncControl | Lane::SyncBulk => {
+                *self.network.carried.entry((peer, cell)).or_default() += bytes.len();
+                let half = end.link.handle_message(&bytes);
+                Task::of(
+                    half.unwrap_or_else(|error| panic!("cell {cell} refused a message from cell {peer}: {error}")),
+                    peer,
+                )
+            }
         };
         self.run_soon(cell, task);
     }

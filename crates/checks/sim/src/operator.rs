@@ -9,7 +9,7 @@ use crate::driver::Task;
 use crate::world::World;
 
 impl World {
-    pub fn operate(&mut self, action: Action, cell: usize, key: usize, third: usize) {
+    pub(crate) fn operate(&mut self, action: Action, cell: usize, key: usize, third: usize) {
         // A retired cell is shut out, and so is as far out of reach as a dark one.
         self.clients.had_faults |= action == Action::Retire;
         let position = self.keys.get(key).position;
@@ -38,7 +38,7 @@ impl World {
     }
 
     /// Gives the command to the running core cell that reaches the most others.
-    pub fn command(&mut self, change: Change) {
+    pub(crate) fn command(&mut self, change: Change) {
         let is_in_service =
             |cell: usize| self.map.cell(&self.cells[cell].spec.name).is_some_and(|cell| !cell.is_retired());
         let cores =
@@ -46,7 +46,7 @@ impl World {
         let reach = |cell: &usize| cores.iter().filter(|&&other| self.reaches(*cell, other)).count();
         if let Some(cell) = cores.iter().copied().filter(|&cell| self.awake(cell).is_some()).max_by_key(reach) {
             let now = self.cells[cell].now(self.now);
-            self.process(cell).mesh.propose(change, now);
+            self.process(cell).mesh().propose(change, now);
             self.run_soon(cell, Task::Mesh);
         }
     }

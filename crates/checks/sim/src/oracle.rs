@@ -4,37 +4,56 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{Border, Dot, Knowledge, Position, Vector};
+use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Vector};
 
-#[derive(Clone, Copy, Debug)]
+/// What an operation does to its member.
+#[derive(Clone, Debug)]
 pub enum Effect {
+    /// Adds to a number.
     Increment(i64),
-    /// The time is none where the write took none, as an add to a set does.
+    /// Sets a number.
     Assign {
+        /// The new number.
         value: i64,
+        /// It is none where the write took no time, as an add to a set does.
         time_ms: Option<u64>,
     },
+    /// Removes all of the member.
     Remove,
+    /// Below the data types: gives the part with this number a new version, or with none removes it.
+    Put(u8, Option<Blob>),
 }
 
+/// One write to one member.
 #[derive(Debug)]
 pub struct Operation {
+    /// That of its key.
     pub position: Position,
+    /// Where the member lies.
     pub member: Border,
+    /// What names the write.
     pub dot: Dot,
     /// What its cell had seen of the member.
     pub past: Vector,
+    /// What it does.
     pub effect: Effect,
     /// Whether it was saved, and has not been lost with a disk in a way that the promises allow.
     pub is_required: bool,
 }
 
 impl Operation {
+    /// Whether a replica with this knowledge has seen it.
     pub fn is_in(&self, knowledge: &Knowledge) -> bool {
         knowledge.at(&self.member).has(self.dot)
     }
+
+    /// The one part that it writes, unless it is for the whole member.
+    pub fn part(&self) -> Option<u8> {
+        if let Effect::Put(part, _) = self.effect { Some(part) } else { None }
+    }
 }
 
+/// Every operation of a run.
 #[derive(Default)]
 pub struct Oracle {
     operations: Vec<Operation>,
@@ -42,13 +61,14 @@ pub struct Oracle {
 }
 
 impl Oracle {
+    /// Returns the operation's index.
     pub fn record(&mut self, operation: Operation) -> usize {
         self.by_member.entry(operation.member.clone()).or_default().push(self.operations.len());
         self.operations.push(operation);
         self.operations.len() - 1
     }
 
-    pub fn require(&mut self, operation: usize) {
+    pub(crate) fn require(&mut self, operation: usize) {
         self.operations[operation].is_required = true;
     }
 
@@ -59,27 +79,45 @@ impl Oracle {
         }
     }
 
-    pub fn of(&self, member: &Border) -> impl Iterator<Item = &Operation> + Clone {
+    /// All operations, oldest first.
+    pub fn operations(&self) -> &[Operation] {
+        &self.operations
+    }
+
+    /// The members in a span that have been written.
+    pub fn members(&self, span: &Span) -> impl Iterator<Item = &Border> + use<'_> {
+        self.by_member.range(span.clone()).map(|(member, _)| member)
+    }
+
+    /// The operations on a member, oldest first.
+    pub fn of(&self, member: &Border) -> impl Iterator<Item = &Operation> + Clone + use<'_> {
         self.by_member.get(member).into_iter().flatten().map(|&index| &self.operations[index])
     }
 
-    /// The values that a replica with this knowledge may show. There are several only if assignments tie in time.
-    pub fn values(&self, member: &Border, known: &Vector) -> Vec<Option<i64>> {
+    /// The operations that a replica with this knowledge has seen, and that no reset which it has seen cancels.
+    pub fn standing(&self, member: &Border, known: &Vector) -> Vec<&Operation> {
         let seen = self.of(member).filter(|operation| known.has(operation.dot));
-        let mut cancelled = Vector::default();
-        for operation in seen.clone() {
+        let mut cancelled = BTreeMap::<Option<u8>, Vector>::new();
+        for reset in seen.clone().filter(|operation| !matches!(operation.effect, Effect::Increment(_))) {
+            let past = cancelled.entry(reset.part()).or_default();
+            *past = past.join(&reset.past);
+        }
+        let is_cancelled = |part, dot| cancelled.get(&part).is_some_and(|past| past.has(dot));
+        seen.filter(|it| !is_cancelled(None, it.dot) && !is_cancelled(it.part(), it.dot)).collect()
+    }
+
+    /// The numbers that a replica with this knowledge may show. There are several only if assignments tie in time.
+    pub fn values(&self, member: &Border, known: &Vector) -> Vec<Option<i64>> {
+        for operation in self.of(member).filter(|operation| known.has(operation.dot)) {
             let unseen = self.of(member).find(|cause| operation.past.has(cause.dot) && !known.has(cause.dot));
             assert!(unseen.is_none(), "a replica has {operation:?} without its cause {unseen:?}");
-            if !matches!(operation.effect, Effect::Increment(_)) {
-                cancelled = cancelled.join(&operation.past);
-            }
         }
         let (mut sum, mut assignments) = (None, Vec::new());
-        for operation in seen.filter(|operation| !cancelled.has(operation.dot)) {
+        for operation in self.standing(member, known) {
             match operation.effect {
                 Effect::Increment(amount) => *sum.get_or_insert(0) += amount,
                 Effect::Assign { value, time_ms } => assignments.push((time_ms, value)),
-                Effect::Remove => {}
+                Effect::Remove | Effect::Put(..) => {}
             }
         }
         let Some(&(latest, _)) = assignments.iter().max() else { return vec![sum] };

@@ -10,7 +10,7 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::{Half, Link, Path};
+use cellmesh_sync::{Half, Link};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
@@ -34,8 +34,8 @@ impl Surroundings {
         replica: Arc<Replica>,
         ahead: Arc<ReadAhead>,
         config: Config,
+        users: Users,
     ) -> Arc<Service> {
-        let users = Users::open();
         let setup =
             Setup { cell: spec.name.clone(), tier: spec.tier, config, replica, ahead, users, host: self.clone() };
         Service::new(setup).unwrap_or_else(|error| panic!("{} does not start: {error}", spec.name))
@@ -94,12 +94,13 @@ impl Host for Surroundings {
 
 impl World {
     /// Sends this cell's forwarded requests.
-    pub fn poll_router(&mut self, cell: usize) {
+    pub(crate) fn poll_router(&mut self, cell: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
         let transmits = process.service.poll(&process.surroundings.waker(Task::Route), now);
         for (connection, message) in transmits.messages {
-            self.send_over(cell, connection, Lane::Forward, message.into());
+            let is_apart = self.limits.parts_streams && Direction::of(&message) == Ok(Direction::Asks(0));
+            self.send_over(cell, connection, if is_apart { Lane::FirstStream } else { Lane::Forward }, message.into());
         }
         if let Some(wanted) = transmits.wanted {
             self.dial_newcomers(cell, &wanted);
@@ -108,17 +109,28 @@ impl World {
         self.run_again(cell, Task::Route, transmits.wake_at);
     }
 
+    /// Sends notifications. Only tests that subscribe start this task.
+    pub(crate) fn poll_notifier(&mut self, cell: usize) {
+        let (now, process) = (self.clock(cell), self.process(cell));
+        let output =
+            process.service.notifier().poll(&process.told_view, &process.surroundings.waker(Task::Notify), now);
+        process.notifier_awaits_log = output.follows_history;
+        output
+            .messages
+            .into_iter()
+            .for_each(|(to, message)| self.send(cell, self.index_of(&to), Lane::Notify, message.into()));
+        self.run_again(cell, Task::Notify, output.wake_at);
+    }
+
     /// Sends and answers fetches.
-    pub fn poll_ahead(&mut self, cell: usize) {
-        let (now, path) =
-            (self.cells[cell].now(self.now), Path { round_trip: self.limits.delay_max, ..Path::default() });
-        let time = self.now;
-        let process = self.process(cell);
+    pub(crate) fn poll_ahead(&mut self, cell: usize) {
+        let (now, time) = (self.clock(cell), self.now);
+        let process = &mut *self.cells[cell];
         let neighbors = process.ends.values();
         let neighbors = Vec::from_iter(neighbors.map(|end| Neighbor {
             id: end.connection,
             link: &end.link,
-            path,
+            path: self.limits.path(end.fetches_free_at.saturating_sub(time)),
             silence: time - end.heard_at,
         }));
         let (messages, waker) = (std::mem::take(&mut process.fetch_messages), process.surroundings.waker(Task::Ahead));
@@ -142,7 +154,7 @@ impl World {
     }
 
     /// Runs a peer's forwarded requests.
-    pub fn poll_home(&mut self, cell: usize, peer: usize) {
+    pub(crate) fn poll_home(&mut self, cell: usize, peer: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
         let Some(end) = process.ends.get_mut(&peer) else { return };
@@ -153,14 +165,14 @@ impl World {
         self.run_again(cell, Task::Home(peer), again);
     }
 
-    pub fn poll_own_home(&mut self, cell: usize) {
+    pub(crate) fn poll_own_home(&mut self, cell: usize) {
         let now = self.cells[cell].now(self.now);
         let process = self.process(cell);
         let again = process.own_home.poll(&process.surroundings.waker(Task::OwnHome), now);
         self.run_again(cell, Task::OwnHome, again);
     }
 
-    pub fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
+    pub(crate) fn receive_forwarded(&mut self, cell: usize, peer: usize, message: &[u8]) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let process = self.process(cell);
         let handled = Direction::of(message).and_then(|direction| match direction {

@@ -4,13 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_map::{Change, ClusterId, Map, VOTERS_MAX, Version};
+use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{ProposalError, Ticket};
 use itertools::Itertools;
-use rand::RngExt;
 
-use crate::cell::Cell;
+use crate::cell::Process;
 use crate::driver::Task;
+use crate::timing::Timing;
 use crate::world::{self, World};
 
 /// The longest that a proposal lingers in a log before it is committed.
@@ -32,12 +32,6 @@ pub struct Proposer {
     ticket: Ticket,
 }
 
-pub fn first_map(copies: usize, cells: &[Cell]) -> Arc<Map> {
-    let specs = cells.iter().map(|cell| cell.spec.clone()).collect_vec();
-    let voters = cells.iter().filter(|cell| cell.is_core()).take(VOTERS_MAX).map(|cell| cell.spec.name.clone());
-    Arc::new(Map::first(ClusterId(1), copies, &specs, &voters.collect_vec()))
-}
-
 impl World {
     fn voters(&self) -> Vec<usize> {
         self.map.voters().iter().map(|name| self.index_of(name)).collect()
@@ -48,9 +42,9 @@ impl World {
         self.schedule(at, world::Event::Voters(event));
     }
 
-    pub fn propose(&mut self, cell: usize, ticket: Ticket, change: Change) {
+    pub(crate) fn propose(&mut self, cell: usize, ticket: Ticket, change: Change) {
         let proposer = Proposer { cell, run: self.process(cell).run, ticket };
-        if !self.is_healed && self.random.random_ratio(1, 10) {
+        if !self.is_healed && self.happens(1, 10) {
             let linger = self.up_to(LINGER_MAX);
             self.schedule_voters(linger, Event::Commit(proposer, change.clone()));
         }
@@ -58,9 +52,23 @@ impl World {
     }
 
     /// A voter that starts has Raft bring it up to date, as soon as it reaches a majority.
-    pub fn wake_voter(&mut self, cell: usize) {
-        let run = self.process(cell).run;
+    pub(crate) fn wake_voter(&mut self, cell: usize) {
+        let Process { run, mesh: Some(_), .. } = *self.cells[cell] else { return };
         self.schedule_voters(Duration::ZERO, Event::Wake { cell, run });
+    }
+
+    /// For a test that sets the map itself, or restores voters: Raft takes a later map that a voter has from elsewhere,
+    /// and tells the voters that lack its own.
+    pub fn align_voters(&mut self) {
+        let maps = self.voters().into_iter().filter_map(|voter| self.awake(voter)?.view().map.clone());
+        if let Some(later) = maps.filter(|map| map.version() > self.map.version()).max_by_key(|map| map.version()) {
+            self.map = Map::clone(&later);
+        }
+        for voter in self.voters() {
+            if self.awake(voter).is_some_and(|process| process.view().map.as_deref() != Some(&self.map)) {
+                self.tell_majority(voter);
+            }
+        }
     }
 
     fn wake(&mut self, cell: usize, run: u64) {
@@ -74,26 +82,26 @@ impl World {
     fn tell_majority(&mut self, cell: usize) -> bool {
         let voters = self.voters();
         let in_reach = voters.iter().copied().filter(|&voter| self.reaches(cell, voter)).collect_vec();
-        let is_majority = in_reach.len() * 2 > voters.len();
+        let is_majority = self.is_formed && in_reach.len() * 2 > voters.len();
         if is_majority {
             in_reach.into_iter().for_each(|voter| self.schedule_voters(Duration::ZERO, Event::Committed(voter)));
         }
         is_majority
     }
 
-    pub fn handle_voters(&mut self, event: Event) {
+    pub(crate) fn handle_voters(&mut self, event: Event) {
         match event {
             Event::Commit(proposer, change) => self.commit(proposer, &change),
             Event::Wake { cell, run } => self.wake(cell, run),
             Event::Committed(voter) if self.awake(voter).is_some() => {
-                let map = self.map.clone();
-                self.process(voter).mesh.handle_committed(map);
+                let map = Arc::new(self.map.clone());
+                self.process(voter).mesh().handle_committed(map);
                 self.run_soon(voter, Task::Mesh);
             }
             Event::Verdict(Proposer { cell, run, ticket }, verdict)
                 if self.awake(cell).is_some_and(|process| process.run == run) =>
             {
-                self.process(cell).mesh.handle_verdict(ticket, verdict);
+                self.process(cell).mesh().handle_verdict(ticket, verdict);
                 self.run_soon(cell, Task::Mesh);
             }
             // A frozen process finds the map waiting when it goes on.
@@ -105,10 +113,10 @@ impl World {
     fn commit(&mut self, proposer: Proposer, change: &Change) {
         let mut verdict = Err(ProposalError::NoMajority);
         if self.tell_majority(proposer.cell) {
-            let applied = Arc::make_mut(&mut self.map).apply(change);
+            let applied = self.map.apply(change);
             self.round_steps += u64::from(matches!(change, Change::Collect(..)));
             self.trace(format_args!("MAP {applied:?} after {change:?}"));
-            if self.is_healed || self.random.random_ratio(19, 20) {
+            if self.is_healed || self.timing != Timing::Random || self.happens(19, 20) {
                 verdict = applied.map_err(ProposalError::Refused);
             }
         }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::hash::Hash;
+use std::ops::Range;
 use std::time::Duration;
 
 use cellmesh_crdt::CellId;
-use cellmesh_map::Map;
-use rand::{RngExt, SeedableRng};
+use cellmesh_map::{CellSpec, ClusterId, Map, first_voters};
+use rand::SeedableRng;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::cell::Cell;
@@ -19,9 +19,10 @@ use crate::keys::Keys;
 use crate::limits::Limits;
 use crate::network::{self, Network};
 use crate::oracle::Oracle;
-use crate::{Action, Script, Step, voters};
+use crate::timing::{Timing, round_up};
+use crate::voters;
 
-/// No run needs this many, so one that does is stuck in a loop.
+/// No seed needs this many, nor does one stretch of a test, so one that does is stuck in a loop.
 const EVENTS_MAX: u64 = 3_000_000;
 
 #[derive(Debug)]
@@ -36,105 +37,78 @@ pub enum Event {
     Voters(voters::Event),
 }
 
+/// Cells that run their own code, on a clock, a network and disks that are simulated. Cells are named by their indexes.
 pub struct World {
+    /// The true time. A test may move it on, as if every cell had been asleep.
     pub now: Duration,
-    pub random: Random,
+    /// What cells start with, and new links get.
     pub limits: Limits,
+    /// All cells, running or not.
     pub cells: Vec<Cell>,
+    /// What lies between them.
     pub network: Network,
     /// What the voters have committed.
-    pub map: Arc<Map>,
-    /// How many of its changes were steps of collection rounds.
-    pub round_steps: u64,
-    pub keys: Keys,
+    pub map: Map,
+    /// Whether the voters can commit at all, as they cannot before Raft has formed.
+    pub is_formed: bool,
+    /// The writes, and what they must add up to.
     pub oracle: Oracle,
-    pub clients: Clients,
+    pub(crate) timing: Timing,
+    pub(crate) random: Random,
+    /// How many changes of the map were steps of collection rounds.
+    pub(crate) round_steps: u64,
+    pub(crate) keys: Keys,
+    pub(crate) clients: Clients,
     /// Whether faults have ended.
-    pub is_healed: bool,
-    queue: BTreeMap<(Duration, u64), Event>,
-    scheduled: u64,
-    fingerprint: Xxh3Default,
-    traces: bool,
-    /// Whether the run ends with reads behind backlogs that outlast the bounds of reads.
-    has_long_backlogs: bool,
+    pub(crate) is_healed: bool,
+    /// By time, rank within a tick, and order of scheduling.
+    pub(crate) queue: BTreeMap<(Duration, u8, u64), Event>,
+    pub(crate) scheduled: u64,
+    pub(crate) fingerprint: Xxh3Default,
+    pub(crate) traces: bool,
 }
 
 impl World {
-    pub fn new(script: &Script, traces: bool) -> Self {
-        let mut random = Random::seed_from_u64(!script.seed);
-        let keys = Keys::new(script.keys, script.members);
-        let cells = Cell::cluster(script, &keys, &mut random);
-        let (mut limits, has_long_backlogs) = (Limits::draw(script, &mut random), script.seed % 4 == 3);
-        has_long_backlogs.then(|| crate::freshness::shorten(&mut limits.ahead));
+    /// A cluster whose first map has these cells. None of them runs yet.
+    pub fn new(specs: &[CellSpec], copies: usize, limits: Limits, timing: Timing) -> Self {
         Self {
             now: Duration::ZERO,
             limits,
-            has_long_backlogs,
-            map: voters::first_map(script.copies, &cells),
+            cells: specs.iter().cloned().map(Cell::new).collect(),
             network: Network::default(),
+            map: Map::first(ClusterId(1), copies, specs, &first_voters(specs)),
+            is_formed: true,
             oracle: Oracle::default(),
-            clients: Clients::default(),
+            timing,
+            random: Random::seed_from_u64(0),
             round_steps: 0,
+            keys: Keys::new(0, 0),
+            clients: Clients::default(),
             is_healed: false,
             queue: BTreeMap::new(),
             scheduled: 0,
             fingerprint: Xxh3Default::new(),
-            random,
-            cells,
-            keys,
-            traces,
+            traces: false,
         }
     }
 
-    /// Panics if a promise breaks.
-    pub fn play(mut self, steps: &[Step]) -> u64 {
-        (0..self.cells.len()).for_each(|cell| self.start(cell));
-        // Most runs begin on a formed cluster, and some while it forms.
-        let forming =
-            if self.random.random_ratio(1, 10) { self.up_to(Duration::from_secs(1)) } else { Duration::from_secs(8) };
-        self.run_for(forming);
-        for step in steps {
-            self.trace(format_args!("STEP {step}"));
-            self.take(*step);
-        }
-        if self.has_long_backlogs {
-            self.read_behind_backlogs();
-        }
-        self.end();
-        self.fingerprint.finish()
+    /// The indexes of all cells.
+    pub fn all(&self) -> Range<usize> {
+        0..self.cells.len()
     }
 
-    fn take(&mut self, Step { action, arguments: [first, second, third] }: Step) {
-        let cell = first % self.cells.len();
-        match action {
-            Action::Wait => self.run_for(Duration::from_millis(first as u64)),
-            Action::Days => self.now += Duration::from_hours(72),
-            Action::Add | Action::Assign | Action::Remove | Action::Delete => self.write(cell, action, second, third),
-            Action::Burst => self.burst(cell, second),
-            Action::Ask => self.ask(cell, second, third),
-            Action::Transact => self.transact(cell, second, third),
-            Action::Chat => (0..second % 20).for_each(|_| {
-                let (counter, which, pause) =
-                    (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());
-                self.ask(cell, third + counter, which);
-                self.run_for(pause - self.now);
-            }),
-            Action::Split
-            | Action::Move
-            | Action::Hold
-            | Action::Release
-            | Action::Drain
-            | Action::Retire
-            | Action::Admit
-            | Action::Priority => self.operate(action, cell, second, third),
-            _ => self.inflict(action, cell, second, third),
-        }
+    /// The index of the cell with this name.
+    pub fn index_of(&self, name: &CellId) -> usize {
+        self.cells.iter().position(|cell| cell.spec.name == *name).expect("every cell is simulated")
     }
 
+    /// Lets all happen that is due within this time.
     pub fn run_for(&mut self, time: Duration) {
         let end = self.now + time;
+        let scheduled_max = EVENTS_MAX + if self.timing == Timing::Random { 0 } else { self.scheduled };
         while let Some(next) = self.queue.first_entry().filter(|next| next.key().0 <= end) {
-            let ((due, _), event) = next.remove_entry();
+            let ((due, ..), event) = next.remove_entry();
+            assert!(self.scheduled < scheduled_max, "the cells are stuck in a loop, at {event:?}");
             self.now = self.now.max(due);
             match event {
                 Event::Task { cell, run, task } => self.run_task(cell, run, task, due),
@@ -145,30 +119,24 @@ impl World {
         self.now = end;
     }
 
-    pub fn schedule(&mut self, at: Duration, event: Event) {
+    /// Returns the time at which it will happen. Within a tick, messages arrive before tasks run.
+    pub(crate) fn schedule(&mut self, at: Duration, event: Event) -> Duration {
+        let (at, rank) = match (self.timing, &event) {
+            (Timing::ByHand, _) => return at,
+            (Timing::Random, _) => (at, 0),
+            (Timing::Ticks(tick), Event::Network(event)) => (round_up(at, tick), u8::from(event.goes_last)),
+            (Timing::Ticks(tick), _) => (round_up(at, tick), 2),
+        };
         self.scheduled += 1;
-        assert!(self.scheduled < EVENTS_MAX, "the cells are stuck in a loop, at {event:?}");
-        self.queue.insert((at, self.scheduled), event);
+        self.queue.insert((at, rank, self.scheduled), event);
+        at
     }
 
-    pub fn up_to(&mut self, most: Duration) -> Duration {
-        Duration::from_micros(self.random.random_range(0..=most.as_micros() as u64))
-    }
-
-    /// The time at which a message sent now arrives.
-    pub fn arrival(&mut self) -> Duration {
-        self.now + self.up_to(self.limits.delay_max)
-    }
-
-    pub fn index_of(&self, name: &CellId) -> usize {
-        self.cells.iter().position(|cell| cell.spec.name == *name).expect("every cell is simulated")
-    }
-
-    pub fn note(&mut self, happening: impl Hash) {
+    pub(crate) fn note(&mut self, happening: impl Hash) {
         (self.now, happening).hash(&mut self.fingerprint);
     }
 
-    pub fn trace(&self, line: fmt::Arguments) {
+    pub(crate) fn trace(&self, line: fmt::Arguments) {
         if self.traces {
             println!("{:10.4} {line}", self.now.as_secs_f64());
         }

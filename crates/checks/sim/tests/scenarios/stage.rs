@@ -1,22 +1,23 @@
-//! The cells, the voters' map, and the links between them.
+//! The simulator's world moved by hand: proposals wait for a step, and data crosses on wires that steps make.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Knowledge, Now, Position, RING, Spans, Tier, Vector};
-use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
-use cellmesh_mesh::{Effect, ProposalError};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, Spans, Tier, Vector};
+use cellmesh_map::{CellSpec, Change, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
+use cellmesh_mesh::{Config, Effect, ProposalError, RoundsConfig, Ticket};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_resp::parse_integer;
+use cellmesh_sim::{Cell, Lane, Limits, Timing, World};
 use itertools::Itertools;
 
-use crate::cell::Cell;
-use crate::oracle::Oracle;
+use crate::numbers::member;
 use crate::wire::{End, Wire};
 
 pub const MOMENT: Duration = Duration::from_millis(2);
 pub const LONG_HORIZON: Duration = Duration::from_hours(24);
+/// A pass over a range looks at one unit in this time, so a script can stop a keeper in the middle of one.
+pub const PASS_PAUSE: Duration = Duration::from_secs(1);
 
 /// A cluster. Its homes come first, then its field cells, and then any spare core cell.
 #[derive(Clone, Copy, Debug)]
@@ -31,16 +32,14 @@ pub struct Shape {
     pub horizon: Duration,
 }
 
-pub struct World {
+pub struct Stage {
+    world: World,
     pub shape: Shape,
-    pub specs: Vec<CellSpec>,
-    pub cells: Vec<Cell>,
-    pub map: Arc<Map>,
     /// A key that gives rounds something to do. It lies just before the two numbers under test.
     pub decoy: String,
-    pub numbers: [(String, Oracle); 2],
-    /// The control messages on their way, by sender and receiver, for each link that is up.
-    pub control: BTreeMap<(usize, usize), VecDeque<Vec<u8>>>,
+    pub numbers: [String; 2],
+    /// What each cell has handed to consensus, and no step has committed yet.
+    proposals: BTreeMap<usize, Vec<(Ticket, Change)>>,
     pub wires: BTreeMap<(usize, usize), Wire>,
     /// What the mesh last said that each link syncs, by sender and receiver.
     synced: BTreeMap<(usize, usize), Spans>,
@@ -50,19 +49,59 @@ pub struct World {
     /// Each copy of a disk, with the time at which it was made.
     pub backups: BTreeMap<usize, (MemoryDisk, Duration)>,
     /// The map at the latest copy.
-    pub backup_map: Option<Arc<Map>>,
+    pub backup_map: Option<Map>,
     /// When the oldest copy that has been restored was made.
     pub restored_from: Option<Duration>,
     pub is_past_horizon: bool,
-    pub uptime: Duration,
-    runs: u64,
+}
+
+impl Deref for Stage {
+    type Target = World;
+
+    fn deref(&self) -> &World {
+        &self.world
+    }
+}
+
+impl DerefMut for Stage {
+    fn deref_mut(&mut self) -> &mut World {
+        &mut self.world
+    }
+}
+
+/// A mesh does at once whatever it can, and gives up on nothing.
+fn limits(horizon: Duration) -> Limits {
+    let (at_once, never) = (Duration::ZERO, Duration::from_hours(100_000));
+    let mesh = Config {
+        dial_stagger: at_once,
+        reach_patience: at_once,
+        return_delay: never,
+        push_gap_max: at_once,
+        proposal_timeout: never,
+        attempt_timeout: never,
+        retry_pause: Duration::from_millis(1),
+        retry_pause_max: Duration::from_millis(1),
+        rounds: RoundsConfig {
+            horizon,
+            rest: at_once,
+            survey_gap: Duration::from_millis(1),
+            units_per_step: 1,
+            step_pause: PASS_PAUSE,
+            survey_step_pause: at_once,
+        },
+        // Scripts hand maps to field cells themselves, with no seal.
+        map_search: Duration::ZERO,
+        ..Config::default()
+    };
+    let replica = cellmesh_replica::Config { shards: 1, segment_bytes_min: 8192, ..Default::default() };
+    Limits { replica, mesh: Some(mesh), ..Limits::default() }
 }
 
 pub fn everything() -> Spans {
     Spans::from_iter([RING.clone()])
 }
 
-impl World {
+impl Stage {
     pub fn new(shape: Shape) -> Self {
         let spec = |index: usize| {
             let field = index.checked_sub(shape.homes).filter(|field| *field < shape.fields);
@@ -74,48 +113,41 @@ impl World {
         };
         let specs = (0..shape.homes + shape.fields + shape.spares).map(spec).collect_vec();
         let voters = specs[..shape.homes].iter().map(|spec| spec.name.clone()).collect_vec();
-        let map = Arc::new(Map::first(ClusterId(1), shape.homes, &specs[..specs.len() - shape.spares], &voters));
+        let (listed, spares) = specs.split_at(specs.len() - shape.spares);
+        let mut world = World::new(listed, shape.homes, limits(shape.horizon), Timing::ByHand);
+        world.cells.extend(spares.iter().cloned().map(Cell::new));
         // The other homes follow in order, so that the lowest takes over from the first keeper.
         let order = voters.iter().sorted_by_key(|home| **home != specs[shape.keeper].name).cloned().collect_vec();
-        let is_kept = |tag: &String| map.slot_at(Position::of(tag.as_bytes())).homes == order;
+        let is_kept = |tag: &String| world.map.slot_at(Position::of(tag.as_bytes())).homes == order;
         let tag = (0..1_000).map(|tag| format!("{{{tag}}}")).find(is_kept).expect("each home is first somewhere");
         let keys = ["a", "b", "c"].map(|key| format!("{tag}{key}")).into_iter();
         let [decoy, numbers @ ..]: [String; 3] =
             keys.sorted_by_key(|key| Position::of(key.as_bytes())).collect_array().expect("there are three");
-        let (cells, control, wires, synced, handed, backups, restored_from, is_past_horizon, uptime, runs) =
+        let (proposals, wires, synced, handed, backups, backup_map, restored_from, is_past_horizon) =
             Default::default();
-        let numbers = numbers.map(|key| (key, Oracle::default()));
-        let mut world = Self {
+        let mut stage = Self {
+            world,
             shape,
-            specs,
-            cells,
-            map,
             decoy,
             numbers,
-            control,
+            proposals,
             wires,
             synced,
             handed,
             backups,
-            backup_map: None,
+            backup_map,
             restored_from,
             is_past_horizon,
-            uptime,
-            runs,
         };
-        world.change(&Change::Balance(false));
-        world.all().for_each(|cell| world.wipe(cell));
-        world.heal();
-        world.all().for_each(|cell| world.hang_up(cell));
-        world
-    }
-
-    pub fn all(&self) -> std::ops::Range<usize> {
-        0..self.specs.len()
+        stage.change(&Change::Balance(false));
+        stage.all().for_each(|cell| stage.wipe(cell));
+        stage.heal();
+        stage.all().for_each(|cell| stage.darken(cell));
+        stage
     }
 
     pub fn name(&self, cell: usize) -> CellId {
-        self.specs[cell].name.clone()
+        self.cells[cell].spec.name.clone()
     }
 
     pub fn index(name: &CellId) -> usize {
@@ -127,21 +159,21 @@ impl World {
         self.map.range_at(Position::of(self.decoy.as_bytes()))
     }
 
-    /// Lets a moment pass.
-    pub fn now(&mut self) -> Now {
-        self.uptime += MOMENT;
-        Now { uptime: self.uptime, unix_ms: 1_800_000_000_000 + self.uptime.as_millis() as u64 }
+    /// Lets a moment pass, and returns the cell's clocks.
+    pub fn moment(&mut self, cell: usize) -> Now {
+        self.now += MOMENT;
+        self.clock(cell)
     }
 
     /// Lets a cell do all that it can by itself.
     pub fn poll(&mut self, cell: usize) {
-        let now = self.now();
+        let now = self.moment(cell);
         for turn in 0.. {
             assert!(turn < 1_000, "cell {cell} never rests");
-            let effects = self.cells[cell].mesh.poll(now);
-            let Cell { replica, mesh, .. } = &self.cells[cell];
-            let is_busy = replica.write_log().expect("the disk works") | replica.publish();
-            let is_due = mesh.wake_at().is_some_and(|at| at <= now.uptime);
+            let process = &mut self.cells[cell];
+            let effects = process.mesh().poll(now);
+            let is_busy = process.replica.write_log().expect("the disk works") | process.replica.publish();
+            let is_due = process.mesh().wake_at().is_some_and(|at| at <= now.uptime);
             effects.into_iter().for_each(|effect| self.perform(cell, effect));
             if !is_busy && !is_due {
                 return;
@@ -151,45 +183,40 @@ impl World {
 
     fn perform(&mut self, cell: usize, effect: Effect) {
         match effect {
-            Effect::Send(to, message) => {
-                self.control.entry((cell, Self::index(&to))).and_modify(|queue| queue.push_back(message));
-            }
             Effect::Sync(from, spans) => {
                 self.synced.insert((Self::index(&from), cell), spans.clone());
                 self.wires.get(&(Self::index(&from), cell)).inspect(|wire| wire.receiver.link.set_spans(spans));
             }
             Effect::Propose(ticket, change) => {
                 self.note_proposal(&change);
-                self.cells[cell].proposals.push((ticket, change));
+                self.proposals.entry(cell).or_default().push((ticket, change));
             }
             Effect::Close(to, reason) => panic!("cell {cell} closed its link to {to}: {reason}"),
-            Effect::Dial(_) | Effect::Outcome(..) | Effect::Publish(_) => {}
+            _ => self.carry_out(cell, effect),
         }
     }
 
-    /// Two cells exchange control messages until they have no more, on a new link if they have none.
+    /// Two cells exchange control messages until they have no more, on a new link unless both have one.
     pub fn talk(&mut self, one: usize, other: usize) {
         self.note_handovers();
         let ways = [(one, other), (other, one)];
-        if !self.control.contains_key(&ways[0]) {
-            for (from, to) in ways {
-                let now = self.now();
-                self.control.insert((from, to), VecDeque::new());
-                if self.synced.remove(&(from, to)).is_some() {
-                    self.wires.remove(&(from, to));
-                }
-                self.cells[from].mesh.handle_link_up(&self.specs[to].name, self.specs[to].tier, now);
+        if !ways.iter().all(|(from, to)| self.cells[*from].ends.contains_key(to)) {
+            for way in ways {
+                self.now += MOMENT;
+                self.synced.remove(&way).and_then(|_| self.wires.remove(&way));
             }
+            self.connect(one, other, |_, _| ());
         }
+        let awaited = |stage: &Self, (from, to): (usize, usize)| stage.cells[to].ends[&from].awaited(Lane::Control);
         loop {
             [one, other].into_iter().for_each(|cell| self.poll(cell));
-            if ways.iter().all(|way| self.control[way].is_empty()) {
+            if ways.iter().all(|way| awaited(self, *way) == 0) {
                 return;
             }
             for (from, to) in ways {
-                for message in self.control.insert((from, to), VecDeque::new()).unwrap_or_default() {
-                    let now = self.now();
-                    self.cells[to].mesh.handle_message(&self.specs[from].name, &message, now);
+                for _ in 0..awaited(self, (from, to)) {
+                    self.now += MOMENT;
+                    self.receive(to, from, Lane::Control);
                 }
             }
         }
@@ -208,7 +235,7 @@ impl World {
 
     fn note_handovers(&mut self) {
         let range = self.range().clone();
-        let known = |member: &Member| self.cells[Self::index(&member.cell)].replica.latest(&range.span()).0;
+        let known = |member: &Member| self.world.cells[Self::index(&member.cell)].replica.latest(&range.span()).0;
         let homes = range.members().iter().filter(|member| member.is_staying_home()).map(known).collect_vec();
         for leaver in range.members().iter().filter(|member| member.status == Status::Leaving) {
             let (index, known) = (Self::index(&leaver.cell), known(leaver));
@@ -220,18 +247,15 @@ impl World {
     }
 
     /// Ends a cell's links, and both ends notice.
-    pub fn hang_up(&mut self, cell: usize) {
-        self.control.retain(|(from, to), _| *from != cell && *to != cell);
+    pub fn darken(&mut self, cell: usize) {
         self.wires.retain(|(from, to), _| *from != cell && *to != cell);
         self.synced.retain(|(from, to), _| *from != cell && *to != cell);
-        for other in self.all() {
-            self.cells[cell].mesh.handle_link_down(&self.specs[other].name);
-            self.cells[other].mesh.handle_link_down(&self.specs[cell].name);
-        }
+        self.all().for_each(|other| self.hang_up(cell, other));
     }
 
     pub fn hear(&mut self, cell: usize) {
-        self.cells[cell].mesh.handle_committed(self.map.clone());
+        let map = self.map.clone();
+        self.cells[cell].mesh().handle_committed(map.into());
         self.poll(cell);
     }
 
@@ -240,20 +264,24 @@ impl World {
         // A keeper makes one proposal at a time, so the one that waits may be from before its latest step.
         for _ in 0..2 {
             (0..2).for_each(|_| self.poll(cell));
-            let Cell { proposals, mesh, .. } = &mut self.cells[cell];
-            for (ticket, mut change) in proposals.drain(..) {
+            for (ticket, mut change) in self.proposals.remove(&cell).unwrap_or_default() {
                 if let Change::Collect(_, steps) = &mut change {
                     steps.retain(|(_, step)| allows(step));
                 }
-                let verdict = Arc::make_mut(&mut self.map).apply(&change).map_err(ProposalError::Refused);
-                mesh.handle_verdict(ticket, verdict);
+                let verdict = self.map.apply(&change).map_err(ProposalError::Refused);
+                self.cells[cell].mesh().handle_verdict(ticket, verdict);
             }
         }
     }
 
     /// An operator's change, which the map may refuse.
     pub fn change(&mut self, change: &Change) -> bool {
-        Arc::make_mut(&mut self.map).apply(change).is_ok()
+        self.map.apply(change).is_ok()
+    }
+
+    /// The same for a wire, whose ends share one clock that no restart sets back.
+    pub fn moment_on_wires(&mut self) -> Now {
+        Now { uptime: self.now + MOMENT, ..self.moment(0) }
     }
 
     pub fn end(&self, cell: usize, peer: usize, spans: &Spans) -> End {
@@ -261,15 +289,15 @@ impl World {
     }
 
     pub fn wire(&mut self, from: usize, to: usize, spans: &Spans) -> Wire {
-        Wire::new(self.end(from, to, spans), self.end(to, from, spans), self.now())
+        Wire::new(self.end(from, to, spans), self.end(to, from, spans), self.moment_on_wires())
     }
 
     /// Sends and delivers until the link is quiet.
     pub fn drain(&mut self, wire: &mut Wire) {
         for turn in 0.. {
             assert!(turn < 100, "a link never goes quiet");
-            wire.land(self.now());
-            if !wire.push(self.now()) {
+            wire.land(self.moment_on_wires());
+            if !wire.push(self.moment_on_wires()) {
                 return;
             }
         }
@@ -285,15 +313,9 @@ impl World {
     /// Starts a cell on this disk. Nobody notices that its links have ended, and frames that it sent may still land
     /// for as long as their receiver's mesh lets them.
     pub fn start(&mut self, cell: usize, disk: MemoryDisk) {
-        self.runs += 1;
-        let now = self.now();
-        let started = Cell::start(&self.specs[cell], disk, self.runs, self.shape.horizon, now);
-        if cell < self.cells.len() {
-            self.cells[cell] = started
-        } else {
-            self.cells.push(started)
-        }
-        self.control.retain(|(from, to), _| *from != cell && *to != cell);
+        self.now += MOMENT;
+        self.start_on(cell, disk);
+        self.proposals.remove(&cell);
         self.synced.retain(|(_, to), _| *to != cell);
         let is_watched = |way| self.synced.get(way).is_some_and(|spans| !spans.is_empty());
         let unwatched = self.wires.keys().filter(|way| way.1 == cell || way.0 == cell && !is_watched(*way));
@@ -304,16 +326,19 @@ impl World {
         self.note_losses();
     }
 
+    /// A write that is on no disk now need never arrive.
     fn note_losses(&mut self) {
-        for (key, oracle) in &mut self.numbers {
-            let border = Border::before(Position::of(key.as_bytes()));
-            let may_drop = |index: usize, cell: &Cell| {
-                self.handed
-                    .get(&index)
-                    .is_some_and(|(known, has_asked)| *has_asked && known.at(&border) == cell.known(key))
+        for key in self.numbers.clone() {
+            let disks = self
+                .all()
+                .filter(|cell| self.cells[*cell].process.is_some())
+                .map(|cell| (cell, self.known(cell, &key)));
+            let may_drop = |(cell, has): &(usize, Vector)| {
+                self.handed.get(cell).is_some_and(|(known, has_asked)| *has_asked && known.at(&member(&key)) == *has)
             };
-            let disks = self.cells.iter().enumerate().filter(|(index, cell)| !may_drop(*index, cell));
-            oracle.note_losses(&disks.fold(Vector::default(), |known, (_, cell)| known.join(&cell.known(key))));
+            let kept = disks.filter(|disk| !may_drop(disk)).fold(Vector::default(), |all, (_, has)| all.join(&has));
+            self.oracle
+                .review(|operation| (operation.member == member(&key) && !kept.has(operation.dot)).then_some(false));
         }
     }
 
@@ -321,27 +346,8 @@ impl World {
     pub fn wipe(&mut self, cell: usize) {
         self.start(cell, MemoryDisk::default());
         let replaces = self.map.cell(&self.name(cell)).map_or(0, |known| known.announced);
-        assert!(self.change(&Change::Announce { spec: self.specs[cell].clone(), disk: DiskId(self.runs), replaces }));
+        let (spec, disk) = (self.cells[cell].spec.clone(), DiskId(self.cells[cell].entropy));
+        assert!(self.change(&Change::Announce { spec, disk, replaces }));
         self.hear(cell);
-    }
-
-    /// The value that a cell shows, and the amounts that it lists as in doubt, unless it does not serve the key.
-    pub fn read(&self, cell: usize, key: &str) -> Option<(Option<i64>, Vec<i64>)> {
-        let (reply, _) = self.cells[cell].run(&format!("GET {key}"), Now::default())?;
-        let (conflicts, _) = self.cells[cell].with_key(key, Now::default(), cellmesh_types::conflicts)?;
-        let increments = conflicts.iter().filter(|conflict| conflict.time_ms == 0);
-        let doubted = increments.map(|conflict| conflict.value.parse().expect("an amount")).sorted().collect();
-        Some((reply.as_bytes().and_then(parse_integer), doubted))
-    }
-
-    pub fn check(&self, after: &str) {
-        let may_forget_losers = self.is_past_horizon && self.uptime > Duration::from_hours(30 * 24);
-        for (cell, (key, oracle)) in self.all().cartesian_product(&self.numbers) {
-            let Some((shown, doubted)) = self.read(cell, key) else { continue };
-            assert!(doubted.is_empty() || self.is_past_horizon, "after `{after}`, cell {cell} has a false conflict");
-            if let Err(failure) = oracle.check(&self.cells[cell].known(key), shown, &doubted, may_forget_losers) {
-                panic!("after `{after}`, at cell {cell} {failure}");
-            }
-        }
     }
 }

@@ -22,17 +22,15 @@
 //! | `listed a`, `serves a`, `refuses a`, `folded a`, `unfolded a` | what must hold at this point |
 //! | `closings a n` | `a` keeps that many closings over the first number |
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Border, Position, RING, Spans};
 use cellmesh_map::{Change, RoundStep};
 use cellmesh_replica::Note;
 
-use crate::cell::PASS_PAUSE;
-use crate::oracle::Action;
+use crate::numbers::Action;
+use crate::stage::{LONG_HORIZON, MOMENT, PASS_PAUSE, Stage, everything};
 use crate::wire::Wire;
-use crate::world::{LONG_HORIZON, MOMENT, World, everything};
 
 /// More than the units in the range under test.
 const PASS_STEPS: usize = 4;
@@ -41,7 +39,7 @@ pub fn steps_of(script: &str) -> impl Iterator<Item = &str> {
     script.split(';').map(str::trim).filter(|step| !step.is_empty())
 }
 
-impl World {
+impl Stage {
     /// Takes one step, checks every cell, and says whether the step could be taken.
     pub fn step(&mut self, step: &str) -> bool {
         let mut words = step.split_whitespace();
@@ -53,7 +51,7 @@ impl World {
     }
 
     fn attempt(&mut self, word: &str, cells: &[usize]) -> Option<()> {
-        let second = Position::of(self.numbers[1].0.as_bytes());
+        let second = Position::of(self.numbers[1].as_bytes());
         match (word, cells) {
             ("incr", &[cell]) => self.write(cell, 0, Action::Increment)?,
             ("incr2", &[cell]) => self.write(cell, 1, Action::Increment)?,
@@ -74,26 +72,26 @@ impl World {
             ("push" | "land" | "flow", &[from, to]) => {
                 let mut wire = self.wires.remove(&(from, to))?;
                 match word {
-                    "push" => _ = wire.push(self.now()),
-                    "land" => wire.land(self.now()),
+                    "push" => _ = wire.push(self.moment_on_wires()),
+                    "land" => wire.land(self.moment_on_wires()),
                     _ => self.drain(&mut wire),
                 }
                 self.wires.insert((from, to), wire);
             }
             ("back", &[from, to]) => {
                 let ends = self.wires.get(&(to, from)).map(|wire| (wire.receiver.clone(), wire.sender.clone()))?;
-                let wire = Wire::new(ends.0, ends.1, self.now());
+                let wire = Wire::new(ends.0, ends.1, self.moment_on_wires());
                 self.wires.insert((from, to), wire);
                 self.attempt("flow", cells)?;
             }
             ("stray", &[from, to, other]) => {
-                let (end, now) = (self.end(other, from, &everything()), self.now());
+                let (end, now) = (self.end(other, from, &everything()), self.moment_on_wires());
                 end.receive(&self.wires.get(&(from, to))?.sent, now);
             }
 
             ("hear", _) => cells.iter().for_each(|&cell| self.hear(cell)),
             ("talk", &[one, other]) => self.talk(one, other),
-            ("dark", &[cell]) => self.hang_up(cell),
+            ("dark", &[cell]) => self.darken(cell),
             ("commit", &[cell]) => self.commit(cell, |step| matches!(step, RoundStep::Call(_))),
             ("hold", &[cell]) => self.change(&Change::Hold(self.name(cell), self.range().stretch)).then_some(())?,
             ("release", &[cell]) => {
@@ -138,7 +136,7 @@ impl World {
 
             ("restart", &[cell]) => self.start(cell, self.cells[cell].disk.copy()),
             ("backup", &[cell]) => {
-                let made_at = self.restored_from.unwrap_or(self.uptime);
+                let made_at = self.restored_from.unwrap_or(self.now);
                 self.backup_map = Some(self.map.clone());
                 self.backups.insert(cell, (self.cells[cell].disk.copy(), made_at));
             }
@@ -153,7 +151,7 @@ impl World {
             ("refuses", &[cell]) => self.read(cell, &self.decoy).is_none().then_some(())?,
             ("folded", &[cell]) => self.is_folded(cell).then_some(())?,
             ("closings", &[cell, count]) => {
-                let key = self.numbers[0].0.as_bytes();
+                let key = self.numbers[0].as_bytes();
                 (self.cells[cell].replica.closings_of(Position::of(key), key).len() == count).then_some(())?
             }
             ("unfolded", &[cell]) => (!self.is_folded(cell)).then_some(())?,
@@ -166,14 +164,6 @@ impl World {
         steps.iter().try_for_each(|(word, cells)| self.attempt(word, cells).inspect(|()| self.check(word)))
     }
 
-    fn write(&mut self, cell: usize, number: usize, action: Action) -> Option<()> {
-        let now = self.now();
-        let (key, oracle) = &mut self.numbers[number];
-        let known = self.cells[cell].known(key);
-        oracle.record(action, self.cells[cell].run(&oracle.command(action, key)?, now)?.1?, &known);
-        Some(())
-    }
-
     fn forget_history(&mut self, cell: usize) {
         let replica = &self.cells[cell].replica;
         replica.keep_history(false);
@@ -183,7 +173,7 @@ impl World {
     }
 
     pub fn wait(&mut self, time: Duration, cells: &[usize]) {
-        self.uptime += time;
+        self.now += time;
         self.is_past_horizon |= self.is_restored_copy_too_old();
         cells.iter().for_each(|&cell| self.poll(cell));
     }
@@ -191,8 +181,8 @@ impl World {
     /// A copy merges exactly if it hears the map within the horizon of being made.
     fn is_restored_copy_too_old(&self) -> bool {
         let has_stale_map =
-            self.cells.iter().any(|cell| cell.mesh.map().is_none_or(|map| map.version() < self.map.version()));
-        has_stale_map && self.restored_from.is_some_and(|made_at| self.uptime - made_at > self.shape.horizon)
+            self.cells.iter().any(|cell| cell.view().map.as_ref().is_none_or(|map| map.version() < self.map.version()));
+        has_stale_map && self.restored_from.is_some_and(|made_at| self.now - made_at > self.shape.horizon)
     }
 
     fn has_other_home(&self, cell: usize) -> bool {
@@ -206,23 +196,24 @@ impl World {
 
     fn rewind(&mut self) -> Option<()> {
         self.map = self.backup_map.clone()?;
-        Arc::make_mut(&mut self.map).refound(vec![self.specs[0].name.clone()]);
+        let voters = vec![self.name(0)];
+        self.map.refound(voters);
         self.start_from_backup(0)
     }
 
     fn start_from_backup(&mut self, cell: usize) -> Option<()> {
         let (disk, made_at) = self.backups.get(&cell).map(|(disk, made_at)| (disk.copy(), *made_at))?;
         self.restored_from = self.restored_from.into_iter().chain([made_at]).min();
-        self.is_past_horizon |= self.uptime + MOMENT - made_at >= self.shape.horizon;
+        self.is_past_horizon |= self.now + MOMENT - made_at >= self.shape.horizon;
         self.start(cell, disk);
         Some(())
     }
 
     /// Leaves a stub on the decoy, so that the keeper's survey finds work whatever the numbers hold.
     fn open(&mut self, keeper: usize) -> Option<()> {
-        let (round, now) = (self.range().rounds.latest, self.now());
-        self.cells[keeper].run(&format!("INCR {}", self.decoy), now)?;
-        self.cells[keeper].run(&format!("SET {} 0", self.decoy), now)?;
+        let (round, now) = (self.range().rounds.latest, self.moment(keeper));
+        self.run(keeper, &format!("INCR {}", self.decoy), now)?;
+        self.run(keeper, &format!("SET {} 0", self.decoy), now)?;
         for _ in 0..3 {
             self.attempt("work", &[keeper]);
             self.commit(keeper, |step| matches!(step, RoundStep::Call(_) | RoundStep::Open(_)));

@@ -1,7 +1,7 @@
 //! The scripts. Each is a way to lose a write, count one twice or bring a removed one back, but for one rule.
 
+use crate::stage::{LONG_HORIZON, MOMENT, Shape, Stage};
 use crate::steps::steps_of;
-use crate::world::{LONG_HORIZON, MOMENT, Shape, World};
 
 pub struct Script {
     pub shape: Shape,
@@ -40,9 +40,9 @@ impl Shape {
 
 impl Script {
     fn play(&self) {
-        let mut world = World::new(self.shape);
-        steps_of(self.steps).for_each(|step| assert!(world.step(step), "`{step}` cannot be taken, or does not hold"));
-        assert_eq!(world.finish(), self.doubted);
+        let mut stage = Stage::new(self.shape);
+        steps_of(self.steps).for_each(|step| assert!(stage.step(step), "`{step}` cannot be taken, or does not hold"));
+        assert_eq!(stage.finish(), self.doubted);
     }
 }
 

@@ -8,8 +8,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use crate::scripts::ALL;
+use crate::stage::{Shape, Stage};
 use crate::steps::steps_of;
-use crate::world::{Shape, World};
 
 /// Words with the number of cells that they take. A round's words take all.
 const WORDS: [(&str, usize); 24] = [
@@ -67,9 +67,9 @@ fn scripts_with_steps_dropped_swapped_and_added() {
     for seed in first..end {
         let (shape, steps) = perturbed(seed);
         let outcome = catch_unwind(|| {
-            let mut world = World::new(shape);
-            steps.iter().for_each(|step| _ = world.step(step));
-            world.finish();
+            let mut stage = Stage::new(shape);
+            steps.iter().for_each(|step| _ = stage.step(step));
+            stage.finish();
         });
         assert!(outcome.is_ok(), "seed {seed} failed on {shape:?}: {}", steps.join("; "));
     }

@@ -8,11 +8,12 @@ use cellmesh_mesh::RoundStatus;
 use cellmesh_types::collect::{Census, census};
 use itertools::Itertools;
 
-use crate::world::{World, everything};
+use crate::numbers::member;
+use crate::stage::{Stage, everything};
 
-impl World {
+impl Stage {
     pub fn census(&self, cell: usize, number: usize) -> Option<Census> {
-        self.cells[cell].with_key(&self.numbers[number].0, Now::default(), census).map(|(census, _)| census)
+        self.with_key(cell, &self.numbers[number], Now::default(), census).map(|(census, _)| census)
     }
 
     fn members(&self) -> Vec<usize> {
@@ -40,7 +41,7 @@ impl World {
             self.check("healing");
             let mut members = self.map.ranges().flat_map(|range| range.members());
             let is_settled = members.all(|member| member.status == Status::Active)
-                && self.cells.iter().all(|cell| cell.mesh.view().attached);
+                && self.cells.iter().all(|cell| cell.view().attached);
             if is_settled && !has_round && before == (self.map.version(), self.knowledge()) {
                 return;
             }
@@ -48,7 +49,7 @@ impl World {
     }
 
     fn rounds(&self) -> Vec<&RoundStatus> {
-        self.cells.iter().flat_map(|cell| &cell.mesh.view().rounds).collect()
+        self.cells.iter().flat_map(|cell| &cell.view().rounds).collect()
     }
 
     fn knowledge(&self) -> Vec<cellmesh_crdt::Knowledge> {
@@ -62,14 +63,15 @@ impl World {
         }
         self.wires.clear();
         self.heal();
-        for (key, oracle) in &self.numbers {
+        for key in &self.numbers {
             let range = self.map.range_at(cellmesh_crdt::Position::of(key.as_bytes()));
             let members = range.members().iter().map(|member| Self::index(&member.cell)).collect_vec();
             let answers = members.iter().map(|&cell| self.read(cell, key).expect("every replica serves"));
             assert!(answers.clone().all_equal(), "replicas differ: {:?}", answers.collect_vec());
-            assert!(members.iter().all(|&cell| oracle.has_all_saved(&self.cells[cell].known(key))), "a write is lost");
+            let mut saved = self.oracle.of(&member(key)).filter(|write| write.is_required).cartesian_product(&members);
+            assert!(saved.all(|(write, &cell)| self.known(cell, key).has(write.dot)), "a write is lost");
         }
-        let (_, doubted) = self.read(self.members()[0], &self.numbers[0].0).expect("every replica serves");
+        let (_, doubted) = self.read(self.members()[0], &self.numbers[0]).expect("every replica serves");
         self.collect_twice(!doubted.is_empty());
         doubted
     }
@@ -81,8 +83,8 @@ impl World {
         for _ in 0..2 {
             assert!(self.step(&format!("open {keeper}")), "the keeper opens a round");
             self.heal();
-            let key = &self.numbers[0].0;
-            dots.push(self.cells[keeper].with_key(key, Now::default(), |key| key.unit(&[1]).cloned()));
+            let key = &self.numbers[0];
+            dots.push(self.with_key(keeper, key, Now::default(), |key| key.unit(&[1]).cloned()));
         }
         assert_eq!(dots[0], dots[1], "an idle round rewrote a number");
         for cell in self.members() {

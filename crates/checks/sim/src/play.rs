@@ -1,0 +1,77 @@
+//! Plays a script on a world whose limits and timing its seed decides.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::CellSpec;
+use rand::{RngExt, SeedableRng};
+
+use crate::generate::Random;
+use crate::keys::Keys;
+use crate::limits::Limits;
+use crate::{Action, Script, Step, Timing, World};
+
+/// Returns a hash of every event and message. Panics if a promise breaks.
+pub fn play(script: &Script, traces: bool) -> u64 {
+    let mut random = Random::seed_from_u64(!script.seed);
+    let keys = Keys::new(script.keys, script.members);
+    let specs = script.specs(&keys, &mut random);
+    let (mut limits, has_long_backlogs) = (Limits::draw(script, &mut random), script.seed % 4 == 3);
+    has_long_backlogs.then(|| crate::freshness::shorten(&mut limits.ahead));
+    let mut world = World { random, keys, traces, ..World::new(&specs, script.copies, limits, Timing::Random) };
+    world.all().for_each(|cell| world.start(cell));
+    // Most runs begin on a formed cluster, and some while it forms.
+    let forming = if world.happens(1, 10) { world.up_to(Duration::from_secs(1)) } else { Duration::from_secs(8) };
+    world.run_for(forming);
+    for step in &script.steps {
+        world.trace(format_args!("STEP {step}"));
+        world.take(*step);
+    }
+    has_long_backlogs.then(|| world.read_behind_backlogs());
+    world.end();
+    world.fingerprint.digest()
+}
+
+impl Script {
+    fn specs(&self, keys: &Keys, random: &mut Random) -> Vec<CellSpec> {
+        let field_name = |index: usize| format!("field-{}", self.cores + index);
+        let cores = (0..self.cores).map(|index| CellSpec::new(&format!("core-{index}"), Tier::Core));
+        let fields = (0..self.fields).map(|index| CellSpec {
+            holds: (0..random.random_range(0..3))
+                .map(|_| keys.stretch(random.random_range(0..60), random.random_range(0..3)))
+                .collect(),
+            neighbors: Vec::from_iter(index.checked_sub(1).map(|before| CellId::from(&*field_name(before)))),
+            ..CellSpec::new(&field_name(index), Tier::Field)
+        });
+        cores.chain(fields).map(|spec| CellSpec { peer: Some(spec.name.to_string()), ..spec }).collect()
+    }
+}
+
+impl World {
+    fn take(&mut self, Step { action, arguments: [first, second, third] }: Step) {
+        let cell = first % self.cells.len();
+        match action {
+            Action::Wait => self.run_for(Duration::from_millis(first as u64)),
+            Action::Days => self.now += Duration::from_hours(72),
+            Action::Add | Action::Assign | Action::Remove | Action::Delete => self.write(cell, action, second, third),
+            Action::Burst => self.burst(cell, second),
+            Action::Ask => self.ask(cell, second, third),
+            Action::Transact => self.transact(cell, second, third),
+            Action::Chat => (0..second % 20).for_each(|_| {
+                let (counter, which, pause) =
+                    (self.random.random_range(0..2), self.random.random_range(0..60), self.arrival());
+                self.ask(cell, third + counter, which);
+                self.run_for(pause - self.now);
+            }),
+            Action::Split
+            | Action::Move
+            | Action::Hold
+            | Action::Release
+            | Action::Drain
+            | Action::Retire
+            | Action::Admit
+            | Action::Priority => self.operate(action, cell, second, third),
+            _ => self.inflict(action, cell, second, third),
+        }
+    }
+}
