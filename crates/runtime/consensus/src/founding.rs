@@ -58,10 +58,19 @@ impl Node {
         } else if greetings.len() == wanted.len()
             && greetings.iter().min_by_key(|cell| cell.is_voter()).is_some_and(|first| first.id.cell == self.options.me)
             && self.may_found_unasked(&greetings).await
+            && self.has_latest_map().await
+            && wanted == self.wanted_voters()
             && let Err(reason) = self.found(&greetings).await
         {
             tracing::debug!(reason, "the map's voters were not founded");
         }
+    }
+
+    /// A new group's maps beat all earlier ones, so it must not start from an old one. That may not even name the cells
+    /// that have a later one as voters.
+    async fn has_latest_map(&self) -> bool {
+        self.greet(&self.cells_with_later_maps()).await;
+        self.cells_with_later_maps().is_empty()
     }
 
     /// Whether some known membership could still elect a leader. Only a cell that answers from another disk is lost, or
@@ -127,8 +136,7 @@ impl Node {
     }
 
     fn check_map_is_newest(&self, greetings: &[Greeting]) -> Result<(), &'static str> {
-        let mine = self.newest_map().map(|map| map.version());
-        if greetings.iter().any(|greeting| greeting.map_version > mine) {
+        if greetings.iter().any(|greeting| greeting.map_version > self.map_version()) {
             return Err("another core cell has a newer map; try again when this one has heard it");
         }
         Ok(())

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellmesh_crdt::CellId;
+use cellmesh_map::Version;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, VoteOf};
 use serde::{Deserialize, Serialize};
@@ -10,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use crate::ledger::Stamps;
 use crate::types::{Command, Group, MapState, Outcome, Types, VoterId};
 
-/// Every request and answer says who sends it, and what that cell has heard of everyone's disks.
+/// Every request and answer says who sends it, what that cell has heard of everyone's disks, and its newest map.
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<Body> {
     pub from: VoterId,
     pub group: Option<Group>,
     pub stamps: Stamps,
+    pub map_version: Option<Version>,
     pub body: Body,
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_crdt::CellId;
-use cellmesh_map::Map;
+use cellmesh_map::{Map, Version};
 use openraft::{Config, EntryPayload, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -57,12 +57,13 @@ struct Life {
 struct Heard {
     stamps: Stamps,
     disks: BTreeMap<CellId, VoterId>,
+    map_versions: BTreeMap<CellId, Option<Version>>,
 }
 
 impl Node {
     pub fn open(options: Options, transport: Arc<dyn Transport>) -> io::Result<Self> {
         let saved = Saved::read(&options.file, options.me.clone())?;
-        let heard = Mutex::new(Heard { stamps: saved.stamps.clone(), disks: BTreeMap::new() });
+        let heard = Mutex::new(Heard { stamps: saved.stamps.clone(), ..Heard::default() });
         let life = watch::Sender::new(Life { ledger: Ledger::new(options.file.clone(), saved), raft: None });
         Ok(Self {
             options,
@@ -99,6 +100,16 @@ impl Node {
     pub fn newest_map(&self) -> Option<Arc<Map>> {
         let maps = [self.options.known.borrow().clone(), self.committed.borrow().clone()];
         maps.into_iter().flatten().max_by_key(|map| map.version())
+    }
+
+    pub fn map_version(&self) -> Option<Version> {
+        self.newest_map().map(|map| map.version())
+    }
+
+    /// The cells that last told of a later map than this one has. Maps travel by another lane, so it may be on its way.
+    pub fn cells_with_later_maps(&self) -> Vec<CellId> {
+        let (own, heard) = (self.map_version(), self.heard.lock());
+        heard.map_versions.iter().filter(|(_, version)| **version > own).map(|(cell, _)| cell.clone()).collect()
     }
 
     /// Starts openraft on this ledger, unless its life has ended or it runs already.
@@ -186,7 +197,8 @@ impl Node {
 
     fn seal(&self, ledger: &Ledger, body: impl Serialize) -> Option<Bytes> {
         let saved = ledger.saved();
-        let envelope = Envelope { from: saved.id.clone(), group: saved.group, stamps: self.stamps(&saved), body };
+        let (stamps, map_version) = (self.stamps(&saved), self.map_version());
+        let envelope = Envelope { from: saved.id.clone(), group: saved.group, stamps, map_version, body };
         postcard::to_stdvec(&envelope).ok().filter(|_| !ledger.is_closed()).map(Bytes::from)
     }
 
@@ -194,6 +206,7 @@ impl Node {
     fn learn<Body>(&self, envelope: &Envelope<Body>) {
         let mut heard = self.heard.lock();
         join_stamps(&mut heard.stamps, &envelope.stamps);
+        heard.map_versions.insert(envelope.from.cell.clone(), envelope.map_version);
         if heard.disks.insert(envelope.from.cell.clone(), envelope.from.clone()).as_ref() != Some(&envelope.from) {
             self.news.notify_one();
         }
@@ -267,7 +280,7 @@ impl Node {
         let membership = logged.or(saved.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
         let voters: Vec<BTreeSet<VoterId>> =
             membership.map(|known| known.get_joint_config().clone()).unwrap_or_default();
-        let map_version = self.newest_map().map(|map| map.version());
+        let map_version = self.map_version();
         let (is_first_start, canvassed) = (self.options.is_first_start, self.options.canvassed.borrow().clone());
         Greeting { id: saved.id.clone(), group: saved.group, voters, map_version, is_first_start, canvassed }
     }

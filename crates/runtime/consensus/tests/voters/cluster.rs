@@ -74,6 +74,11 @@ impl Cluster {
     }
 
     pub fn start(&mut self, cell: usize) {
+        self.start_knowing(cell, self.known.subscribe());
+    }
+
+    /// Starts the cell with these maps, instead of those that the links would bring.
+    pub fn start_knowing(&mut self, cell: usize, known: watch::Receiver<Option<Arc<Map>>>) {
         let (specs, me) = (self.specs.clone(), self.specs[cell].name.clone());
         let founders: Vec<CellId> = specs.iter().take(5).map(|spec| spec.name.clone()).collect();
         let voters = founders.clone();
@@ -87,7 +92,7 @@ impl Cluster {
             is_first_start: self.known.borrow().is_none() && !self.has_run,
             canvassed: self.canvassed.subscribe(),
             first_map,
-            known: self.known.subscribe(),
+            known,
         };
         let consensus = Arc::new(Consensus::start(options, self.switchboard.clone()).unwrap());
         let (mut committed, known) = (consensus.committed(), self.known.clone());

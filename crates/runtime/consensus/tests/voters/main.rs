@@ -6,9 +6,10 @@ mod cluster;
 use std::time::Duration;
 
 use cellmesh_consensus::ProposeError;
-use cellmesh_crdt::Position;
-use cellmesh_map::{Change, Refusal};
+use cellmesh_crdt::{Position, Tier};
+use cellmesh_map::{CellSpec, Change, DiskId, Refusal};
 use cluster::Cluster;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 #[tokio::test]
@@ -115,6 +116,35 @@ async fn a_copy_does_not_vote_while_the_only_witness_of_what_it_forgot_is_away()
     cluster.start(0);
     cluster.mark(1, 3).await.unwrap();
     cluster.until_marked(1, 3).await;
+}
+
+#[tokio::test]
+async fn an_only_voter_that_is_found_old_founds_no_group_before_the_later_map_has_come() {
+    let mut cluster = Cluster::formed(2).await;
+    let spec = CellSpec::new("core-1", Tier::Core);
+    cluster.cell(0).propose(Change::Retire(spec.name.clone())).await.unwrap();
+    cluster.mark(0, 1).await.unwrap();
+    let (backup, old_map) = (std::fs::read(cluster.file(0)).unwrap(), cluster.map_at(0));
+    for change in [Change::Admit(spec.name.clone()), Change::Announce { spec, disk: DiskId(1), replaces: 0 }] {
+        cluster.cell(0).propose(change).await.unwrap();
+    }
+    cluster.mark(0, 2).await.unwrap();
+    cluster.until_marked(1, 2).await;
+    cluster.mark(1, 3).await.unwrap();
+    cluster.until_marked(1, 3).await;
+    cluster.stop(0).await;
+    std::fs::write(cluster.file(0), backup).unwrap();
+    let known = watch::Sender::new(old_map);
+    cluster.start_knowing(0, known.subscribe());
+    let later_map = cluster.map_at(1);
+    // The other voter's call tells it that it is old, and the map is held up.
+    let (outcome, ()) = tokio::join!(cluster.mark(1, 4), async {
+        sleep(Duration::from_secs(1)).await;
+        known.send_replace(later_map);
+    });
+    outcome.unwrap();
+    cluster.until_marked(0, 4).await;
+    assert_eq!(cluster.map_at(0).unwrap().voters().len(), 2);
 }
 
 #[tokio::test]
