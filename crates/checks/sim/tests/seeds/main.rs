@@ -49,6 +49,13 @@ fn the_known_cases_pass_and_still_reach_what_they_were_kept_for() {
     });
 }
 
+/// This seed has slow links with one frame in flight, and keepers that may call the roll several times a second.
+#[test]
+fn roll_calls_end_though_an_answer_takes_longer_than_the_gap_between_two() {
+    let script: Script = "seed 8014593 cores 3 fields 0 copies 2 keys 12 members 8: burst 0 60".parse().unwrap();
+    run(&script, false).unwrap();
+}
+
 #[test]
 fn a_seed_replays_exactly_from_its_text() {
     for seed in 0..20 {

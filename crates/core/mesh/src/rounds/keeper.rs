@@ -186,7 +186,7 @@ impl Mesh {
             return Ok(None);
         }
         let Some(before_ms) = self.hear_roll_call(call, range) else {
-            if !call.has_all_reports && self.wants_roll_call(&mut keeper.surveys, true) {
+            if self.awaits_only_dark_replicas(call, range) && self.wants_roll_call(&mut keeper.surveys, true) {
                 probe!("rounds: repeated a roll call");
                 (call.dot, call.is_partly_settled) = (self.replica.write_nothing(&range.stretch.positions())?, false);
                 call.first_dot = Some(call.first_dot).filter(|first| first.actor == call.dot.actor).unwrap_or(call.dot);
@@ -290,6 +290,17 @@ impl Mesh {
             call.waiting_for = uncovered.map(|report| report.cell.clone()).collect();
         }
         cells.filter_map(report_of).map(|report| report.clock_ms).min().filter(|_| call.waiting_for.is_empty())
+    }
+
+    /// Whether the call has had all the answers that it can get for now. Until then a later dot would only void the
+    /// answers that are on their way, and add to the backlog that holds them up.
+    fn awaits_only_dark_replicas(&self, call: &RollCall, range: &Range) -> bool {
+        let may_yet_answer = |cell: &CellId| {
+            self.collection.reports.get(range, cell).is_none_or(|report| report.roll_call != call.dot)
+                && self.fleet().cells.get(cell).is_some_and(|contact| contact.is_linked)
+        };
+        let is_under_way = call.is_covering_linked || range.members().iter().any(|it| may_yet_answer(&it.cell));
+        !call.has_all_reports && (call.is_partly_settled || !is_under_way)
     }
 
     /// What the answers of the replicas that are not dark settle, once for each dot. None of those may be linked to a
