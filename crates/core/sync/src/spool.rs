@@ -21,7 +21,6 @@ type NewScratch = Box<dyn Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync>;
 /// The room for oversize frames, over all the links of one cell.
 pub struct Spool {
     new_scratch: NewScratch,
-    frame_bytes_max: usize,
     unpacked_bytes_max: usize,
     unpacked_bytes: Arc<Mutex<usize>>,
     shelf: Mutex<VecDeque<Partial>>,
@@ -52,28 +51,22 @@ impl Drop for Reserved {
 impl Default for Spool {
     /// For a driver with no disk.
     fn default() -> Self {
-        Self::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 64 << 20, 1 << 30)
+        Self::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 64 << 20)
     }
 }
 
 impl Spool {
-    /// Whole frames are taken into memory up to `unpacked_bytes_max` together, or else one at a time. One of more than
-    /// `frame_bytes_max` is refused.
+    /// Whole frames are taken into memory up to `unpacked_bytes_max` together, or else one at a time.
     pub fn new(
         new_scratch: impl Fn() -> io::Result<Box<dyn Scratch>> + Send + Sync + 'static,
         unpacked_bytes_max: usize,
-        frame_bytes_max: usize,
     ) -> Self {
         let (unpacked_bytes, shelf) = Default::default();
-        Self { new_scratch: Box::new(new_scratch), frame_bytes_max, unpacked_bytes_max, unpacked_bytes, shelf }
+        Self { new_scratch: Box::new(new_scratch), unpacked_bytes_max, unpacked_bytes, shelf }
     }
 
     pub(crate) fn scratch(&self) -> io::Result<Box<dyn Scratch>> {
         (self.new_scratch)()
-    }
-
-    pub(crate) fn frame_bytes_max(&self) -> usize {
-        self.frame_bytes_max
     }
 
     pub(crate) fn reserve(&self, bytes: usize) -> Option<Reserved> {

@@ -196,11 +196,9 @@ impl Syncer {
 
 /// Large values wait in files with no name beside the data, so nothing is left of them however the cell ends.
 fn spool(options: &Options) -> Spool {
-    /// The most that one request can write, and some. A smaller cell still takes that, so that it converges.
-    const FRAME_BYTES_MIN: usize = 272 << 20;
     let (folder, memory_bytes) = (options.folder.data_path(), options.memory_bytes as usize);
     let new_file = move || Ok(Box::new(tempfile::tempfile_in(&folder)?) as _);
-    Spool::new(new_file, link_bytes(memory_bytes), memory_bytes.max(FRAME_BYTES_MIN))
+    Spool::new(new_file, link_bytes(memory_bytes))
 }
 
 impl Handler for Syncer {

@@ -20,6 +20,9 @@ use crate::{Background, Error};
 const COPIED_BYTES: usize = 256 << 10;
 /// More than the longest key, with the start of a unit's name.
 const NAME_BYTES_MAX: usize = 128 << 10;
+/// The most that one entry of the log can hold. Any smaller frame is taken, whatever the cell's memory, since its writes
+/// were saved. It is writers that are held to a limit.
+const FRAME_BYTES_MAX: usize = u32::MAX as usize;
 
 pub(super) struct Intake {
     unpacker: Unpacker,
@@ -46,7 +49,9 @@ impl Intake {
     }
 
     pub fn handle_offer(&mut self, offer: Offer) -> Result<(), Malformed> {
-        let is_modest = self.offers.len() < OFFERS_MAX && offer.key.len() + offer.unit.len() <= NAME_BYTES_MAX;
+        let is_modest = self.offers.len() < OFFERS_MAX
+            && offer.key.len() + offer.unit.len() <= NAME_BYTES_MAX
+            && offer.bytes.max(offer.weight) <= FRAME_BYTES_MAX;
         is_modest.then(|| self.offers.push_back(offer)).ok_or(Malformed("too much is on offer"))
     }
 
@@ -71,9 +76,6 @@ impl Intake {
             return Ok(None);
         };
         let Offer { id, key, unit, dot, bytes, weight } = offer;
-        if bytes.max(weight) > self.spool.frame_bytes_max() {
-            return Ok(Some((id, Response::TooLarge)));
-        }
         let seed = now.subsec_micros() ^ id as u32;
         let is_wanted = wanted.contains(&Border::at(Position::of(&key), &key, &unit));
         let shelved = is_wanted.then(|| self.spool.unshelve(&key, &unit)).flatten();
@@ -97,7 +99,7 @@ impl Intake {
         })?;
         let partial = Partial { key, unit, dot, basis, arrived: self.spool.scratch()? };
         self.arriving.insert(id, Arriving { partial, left_bytes: bytes as u64, bytes, weight });
-        Ok(Some((id, Response::Send { seed, signature })))
+        Ok(Some((id, Response { seed, signature })))
     }
 
     /// Whether the cell has the memory to unpack this batch now. If so, it is kept until [`Self::note_merged`].

@@ -281,7 +281,7 @@ impl Sender {
                 self.halt(&span, replica);
                 ask(span, step);
             }
-            Event::Response(id, response) => self.oversize.handle_response(id, response, step),
+            Event::Response(id, response) => self.oversize.handle_response(id, response),
             Event::Answer(batch, answer) => self.unpacked.handle_answer(batch, answer),
             Event::HoldWriters(time) => self.throttle.handle_request(time, replica, now),
             Event::Need(id, need) => {

@@ -30,8 +30,6 @@ pub(super) struct Oversize {
     offered: Vec<Outgoing>,
     /// Spans whose frames were dropped for want of room, with their weights.
     waiting: Vec<(Span, usize)>,
-    /// Spans that the peer has no memory for.
-    refused: Spans,
     /// Offers that were given up, and whether the peer has responded, after which it can be told so.
     withdrawn: Vec<(u64, bool)>,
     offers_made: u64,
@@ -41,7 +39,6 @@ pub(super) struct Oversize {
 
 struct Outgoing {
     id: u64,
-    key: Blob,
     sent: SentFrame,
     bytes: Vec<u8>,
     checksum: [u8; 8],
@@ -89,9 +86,8 @@ impl Oversize {
 
     /// Forgets all that reaches into the span, and returns the spans that it had.
     pub fn withdraw(&mut self, span: &Span) -> Spans {
-        let mut freed = Spans::from_iter(self.refused.overlapping(span).cloned());
-        freed.iter().for_each(|span| self.refused.remove(span.clone()));
-        freed.extend(self.waiting.extract_if(.., |(other, _)| overlap(other, span).is_some()).map(|(span, _)| span));
+        let waiting = self.waiting.extract_if(.., |(other, _)| overlap(other, span).is_some());
+        let mut freed = Spans::from_iter(waiting.map(|(span, _)| span));
         for outgoing in self.offered.extract_if(.., |outgoing| overlap(&outgoing.sent.span, span).is_some()) {
             self.withdrawn.push((outgoing.id, outgoing.matcher.is_some()));
             freed.insert(outgoing.sent.span);
@@ -99,25 +95,10 @@ impl Oversize {
         freed
     }
 
-    pub fn handle_response(&mut self, id: u64, response: Response, step: &mut Step) {
-        let index = self.offered.iter().position(|outgoing| outgoing.id == id);
-        match (response, index) {
-            (Response::Send { seed, signature }, Some(index)) => {
-                self.offered[index].matcher.get_or_insert_with(|| Matcher::new(signature, seed));
-            }
-            (Response::TooLarge, Some(index)) => {
-                let Outgoing { key, sent, bytes, .. } = self.offered.remove(index);
-                step.warnings.push(format!(
-                    "the peer's --memory is too small for the {} bytes of key {}, so it is not sent",
-                    bytes.len(),
-                    key.escape_ascii()
-                ));
-                self.refused.insert(sent.span);
-            }
-            (Response::Send { .. }, None) => {
-                self.withdrawn.iter_mut().for_each(|(other, has_response)| *has_response |= *other == id)
-            }
-            (Response::TooLarge, None) => self.withdrawn.retain(|(other, _)| *other != id),
+    pub fn handle_response(&mut self, id: u64, Response { seed, signature }: Response) {
+        match self.offered.iter_mut().find(|outgoing| outgoing.id == id) {
+            Some(outgoing) => _ = outgoing.matcher.get_or_insert_with(|| Matcher::new(signature, seed)),
+            None => self.withdrawn.iter_mut().for_each(|(other, has_response)| *has_response |= *other == id),
         }
     }
 }
@@ -179,9 +160,9 @@ impl Sender {
         });
         let id = self.oversize.offers_made;
         self.oversize.offers_made += 1;
-        let offer = Offer { id, key: key.clone(), unit, dot, bytes: bytes.len(), weight };
+        let offer = Offer { id, key, unit, dot, bytes: bytes.len(), weight };
         step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Offer(offer)));
-        self.oversize.offered.push(Outgoing { id, key, sent, bytes, checksum, matcher: None });
+        self.oversize.offered.push(Outgoing { id, sent, bytes, checksum, matcher: None });
     }
 
     /// The next piece of the most urgent frame, and of those the nearest to its end.

@@ -26,13 +26,9 @@ pub(crate) struct Offer {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Response {
-    Send {
-        seed: u32,
-        signature: Signature,
-    },
-    /// It would not fit this cell's memory.
-    TooLarge,
+pub(crate) struct Response {
+    pub seed: u32,
+    pub signature: Signature,
 }
 
 /// Goes with a batch that holds the runs' given bytes.

@@ -154,16 +154,15 @@ impl Background for NoThreads {
 }
 
 #[test]
-fn a_value_that_the_peer_has_no_memory_for_is_left_out_and_holds_up_nothing() {
+fn values_beyond_the_peers_memory_all_arrive_one_at_a_time() {
     let mut net = apart(1);
-    // The others fit only one at a time.
-    let spool = Spool::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 1, 500_000);
+    let spool = Spool::new(|| Ok(Box::new(Cursor::new(Vec::new()))), 1);
     net.cells[1].budget = Budget::with(64 << 20, Arc::new(NoThreads), spool);
     net.set(0, "film", &noise(9, 600_000));
     (0..4).for_each(|key| net.set(0, &format!("photo:{key}"), &noise(key, 200_000)));
     net.connect(0, 1);
     net.run(Duration::from_secs(10));
     net.check();
-    assert!((0..4).all(|key| has(&net, 1, &format!("photo:{key}"))) && !has(&net, 1, "film") && !net.is_caught_up());
-    assert!(net.take_bytes() < 850_000);
+    assert!((0..4).all(|key| has(&net, 1, &format!("photo:{key}"))) && has(&net, 1, "film") && net.is_caught_up());
+    assert!(net.take_bytes() < 1_450_000);
 }
