@@ -198,7 +198,9 @@ impl World {
             }
             Effect::Sync(name, spans) => {
                 let peer = self.index_of(&name);
+                let neighborhood = self.cells[cell].on_disk.map.as_ref().map(|map| map.neighborhood(&name));
                 if let Some(end) = self.process(cell).ends.get_mut(&peer) {
+                    end.link.set_neighborhood(neighborhood.iter().flatten());
                     end.link.set_spans(spans.clone());
                     end.spans = spans;
                     self.wake_link(cell, peer);

@@ -1,6 +1,6 @@
 //! The map's contents, and the questions that it answers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Position, Span, Spans, overlap};
@@ -149,6 +149,19 @@ impl Map {
     /// The cell with this name.
     pub fn cell(&self, name: &CellId) -> Option<&Cell> {
         self.cells.get(name).map(Arc::as_ref)
+    }
+
+    /// This cell, and the field cells that chains of neighbours join to it.
+    pub fn neighborhood(&self, name: &CellId) -> BTreeSet<CellId> {
+        let (mut found, mut unvisited) = (BTreeSet::from([name.clone()]), Vec::from_iter(self.cell(name)));
+        while let Some(near) = unvisited.pop() {
+            let is_neighbor = |other: &&Cell| {
+                near.spec.neighbors.contains(other.name()) || other.spec.neighbors.contains(near.name())
+            };
+            let neighbors = self.cells().filter(|other| !other.is_core()).filter(is_neighbor);
+            unvisited.extend(neighbors.filter(|other| found.insert(other.name().clone())));
+        }
+        found
     }
 
     /// Every slot, in ring order.

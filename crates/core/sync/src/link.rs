@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
-use cellmesh_replica::{Lsn, Replica, Source};
+use cellmesh_replica::{Lsn, Replica, Source, Taker};
 use parking_lot::Mutex;
 
 use crate::budget::Share;
@@ -178,6 +178,11 @@ impl Link {
             inbox.urgent = spans;
             inbox.reorder();
         }
+    }
+
+    /// Names the field cells that chains of neighbours join to the peer. It is never spared their clients' receipts.
+    pub fn set_neighborhood<'a>(&self, cells: impl IntoIterator<Item = &'a CellId>) {
+        self.peer.lock().neighborhood = cells.into_iter().map(Taker::of).collect();
     }
 
     /// Limits the rate at which this end sends batches.

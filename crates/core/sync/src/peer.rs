@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, Frame, Knowledge, Span, Spans, Vector};
+use cellmesh_replica::Taker;
 use rangemap::RangeMap;
 
 use crate::wire::{FrameId, Malformed};
@@ -63,6 +64,8 @@ pub(crate) struct Peer {
     pub has_risen: bool,
     /// The spans that the peer wants.
     pub wanted: Spans,
+    /// The field cells that it may pass data on to.
+    pub neighborhood: Vec<Taker>,
     /// How much may be in flight.
     pub credit_bytes: usize,
     /// The weight of all the batches that it has confirmed.

@@ -3,7 +3,8 @@
 //! Each page of a backlog says how far the receipts are now complete. The peer tells the next link, which goes on there.
 //!
 //! A hot key with tokens would cost every holder's link bytes for each increment. So a holder that has had its share is
-//! spared the receipts of other cells' clients, but only those that a second home has.
+//! spared the receipts of other cells' clients, but only those that a second home has. Its neighbours' clients count as its
+//! own, since a neighbour with a new disk may get their writes from it.
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ const BYTES_PER_SECOND_MIN: u64 = 32 << 10;
 pub(crate) struct ReceiptSender {
     /// The peer, if it is a holder. It needs its own clients' receipts, and the others only in case a home is lost.
     holder: Option<Taker>,
+    neighborhood: Vec<Taker>,
     /// How many of the others it may still be sent, as of when, and the most that it can save up.
     allowance: (f64, Duration),
     allowance_max: f64,
@@ -65,6 +67,7 @@ impl ReceiptSender {
         let allowance_max = config.receipts_at_once as f64;
         Self {
             holder: config.is_to_holder.then(|| Taker::of(peer)),
+            neighborhood: Vec::new(),
             allowance: (allowance_max, Duration::ZERO),
             allowance_max,
             page_receipts: config.receipts_per_read,
@@ -112,6 +115,7 @@ impl ReceiptSender {
         };
         self.goal = known.over(spans.iter());
         self.told.join(&peer.confirmed.over(spans.iter()));
+        self.neighborhood.clone_from(&peer.neighborhood);
         drop(peer);
         let (left, since) = self.allowance;
         let per_second = path.bytes_per_second.max(BYTES_PER_SECOND_MIN) as f64 * LINK_SHARE / RECEIPT_BYTES as f64;
@@ -152,7 +156,7 @@ impl ReceiptSender {
         let mut receipts = replica.read_receipts(&mut self.unread, self.page_receipts)?;
         receipts.retain(|receipt| self.is_due(receipt));
         if matches!(self.plan, Plan::All) {
-            self.allowance.0 -= receipts.iter().filter(|it| Some(it.token.taker) != self.holder).count() as f64;
+            self.allowance.0 -= receipts.iter().filter(|it| !self.is_needed(it)).count() as f64;
         }
         self.is_backlog |= !self.unread.is_empty();
         if !receipts.is_empty() {
@@ -195,14 +199,21 @@ impl ReceiptSender {
         } else {
             return false;
         }
-        self.unread.add(replica.receipt_stretches(&self.told, &self.goal, self.holder));
+        for taker in self.holder.iter().chain(&self.neighborhood) {
+            self.unread.add(replica.receipt_stretches(&self.told, &self.goal, Some(*taker)));
+        }
         self.plan = Plan::Spare(spared);
         true
     }
 
+    /// Whether a repeat of its token can come to the holder, or to a cell that gets the write from it.
+    fn is_needed(&self, receipt: &Receipt) -> bool {
+        self.holder.iter().chain(&self.neighborhood).contains(&receipt.token.taker)
+    }
+
     fn is_due(&self, receipt: &Receipt) -> bool {
         let settled = match &self.plan {
-            Plan::Spare(spared) if Some(receipt.token.taker) != self.holder => spared,
+            Plan::Spare(spared) if !self.is_needed(receipt) => spared,
             _ => &self.told,
         };
         receipt.may_be_in(&self.goal) && !receipt.is_in(settled)

@@ -59,6 +59,21 @@ fn a_holder_is_spared_only_the_receipts_that_a_second_home_has() {
 }
 
 #[test]
+fn a_neighbor_that_fills_a_new_disk_from_a_holder_gets_its_own_clients_receipts() {
+    const NEIGHBOR: usize = 3;
+    let mut net = Net::new(4, 64 << 20);
+    (net.holders, net.config.receipts_at_once) = (vec![HOLDER], 0);
+    net.connect(HOME, SECOND_HOME);
+    net.connect(HOME, HOLDER);
+    net.link(HOME, HOLDER).set_neighborhood([&format!("cell-{NEIGHBOR}").as_str().into()]);
+    write(&mut net, &[b"stock"], HOME, 0..4000);
+    write(&mut net, &[b"stock"], NEIGHBOR, 0..100);
+    net.connect(HOLDER, NEIGHBOR);
+    net.run(Duration::from_secs(3));
+    assert_eq!([HOME, NEIGHBOR].map(|taker| count(&net, NEIGHBOR, b"stock", taker, 0..100)), [0, 100]);
+}
+
+#[test]
 fn a_write_has_a_receipt_at_each_of_more_keys_than_one_message_holds() {
     let mut net = Net::new(2, 64 << 20);
     net.config.receipts_per_read = 7;
