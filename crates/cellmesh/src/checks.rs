@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use cellmesh_drill::{bench, blackout};
+use cellmesh_drill::{bench, blackout, storm};
 use cellmesh_harness::verify;
 use cellmesh_settings::{ClusterFile, Secret};
 use serde::Serialize;
@@ -39,6 +39,14 @@ pub fn drill(options: blackout::Options) -> Result<()> {
     Ok(())
 }
 
+pub fn storm(options: storm::Options) -> Result<()> {
+    let as_json = options.json;
+    let Some(report) = run_until_signal(storm::run(current_exe()?, options))? else { return Ok(()) };
+    print(&report, as_json)?;
+    ensure!(report.passed, "the storm failed");
+    Ok(())
+}
+
 pub fn faults(options: cellmesh_faults::Options) -> Result<()> {
     let as_json = options.json;
     let report = run_and_print(cellmesh_faults::run(current_exe()?, options), as_json)?;
@@ -61,16 +69,25 @@ pub fn verify(arguments: &VerifyArguments) -> Result<()> {
     Ok(())
 }
 
-/// A signal drops the job instead of ending the process, so that its cells and their folders are cleared away.
 fn run_and_print<R: Display + Serialize>(job: impl Future<Output = Result<R>>, as_json: bool) -> Result<R> {
-    let report = tokio::runtime::Runtime::new()?.block_on(async {
+    let report = run_until_signal(job)?;
+    print(&report, as_json)?;
+    Ok(report)
+}
+
+fn print(report: &(impl Display + Serialize), as_json: bool) -> Result<()> {
+    println!("{}", if as_json { serde_json::to_string_pretty(report)? } else { report.to_string() });
+    Ok(())
+}
+
+/// A signal drops the job instead of ending the process, so that its cells and their folders are cleared away.
+fn run_until_signal<R>(job: impl Future<Output = Result<R>>) -> Result<R> {
+    tokio::runtime::Runtime::new()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
             _ = terminate.recv() => bail!("terminated"),
             report = job => report,
             _ = tokio::signal::ctrl_c() => bail!("interrupted"),
         }
-    })?;
-    println!("{}", if as_json { serde_json::to_string_pretty(&report)? } else { report.to_string() });
-    Ok(report)
+    })
 }

@@ -34,6 +34,8 @@ enum Command {
     Serve(Box<serve::Arguments>),
     /// Ride out a blackout on a fresh local cluster, and check every answer
     Drill(cellmesh_drill::blackout::Options),
+    /// Ride out a blackout on many machines, at a fleet's size. Run the same line on each
+    Storm(cellmesh_drill::storm::Options),
     /// Kill, pause, cut and wipe cells under load, and check what clients saw against each promise
     Faults(cellmesh_faults::Options),
     /// Measure a cell, or any Redis server, and check its answers
@@ -80,6 +82,7 @@ fn main() -> ExitCode {
         Command::Provision(arguments) => provision::run(&arguments),
         Command::Serve(arguments) => serve::run(*arguments),
         Command::Drill(options) => checks::drill(options),
+        Command::Storm(options) => checks::storm(options),
         Command::Faults(options) => checks::faults(options),
         Command::Bench(options) => checks::bench(options),
         Command::Verify(arguments) => checks::verify(&arguments),

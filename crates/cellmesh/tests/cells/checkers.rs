@@ -1,12 +1,15 @@
 //! The drill, the fault suite, `verify` and `bench` pass on the real program, and fail when something is wrong with it.
 
 use anyhow::{Context, Result};
-use cellmesh_harness::{CellPlan, Cluster, Cut};
+use cellmesh_harness::{CellPlan, Cluster, Cut, unused_loopback};
+use futures_util::future::join_all;
 use serde_json::Value;
 
 use crate::{cellmesh, plan, start};
 
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
+const STORM: &str = "storm --core 4 --regions 2 --dark 1 --keys 30000 --rate 2000 --hot 100 --heavy 1s --period 500ms \
+    --password test --threads 1 --memory 256MiB --field-memory 128MiB";
 /// Tests share the processors, so replies get the 20 s after which the suite calls a cell silent.
 const FAULTS: &str = "faults --core 3 --copies 2 --field 2 --slack 16s";
 
@@ -51,6 +54,29 @@ async fn the_drill_catches_a_lost_delta() -> Result<()> {
 #[tokio::test]
 async fn the_drill_catches_a_doubled_increment() -> Result<()> {
     the_drill_catches("doubled-increment").await
+}
+
+/// Runs the storm's command for six hosts, each a loopback address, and returns the first one's report.
+async fn storm(options: &str, bug: &str) -> Result<Value> {
+    let (folder, hosts) = (tempfile::tempdir()?, [(); 6].map(|()| unused_loopback().to_string()));
+    let (folder, list) = (folder.path().display(), hosts.join(","));
+    let lines = hosts.map(|host| format!("{STORM} {options} --hosts {list} --host {host} --dir {folder}/{host}"));
+    join_all(lines.iter().map(|line| report(line, bug))).await.swap_remove(0)
+}
+
+#[tokio::test]
+async fn the_storm_passes_with_a_command_for_each_host() -> Result<()> {
+    let report = storm("--steps calm,storm,audit,join", "").await?;
+    assert!(report["passed"] == true && report["copies_checked"].as_u64() > Some(50_000), "{report:#}");
+    assert!(report["merges"][5]["seconds"].is_number(), "{report:#}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_storm_catches_a_doubled_increment() -> Result<()> {
+    let report = storm("--steps storm --patience 5s", "doubled-increment").await?;
+    assert!(report["passed"] == false && report["wrong_answers"]["count"].as_u64() > Some(0), "{report:#}");
+    Ok(())
 }
 
 #[tokio::test]

@@ -4,13 +4,33 @@ use std::fmt;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
 
 /// Latencies, to the microsecond.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Latencies(Histogram<u64>);
+
+/// Each latency that occurred, and how often.
+type Counts = Vec<(u64, u64)>;
+
+impl From<Counts> for Latencies {
+    fn from(counts: Counts) -> Self {
+        let mut latencies = Self::default();
+        for (micros, count) in counts {
+            latencies.0.record_n(micros, count).expect("the histogram grows as needed");
+        }
+        latencies
+    }
+}
+
+impl From<Latencies> for Counts {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
 
 impl Default for Latencies {
     fn default() -> Self {

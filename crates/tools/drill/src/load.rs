@@ -8,11 +8,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Client, Command, Findings, PATIENCE, Replies, Reply, ReplyExt, Requests, render};
 use futures_util::future::try_join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Latencies;
-use crate::mix::{Operation, Tag};
+use crate::held::shelf_value;
+use crate::homes::Homes;
+use crate::mix::{Contents, Operation, Tag};
 use crate::oracle::{Moment, Oracle, Reader, Write};
 
 /// Requests in flight when there is no schedule to keep.
@@ -25,10 +29,10 @@ const BATCH_MAX: usize = 128;
 /// keys are checked in full at the end.
 const CHECKED_WRITES_MAX: usize = 256;
 /// The promise: this long after the links are back, a default read shows every earlier write or is refused.
-const FRESH_AFTER: Duration = Duration::from_secs(60);
+pub const FRESH_AFTER: Duration = Duration::from_secs(60);
 
 /// What became of some requests.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub writes: Latencies,
     pub reads: Latencies,
@@ -61,6 +65,33 @@ impl Tally {
     }
 }
 
+/// Which connection takes a request. All writes to a key go through one, so that their order is known.
+#[derive(Clone)]
+pub enum Routing {
+    /// So do its reads.
+    Sessions,
+    /// This many of the connections take all the reads, so that a read that waits for a link holds up nothing else.
+    Pool(usize),
+    /// The same, but only for keys that field cells hold. The other reads are pipelined with the writes.
+    FieldPool(usize),
+    /// There is a connection to each core cell, and a request goes to its key's home, as from a cluster client.
+    Homes(Arc<Homes>),
+}
+
+impl Routing {
+    pub fn pool_size(&self) -> usize {
+        match self {
+            Self::Pool(size) | Self::FieldPool(size) => *size,
+            Self::Sessions | Self::Homes(_) => 0,
+        }
+    }
+
+    fn is_pooled(&self, operation: Operation) -> bool {
+        let is_in_field = !matches!(operation.key.tag, Tag::Core | Tag::Shelf(_));
+        operation.effect.is_none() && (matches!(self, Self::Pool(_)) || is_in_field && self.pool_size() > 0)
+    }
+}
+
 /// The clients of one cell.
 #[derive(Clone)]
 pub struct Load {
@@ -69,8 +100,7 @@ pub struct Load {
     pub name: String,
     /// The cell holds every key that it is sent, so it may refuse only a read that a backlog holds up.
     pub holds_its_keys: bool,
-    /// This many of the connections take all the reads, so that a read that waits for a link holds up nothing else.
-    pub read_pool_size: usize,
+    pub routing: Routing,
     /// The tags whose latencies are also given apart.
     pub watched_tags: BTreeSet<Tag>,
     /// Whether its reads are held to [`FRESH_AFTER`].
@@ -95,6 +125,11 @@ struct Session {
 }
 
 impl Load {
+    pub fn new(oracle: Arc<Oracle>, cell: u16, name: &str, holds_its_keys: bool) -> Self {
+        let (name, routing, watched_tags) = (name.to_owned(), Routing::Sessions, BTreeSet::new());
+        Self { oracle, cell, name, holds_its_keys, routing, watched_tags, must_be_fresh: false }
+    }
+
     /// Sends `requests` on a schedule of `per_second`, or else as fast as they are answered.
     pub async fn run(
         &self,
@@ -102,18 +137,29 @@ impl Load {
         requests: impl Iterator<Item = (Operation, Command)>,
         per_second: Option<f64>,
     ) -> Result<Tally> {
+        let tally = Mutex::default();
+        self.run_into(&tally, clients, requests, per_second).await?;
+        Ok(tally.into_inner())
+    }
+
+    /// The same, with a tally that can be read meanwhile.
+    pub async fn run_into(
+        &self,
+        tally: &Mutex<Tally>,
+        clients: Vec<Client>,
+        requests: impl Iterator<Item = (Operation, Command)>,
+        per_second: Option<f64>,
+    ) -> Result<()> {
         let (senders, receivers): (Vec<_>, Vec<_>) = (clients.into_iter().map(Client::split))
             .map(|(requests, replies)| {
                 let (pending, announced) = mpsc::unbounded_channel();
-                (Session { requests, pending, in_session: Arc::default() }, self.receive(replies, announced))
+                (Session { requests, pending, in_session: Arc::default() }, self.receive(replies, announced, tally))
             })
             .unzip();
         // The senders outlive the receivers, since a server may take a half-closed connection as gone.
-        let (_open, tallies) = tokio::try_join!(self.send(senders, requests, per_second), try_join_all(receivers))
+        tokio::try_join!(self.send(senders, requests, per_second), try_join_all(receivers))
             .with_context(|| format!("load on {} failed", self.name))?;
-        let mut total = Tally::default();
-        tallies.into_iter().for_each(|tally| total.absorb(tally));
-        Ok(total)
+        Ok(())
     }
 
     async fn send(
@@ -140,12 +186,13 @@ impl Load {
             if let Some(effect) = operation.effect {
                 self.oracle.note_sent(operation.key, Write { moment, item: operation.item, effect });
             }
-            let (pool, others) = sessions.split_at_mut(self.read_pool_size);
-            let pool = if operation.effect.is_none() { pool } else { &mut [] };
-            let session = match pool.iter_mut().min_by_key(|session| Arc::strong_count(&session.in_session)) {
-                Some(least_busy) => least_busy,
-                // A key keeps to one session, so that the order of this cell's writes to it is known.
-                None => &mut others[hasher.hash_one(operation.key) as usize % others.len()],
+            let (pool, others) = sessions.split_at_mut(self.routing.pool_size());
+            let pool = if self.routing.is_pooled(operation) { pool } else { &mut [] };
+            let least_busy = pool.iter_mut().min_by_key(|session| Arc::strong_count(&session.in_session));
+            let session = match (least_busy, &self.routing) {
+                (Some(session), _) => session,
+                (None, Routing::Homes(homes)) => &mut others[homes.of(operation.key)],
+                (None, _) => &mut others[hasher.hash_one(operation.key) as usize % others.len()],
             };
             session.requests.push(&command);
             let _in_session = Arc::clone(&session.in_session);
@@ -155,11 +202,16 @@ impl Load {
         Ok(sessions.into_iter().map(|session| session.requests).collect())
     }
 
-    async fn receive(&self, mut replies: Replies, mut pending: mpsc::UnboundedReceiver<Pending>) -> Result<Tally> {
-        let mut tally = Tally::default();
+    async fn receive(
+        &self,
+        mut replies: Replies,
+        mut pending: mpsc::UnboundedReceiver<Pending>,
+        tally: &Mutex<Tally>,
+    ) -> Result<()> {
         while let Some(request) = pending.recv().await {
             let reply = timeout(PATIENCE, replies.next()).await;
             let reply = reply.with_context(|| format!("no reply to {:?}", request.operation.command()))??;
+            let tally = &mut *tally.lock();
             let (latencies, watched) = match request.operation.effect {
                 Some(_) => (&mut tally.writes, &mut tally.watched_writes),
                 None if self.is_late(request.moment) => (&mut tally.late_reads, &mut tally.watched_reads),
@@ -169,11 +221,11 @@ impl Load {
             if self.watched_tags.contains(&request.operation.key.tag) {
                 watched.record(request.due.elapsed());
             }
-            if let Err(fault) = self.judge(&request, &reply, &mut tally) {
+            if let Err(fault) = self.judge(&request, &reply, tally) {
                 tally.wrong.add(format_args!("{:?} at {}: {fault:#}", request.operation.command(), self.name));
             }
         }
-        Ok(tally)
+        Ok(())
     }
 
     fn is_late(&self, request: Moment) -> bool {
@@ -187,9 +239,9 @@ impl Load {
             self.oracle.note_answer(operation.key, moment, !reply.is_error() && !found_nothing);
         }
         let moment = Moment { answered_ns: self.oracle.now_ns(), ..moment };
-        let is_pooled = self.read_pool_size > 0 && operation.effect.is_none();
-        let read = if is_pooled { Reader::Pool(moment) } else { Reader::Session(moment) };
-        let is_cheap_to_check = || self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
+        let read = if self.routing.is_pooled(operation) { Reader::Pool(moment) } else { Reader::Session(moment) };
+        let is_cheap_to_check =
+            || self.oracle.can_judge(operation.key) && self.oracle.write_count(operation.key) <= CHECKED_WRITES_MAX;
         let may_be_behind = operation.effect.is_none() && self.oracle.return_ns().is_some();
         match reply.error_code() {
             _ if found_nothing && is_cheap_to_check() => {
@@ -205,7 +257,11 @@ impl Load {
             None if operation.effect.is_some() => {}
             None => {
                 let contents = operation.contents(reply)?;
-                if is_cheap_to_check() {
+                if let Tag::Shelf(_) = operation.key.tag {
+                    tally.reads_checked += 1;
+                    let stored = Contents::from([(0, shelf_value(&operation.key.to_string()))]);
+                    ensure!(contents == stored, "it is {}", render(reply));
+                } else if is_cheap_to_check() {
                     tally.reads_checked += 1;
                     self.oracle.expect(operation.key, operation.item, read).check(&contents)?;
                     if self.oracle.is_behind_the_return(operation.key, operation.item, &contents) {

@@ -11,7 +11,7 @@ mod size;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use cellmesh_drill::Tag;
+use cellmesh_drill::field_cell;
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Remote, Tier};
 use clap::{Parser, Subcommand};
 
@@ -87,12 +87,9 @@ fn direct(plan: CellPlan) -> CellPlan {
 async fn main() -> Result<()> {
     let options = Options::parse();
     let mut plan = ClusterPlan::new(&options.program, options.core, 0);
-    plan.cells.extend((0..options.field).map(|index| {
-        let name = format!("field-{}", index + 1);
-        match options.case {
-            Case::Churn { .. } => CellPlan::field(name, ["*"]),
-            _ => CellPlan::field(name, Tag::held_by(index).map(|tag| tag.to_string())),
-        }
+    plan.cells.extend((0..options.field).map(|index| match options.case {
+        Case::Churn { .. } => CellPlan { holds: vec!["*".to_owned()], ..field_cell(index) },
+        _ => field_cell(index),
     }));
     let shapes_links = matches!(&options.case, Case::HotCounter(case) if case.shapes_links());
     ensure!(!shapes_links || options.hosts.is_empty(), "shape the links between hosts yourself");

@@ -24,14 +24,12 @@ const CHECKS_AT_ONCE: usize = 16;
 
 pub async fn run(options: &Options) -> Result<Measured> {
     let run = rand::random_range(1..=u32::MAX);
-    let recipe =
-        Recipe { keys_per_tag: options.keys.into(), small_items_only: false, regions: 0, run, seed: rand::random() };
+    let recipe = Recipe::new(options.keys.into(), run, rand::random());
     let (oracle, server_count) = (Arc::new(Oracle::default()), options.address.len());
     let writer_count = server_count * if options.first_field.is_some() { 1 } else { WRITERS_PER_CORE_CELL };
     let load = |writer: usize| {
-        let (name, holds_its_keys) = (options.address[writer % server_count].clone(), options.first_field.is_some());
-        let (oracle, cell, watched_tags) = (Arc::clone(&oracle), writer as u16, Default::default());
-        Load { oracle, cell, name, holds_its_keys, read_pool_size: 0, watched_tags, must_be_fresh: false }
+        let name = &options.address[writer % server_count];
+        Load::new(Arc::clone(&oracle), writer as u16, name, options.first_field.is_some())
     };
     let connect =
         |writer| options.connect_all(iter::repeat_n(writer, (options.connections as usize).div_ceil(writer_count)));

@@ -14,8 +14,8 @@ const SPREAD_MS_MAX: i64 = 1000;
 impl Drill {
     pub(super) async fn measure_clocks(&self) -> Result<()> {
         let mut offsets_ns = Vec::new();
-        for cell in &self.names {
-            offsets_ns.push(self.clock_offset_ns(&mut self.cluster.connect(cell).await?).await?);
+        for cell in &self.cells.names {
+            offsets_ns.push(self.clock_offset_ns(&mut self.cells.cluster.connect(cell).await?).await?);
         }
         let spread_ms = offsets_ns.iter().minmax().into_option().map_or(0, |(least, most)| (most - least) / 1_000_000);
         ensure!(spread_ms <= SPREAD_MS_MAX, "the cells' clocks are {spread_ms} ms apart, and may be {SPREAD_MS_MAX}");

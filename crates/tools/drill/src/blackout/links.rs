@@ -1,11 +1,10 @@
 //! Acts on the links and the cells: through the relay and the harness, or on other hosts through the user's commands.
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Command, Cut, Tier, Traffic};
+use cellmesh_harness::{Cut, Tier, Traffic};
 use futures_util::future::try_join_all;
 
 use super::Drill;
-use crate::mix::Tag;
 
 async fn run_hook(command: &str) -> Result<()> {
     let status = tokio::process::Command::new("sh").args(["-c", command]).stdout(std::io::stderr()).status().await;
@@ -16,7 +15,11 @@ async fn run_hook(command: &str) -> Result<()> {
 
 impl Drill {
     pub(super) async fn cap_links(&self) -> Result<()> {
-        self.cluster.names_in(Tier::Field).iter().for_each(|cell| self.cluster.relay.shape(cell, self.options.link()));
+        self.cells
+            .cluster
+            .names_in(Tier::Field)
+            .iter()
+            .for_each(|cell| self.cells.cluster.relay.shape(cell, self.options.link()));
         if let Some(command) = &self.options.cap {
             run_hook(command).await?;
         }
@@ -28,28 +31,22 @@ impl Drill {
         match &self.options.restart {
             Some(command) => run_hook(command).await?,
             None if self.options.hosts.is_empty() => {
-                try_join_all(self.names.iter().map(|cell| self.cluster.stop(cell))).await?;
-                self.names.iter().try_for_each(|cell| self.cluster.spawn(cell))?;
+                self.cells.restart(&self.cells().collect::<Vec<_>>()).await?;
             }
             None => {}
         }
-        let is_ready = async |cell: u16| {
-            let mut client = self.cluster.connect_local(&self.names[usize::from(cell)]).await?;
-            if self.options.dark_cells().contains(&cell) {
-                let keys = Tag::held_by(cell - self.options.core).map(|tag| tag.to_string());
-                return client.run(keys.iter().fold(Command::from("EXISTS"), Command::with)).await.map(drop);
-            }
-            let status = client.status().await?;
-            ensure!(status.caught_up, "{status:?}");
-            Ok(())
-        };
-        self.cluster.wait_for("the cells to serve again", || try_join_all(self.cells().map(is_ready))).await.map(drop)
+        let is_ready = |cell| self.cells.check_ready(cell, self.options.dark_cells().contains(&cell));
+        self.cells
+            .cluster
+            .wait_for("the cells to serve again", || try_join_all(self.cells().map(is_ready)))
+            .await
+            .map(drop)
     }
 
     pub(super) async fn cut_links(&self) -> Result<()> {
         match &self.options.cut {
             Some(command) => run_hook(command).await?,
-            None => self.dark_names().iter().for_each(|cell| self.cluster.relay.isolate(cell, Cut::BlackHole)),
+            None => self.dark_names().iter().for_each(|cell| self.cells.cluster.relay.isolate(cell, Cut::BlackHole)),
         }
         Ok(())
     }
@@ -60,7 +57,7 @@ impl Drill {
             run_hook(command).await?;
         }
         let return_ns = self.oracle.note_return();
-        self.cluster.relay.heal();
+        self.cells.cluster.relay.heal();
         Ok(return_ns)
     }
 
@@ -68,9 +65,9 @@ impl Drill {
     pub(super) async fn traffic(&self) -> Result<Vec<Traffic>> {
         try_join_all(self.dark_names().iter().map(async |cell| {
             if self.options.hosts.is_empty() {
-                return Ok(self.cluster.relay.traffic(cell));
+                return Ok(self.cells.cluster.relay.traffic(cell));
             }
-            let status = self.cluster.connect(cell).await?.status().await?;
+            let status = self.cells.cluster.connect(cell).await?.status().await?;
             Ok(Traffic { sent_bytes: status.link_bytes_sent, received_bytes: status.link_bytes_received })
         }))
         .await

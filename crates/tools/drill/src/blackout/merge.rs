@@ -11,11 +11,9 @@ use tokio::task::spawn_blocking;
 use tokio::time::{interval, sleep};
 
 use super::Drill;
-use super::floor::floor;
 use super::report::{Link, LinkPoint, ProgressPoint};
-use super::watch::take_sample;
+use crate::check::{floor, take_sample};
 use crate::load::Tally;
-use crate::mix::Tag;
 
 /// How long a flapping link stays down.
 const FLAP_OUTAGE: Duration = Duration::from_millis(200);
@@ -35,36 +33,34 @@ pub struct Merge {
 }
 
 impl Drill {
-    pub(super) async fn merge(self: &Arc<Self>, dark_ns: u64) -> Result<Merge> {
+    pub(super) async fn merge(&self, dark_ns: u64) -> Result<Merge> {
         let changed = self.oracle.keys_written(&(dark_ns..u64::MAX));
-        let targets = self.locate_everywhere(&changed).await?;
+        let targets = self.checker.locate_everywhere(&changed).await?;
         let (sample, rest) = take_sample(targets, self.options.seed);
 
         let (traffic_before, return_ns) = (self.traffic().await?, self.restore_links().await?);
         let foreground = self.start_foreground(self.cells());
         let mut counts = Vec::new();
         let sampled = tokio::select! {
-            sampled = self.watch(sample, return_ns) => sampled?,
+            sampled = self.checker.watch(sample, return_ns) => sampled?,
             never = self.flap() => match never {},
             Err(error) = self.count_traffic(&mut counts) => return Err(error),
         };
-        self.cluster.relay.heal();
+        self.cells.cluster.relay.heal();
         let (sampled_ns, traffic_after) = (self.oracle.now_ns(), self.traffic().await?);
-        let foreground = foreground.finish().await?;
+        let foreground = self.finish(foreground).await?;
 
         let since_return = |time_ns: u64| Duration::from_nanos(time_ns - return_ns).as_secs_f64();
         let mut seconds = None;
         if sampled.is_complete {
-            let confirmed = self.watch(rest, return_ns).await?;
+            let confirmed = self.checker.watch(rest, return_ns).await?;
             let (ended_ns, confirmed_ns) = (sampled_ns.max(confirmed.last_arrival_ns), self.oracle.now_ns());
             seconds = confirmed.is_complete.then(|| (since_return(ended_ns), since_return(confirmed_ns)));
         }
         let point = |(time_ns, merged_share)| ProgressPoint { seconds: since_return(time_ns), merged_share };
-        let difference = |(before, after): (&Traffic, Traffic)| Traffic {
-            sent_bytes: after.sent_bytes - before.sent_bytes,
-            received_bytes: after.received_bytes - before.received_bytes,
+        let carried = |after: Vec<Traffic>| {
+            traffic_before.iter().zip(after).map(|(before, after)| after.since(*before)).collect()
         };
-        let carried = |after: Vec<Traffic>| traffic_before.iter().zip(after).map(difference).collect();
         let link_point = |(time_ns, count)| LinkPoint { seconds: since_return(time_ns), carried: carried(count) };
         Ok(Merge {
             seconds,
@@ -91,18 +87,18 @@ impl Drill {
         let Some(period) = self.options.flap else { return std::future::pending().await };
         loop {
             sleep(period).await;
-            self.dark_names().iter().for_each(|cell| self.cluster.relay.isolate(cell, Cut::Reset));
+            self.dark_names().iter().for_each(|cell| self.cells.cluster.relay.isolate(cell, Cut::Reset));
             sleep(FLAP_OUTAGE).await;
-            self.cluster.relay.heal();
+            self.cells.cluster.relay.heal();
         }
     }
 
     /// What each dark cell's link carried, beside its floor.
-    pub(super) async fn links(self: &Arc<Self>, merge: &Merge) -> Result<Vec<Link>> {
+    pub(super) async fn links(&self, merge: &Merge) -> Result<Vec<Link>> {
         let keys = Arc::new(self.oracle.keys_written(&merge.written_ns));
         let floors = self.options.dark_cells().map(|cell| {
             let (oracle, keys, written_ns) = (Arc::clone(&self.oracle), Arc::clone(&keys), merge.written_ns.clone());
-            let tags = Tag::held_by(cell - self.options.core);
+            let tags = self.cells.tags(cell);
             spawn_blocking(move || floor(&oracle, &keys, &written_ns, cell, tags))
         });
         let floors = try_join_all(floors).await?;

@@ -1,16 +1,11 @@
 //! The drill: load, blackout, splits and moves, return, merge, check.
 
 mod clocks;
-mod floor;
-mod held;
 mod links;
 mod merge;
 mod options;
-mod replicas;
 mod report;
-mod reshape;
 mod traffic;
-mod watch;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -23,72 +18,70 @@ use bytesize::ByteSize;
 use cellmesh_harness::{Cluster, Status, Traffic};
 use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish};
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use self::merge::Merge;
-pub use self::options::Options;
+pub use self::options::{Options, Return};
 pub use self::report::Report;
 use self::report::{ReadingAhead, Tiers};
+use crate::cells::Cells;
+use crate::check::Checker;
 use crate::load::Tally;
-use crate::mix::Mix;
 use crate::oracle::Oracle;
+use crate::traffic::Clients;
+use crate::{held, reshape};
 
 const TICK: Duration = Duration::from_millis(100);
 const QUIET_TIME: Duration = Duration::from_millis(500);
 
 /// Runs the drill on a fresh cluster of `program`. A wrong answer is in the report; an error means that it could not go on.
 pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
-    let oracle = Arc::default();
+    let oracle = Arc::<Oracle>::default();
     let cluster = match options.remote() {
         Some(remote) => Cluster::attach(options.plan(program), &remote)?,
         None => Cluster::provision(options.plan(program)).await?,
     };
-    let mix = |cell| Mutex::new(Mix::new(options.recipe(), cell, options.field_index(cell)));
-    let drill = Arc::new(Drill {
-        names: cluster.names(),
-        mixes: (0..options.core + options.field).map(mix).collect(),
-        progress: ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear),
-        dark_bytes: AtomicU64::new(0),
-        oracle,
-        cluster,
-        options,
-    });
-    drill.progress.enable_steady_tick(TICK);
+    let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    progress.enable_steady_tick(TICK);
+    let cells = Arc::new(Cells::new(cluster, options.copy_count(), progress));
+    let checker = Checker { cells: Arc::clone(&cells), oracle: Arc::clone(&oracle), patience: options.patience };
+    let clients = (0..cells.fields.end).map(|cell| traffic::clients(&options, &checker, cell)).collect();
+    let drill = Drill { options, cells, oracle, checker, clients, dark_bytes: Arc::default() };
     let result = drill.run().await;
     // A cell that has crashed explains more than the broken connection that it left.
-    drill.cluster.check_alive().and(result)
+    drill.cells.cluster.check_alive().and(result)
 }
 
 struct Drill {
     options: Options,
-    cluster: Cluster,
-    names: Vec<String>,
+    cells: Arc<Cells>,
     oracle: Arc<Oracle>,
-    mixes: Vec<Mutex<Mix>>,
-    dark_bytes: AtomicU64,
-    progress: ProgressBar,
+    checker: Checker,
+    clients: Vec<Clients>,
+    dark_bytes: Arc<AtomicU64>,
 }
 
 impl Drill {
-    async fn run(self: &Arc<Self>) -> Result<Report> {
+    async fn run(&self) -> Result<Report> {
         let seeding = self.prepare().await?;
 
         self.announce("Measuring latency under calm load");
         let calm = self.start_foreground(self.cells());
         sleep(self.options.calm).await;
-        let calm = calm.finish().await?;
-        self.cluster.wait_until_caught_up().await?;
+        let calm = self.finish(calm).await?;
+        self.cells.cluster.wait_until_caught_up().await?;
 
         self.announce("Blackout: field cells write in the dark while their slots are split and moved");
         self.cut_links().await?;
         let dark_ns = self.oracle.note_dark(self.options.dark_cells());
         let linked = self.start_foreground(self.cells().filter(|cell| !self.options.dark_cells().contains(cell)));
-        let (backlog, (splits, moves)) = tokio::select! {
-            both = async { tokio::try_join!(self.start_backlog().finish(), self.reshape()) } => both?,
+        let dark_tags = self.options.dark_tags();
+        let (backlog, moves) = tokio::select! {
+            both = async { tokio::try_join!(self.finish(self.start_backlog()), reshape::split_and_move(&self.cells, &dark_tags)) } => both?,
             never = self.show_backlog() => match never {},
         };
-        let linked = linked.finish().await?;
+        let moves = moves.into_iter().sum::<Result<_>>()?;
+        let linked = self.finish(linked).await?;
         let dark_writes = backlog[1].writes.percentiles().count;
 
         self.announce("Restarting every cell");
@@ -101,8 +94,10 @@ impl Drill {
         let outcome = merge.seconds.map_or("never ended".into(), |(ended, _)| format!("took {ended:.1} s"));
         self.announce(&format!("The merge {outcome}. Checking every key at every replica"));
         let patience = if merge.seconds.is_some() { self.options.patience } else { Duration::ZERO };
-        let mut checked = self.check_everything(patience).await?;
-        checked.wrong.absorb(self.check_held_keys().await?);
+        let mut checked = self.checker.check_everything(patience).await?;
+        checked
+            .wrong
+            .absorb(held::check_at_fields(&self.cells, self.options.dark_cells(), self.options.held_keys()).await?);
         let reading_ahead = self.reading_ahead(&merge, &before).await?;
 
         self.announce("Working out the floor, which needs no cell");
@@ -123,7 +118,7 @@ impl Drill {
             dark_writes,
             dark_bytes: self.dark_bytes.load(Relaxed),
             held_keys: self.options.held_keys(),
-            splits,
+            splits: dark_tags.len(),
             moves,
             merge_seconds: merge.seconds.map(|(ended, _)| ended),
             merge_confirmed_seconds: merge.seconds.map(|(_, confirmed)| confirmed),
@@ -151,7 +146,7 @@ impl Drill {
     }
 
     /// Starts the cells, and loads the first data into every replica.
-    async fn prepare(self: &Arc<Self>) -> Result<[Tally; 2]> {
+    async fn prepare(&self) -> Result<[Tally; 2]> {
         self.announce(&format!("Starting {} core and {} field cells", self.options.core, self.options.field));
         // A cell judges a link by how it began, so it is capped from the start unless much must cross it first.
         let holds_much = self.options.held_keys() > 0;
@@ -159,25 +154,25 @@ impl Drill {
             self.cap_links().await?;
         }
         if self.options.hosts.is_empty() {
-            self.cluster.serve_all().await?;
+            self.cells.cluster.serve_all().await?;
         } else {
-            self.cluster.wait_until_caught_up().await?;
+            self.cells.cluster.wait_until_caught_up().await?;
             self.measure_clocks().await?;
         }
         if !self.options.balance {
-            self.cluster.change_map(&self.names[0], "MESH BALANCE OFF").await?;
+            self.cells.cluster.change_map(&self.cells.names[0], "MESH BALANCE OFF").await?;
         }
         self.announce("Loading the first data");
         if holds_much {
-            self.write_held_keys().await?;
-            self.cluster.wait_until_caught_up().await?;
+            held::write_at_fields(&self.cells, self.options.dark_cells(), self.options.held_keys()).await?;
+            self.cells.cluster.wait_until_caught_up().await?;
             self.cap_links().await?;
         }
-        let mut seeding = self.start_seeding().finish().await?;
-        seeding[0].wrong.absorb(self.check_everything(self.options.patience).await?.wrong);
+        let mut seeding = self.finish(self.start_seeding()).await?;
+        seeding[0].wrong.absorb(self.checker.check_everything(self.options.patience).await?.wrong);
         self.oracle.note_settled();
         // Reads count as calm only once the cells have heard that this first backlog is over.
-        self.cluster.wait_until_caught_up().await?;
+        self.cells.cluster.wait_until_caught_up().await?;
         sleep(QUIET_TIME + 2 * self.options.round_trip).await;
         Ok(seeding)
     }
@@ -185,13 +180,15 @@ impl Drill {
     async fn show_backlog(&self) -> std::convert::Infallible {
         loop {
             let written = ByteSize(self.dark_bytes.load(Relaxed)).display().si();
-            self.progress.set_message(format!("{written} of {} written", self.options.dark_data().display().si()));
+            self.cells
+                .progress
+                .set_message(format!("{written} of {} written", self.options.dark_data().display().si()));
             sleep(TICK).await;
         }
     }
 
     async fn dark_statuses(&self) -> Result<Vec<Status>> {
-        let status = async |cell: &String| self.cluster.connect(cell).await?.status().await;
+        let status = async |cell: &String| self.cells.cluster.connect(cell).await?.status().await;
         try_join_all(self.dark_names().iter().map(status)).await
     }
 
@@ -212,8 +209,8 @@ impl Drill {
     }
 
     fn announce(&self, phase: &str) {
-        self.progress.set_message("");
-        self.progress.suspend(|| eprintln!("[{:5.1} s] {phase}", self.elapsed().as_secs_f64()));
+        self.cells.progress.set_message("");
+        self.cells.progress.suspend(|| eprintln!("[{:5.1} s] {phase}", self.elapsed().as_secs_f64()));
     }
 
     fn elapsed(&self) -> Duration {
@@ -226,6 +223,6 @@ impl Drill {
 
     fn dark_names(&self) -> &[String] {
         let cells = self.options.dark_cells();
-        &self.names[cells.start.into()..cells.end.into()]
+        &self.cells.names[cells.start.into()..cells.end.into()]
     }
 }

@@ -5,18 +5,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use cellmesh_harness::{CellPlan, ClusterPlan, Remote, Shape};
+use cellmesh_harness::{ClusterPlan, Remote, Shape};
 use clap::value_parser;
 use humantime::parse_duration;
 
-use crate::mix::{READS_PER_WRITE, REGION_CELLS, Recipe, Tag};
+use crate::cells::field_cell;
+use crate::mix::{FIELD_SHARE, REGION_CELLS, Recipe, Tag};
 
-/// The share of the foreground load that field cells take, and the share of a capped link that it may fill.
-const QUARTER: f64 = 0.25;
-
-/// The floor of a long return, and how many bytes of the mix make one byte of floor.
-const LONG_SECONDS: f64 = 620.0;
-const BYTES_PER_FLOOR_BYTE: f64 = 6.5;
+/// The floor of a long return.
+const LONG_FLOOR: Duration = Duration::from_secs(620);
 
 const REMOTE: &str = "On other hosts";
 
@@ -114,9 +111,6 @@ pub struct Options {
     /// A shell command that ends as the links come back
     #[arg(long, requires = "cut", help_heading = REMOTE)]
     pub restore: Option<String>,
-    /// A core cell that you will stop and start again during the merge. It gets no foreground load of its own
-    #[arg(long, value_name = "CELL", requires = "hosts", help_heading = REMOTE)]
-    pub outage: Option<String>,
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
@@ -155,9 +149,7 @@ impl Options {
 
     pub(super) fn plan(&self, program: PathBuf) -> ClusterPlan {
         let mut plan = ClusterPlan::new(self.program.clone().unwrap_or(program), self.core.into(), 0);
-        plan.cells.extend((0..self.field).map(|field| {
-            CellPlan::field(format!("field-{}", field + 1), Tag::held_by(field).map(|tag| tag.to_string()))
-        }));
+        plan.cells.extend((0..self.field).map(field_cell));
         for (number, cell) in (0..).zip(&mut plan.cells) {
             cell.is_relayed = !self.direct || self.dark_cells().contains(&number);
         }
@@ -169,7 +161,7 @@ impl Options {
 
     pub(super) fn recipe(&self) -> Recipe {
         let regions = self.field.div_ceil(REGION_CELLS);
-        Recipe { keys_per_tag: self.keys, small_items_only: self.small_items, regions, run: 0, seed: self.seed }
+        Recipe { small_items_only: self.small_items, regions, ..Recipe::new(self.keys, 0, self.seed) }
     }
 
     /// What the dark cells write, all together.
@@ -178,13 +170,7 @@ impl Options {
         self.data.unwrap_or(match self.shape {
             Return::Heavy => ByteSize::mb(32),
             Return::Light => ByteSize::kb(200 * cells),
-            Return::Long => {
-                let link_bytes = self.link_mbit * 1e6 / 8.0 * LONG_SECONDS;
-                // A link brings down its region's writes, which come to more than its own if the region is full.
-                ByteSize(
-                    (link_bytes * BYTES_PER_FLOOR_BYTE / self.recipe().busier_way_share(cells as u16)) as u64 * cells,
-                )
-            }
+            Return::Long => ByteSize(self.recipe().bytes_for_floor(self.link(), LONG_FLOOR, cells as u16) * cells),
         })
     }
 
@@ -219,10 +205,9 @@ impl Options {
     /// The foreground requests a second at one cell.
     pub(super) fn rate_at(&self, cell: u16) -> f64 {
         if self.field_index(cell).is_none() {
-            return f64::from(self.rate) * (1.0 - QUARTER) / f64::from(self.core);
+            return f64::from(self.rate) * (1.0 - FIELD_SHARE) / f64::from(self.core);
         }
-        let request_bytes = self.recipe().link_bytes_per_write(self.field) / f64::from(READS_PER_WRITE + 1);
-        let link_allows = self.link().bytes_per_second.map_or(f64::INFINITY, |cap| cap * QUARTER / request_bytes);
-        (f64::from(self.rate) * QUARTER / f64::from(self.field)).min(link_allows)
+        let rate = f64::from(self.rate) * FIELD_SHARE / f64::from(self.field);
+        rate.min(self.recipe().rate_allowed(self.link(), self.field))
     }
 }

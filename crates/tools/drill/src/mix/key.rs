@@ -5,6 +5,8 @@ use std::fmt;
 
 /// How many field cells share a region.
 pub const REGION_CELLS: u16 = 6;
+/// The keys under one [`Tag::Shelf`].
+pub const SHELF_KEYS: u64 = 10_000;
 
 /// Who holds a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,6 +19,8 @@ pub enum Tag {
     Region(u16),
     /// Every field cell.
     Stock,
+    /// Only the core: counters that are stored once, and then only read.
+    Shelf(u32),
 }
 
 impl Tag {
@@ -32,6 +36,7 @@ impl fmt::Display for Tag {
             Self::Core => write!(formatter, "depot"),
             Self::Own(field) => write!(formatter, "{{field-{}}}", field + 1),
             Self::Region(region) => write!(formatter, "{{region-{}}}", region + 1),
+            Self::Shelf(shelf) => write!(formatter, "{{shelf-{shelf}}}"),
             Self::Stock => write!(formatter, "{{stock}}"),
         }
     }

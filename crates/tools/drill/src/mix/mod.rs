@@ -9,22 +9,32 @@ pub mod document;
 mod key;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use cellmesh_harness::Shape;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
 pub use self::commands::{BATCH_KEYS, read_keys};
-pub use self::key::{Contents, Effect, Item, Key, MEMBERS_MAX, Model, Operation, REGION_CELLS, Tag};
+pub use self::key::{Contents, Effect, Item, Key, MEMBERS_MAX, Model, Operation, REGION_CELLS, SHELF_KEYS, Tag};
 
 /// The reads that foreground load sends for each write.
 pub const READS_PER_WRITE: u32 = 4;
 /// The items that a new document has.
 pub const DOCUMENT_ITEMS: Item = document::FIELDS.len() as Item;
+/// The share of the foreground load that field cells take.
+pub const FIELD_SHARE: f64 = 0.25;
+pub const STOCK_COUNTERS: u64 = 100;
 
+/// The share of a capped link that the foreground load may fill.
+const LINK_SHARE: f64 = 0.25;
+/// How many bytes of the mix make one byte of floor.
+const BYTES_PER_FLOOR_BYTE: f64 = 6.5;
+/// The share of a core cell's other reads that go to the shelves, if there are any.
+const SHELF_READS: f64 = 1.0 / 3.0;
 const ZIPF_EXPONENT: f64 = 0.99;
 const SMALL_WRITE_BYTES: f64 = 50.0;
-const STOCK_COUNTERS: u64 = 100;
 /// The share of a field cell's requests, other than to stock, that go to its region's tag.
 const REGION_SHARE: f64 = 0.4;
 /// The share of a field cell's counter requests that go to the stock tag.
@@ -52,17 +62,34 @@ pub struct Recipe {
     pub regions: u16,
     /// See [`Key::run`].
     pub run: u32,
+    /// The same two for the keys that only the core holds, so that each writer can have its own.
+    pub core_keys: u64,
+    pub core_run: u32,
+    /// Core cells read the regions' counters, but increment only those of the stock tag.
+    pub spares_regions: bool,
+    /// How many of [`Tag::Shelf`] there are.
+    pub shelves: u32,
     pub seed: u64,
 }
 
 impl Recipe {
+    pub fn new(keys_per_tag: u64, run: u32, seed: u64) -> Self {
+        let (small_items_only, spares_regions, core_keys, core_run) = (false, false, keys_per_tag, run);
+        Self { keys_per_tag, small_items_only, regions: 0, run, core_keys, core_run, spares_regions, shelves: 0, seed }
+    }
+
+    pub fn key(&self, tag: Tag, model: Model, number: u64) -> Key {
+        Key { tag, run: if tag == Tag::Core { self.core_run } else { self.run }, model, number }
+    }
+
     fn key_count(&self, tag: Tag, model: Model) -> u64 {
+        let counters = if tag == Tag::Core { self.core_keys } else { self.keys_per_tag };
         match (tag, model) {
             (Tag::Stock, Model::Counter) => STOCK_COUNTERS,
             (Tag::Stock, _) => 0,
-            (_, Model::Counter) => self.keys_per_tag,
-            (_, Model::Document) => self.keys_per_tag.div_ceil(10).min(SEEDED_KEYS_MAX),
-            _ => self.keys_per_tag.div_ceil(10),
+            (_, Model::Counter) => counters,
+            (_, Model::Document) => counters.div_ceil(10).min(SEEDED_KEYS_MAX),
+            _ => counters.div_ceil(10),
         }
     }
 
@@ -70,12 +97,7 @@ impl Recipe {
     pub fn seed_writes(self, tag: Tag) -> impl Iterator<Item = Operation> {
         let models = [Model::Document, Model::Counter, Model::Set, Model::Ranking, Model::Graph];
         let keys = models.into_iter().flat_map(move |model| {
-            (0..self.key_count(tag, model).min(SEEDED_KEYS_MAX)).map(move |number| Key {
-                tag,
-                run: self.run,
-                model,
-                number,
-            })
+            (0..self.key_count(tag, model).min(SEEDED_KEYS_MAX)).map(move |number| self.key(tag, model, number))
         });
         keys.flat_map(|key| {
             let items: Vec<_> = match key.model {
@@ -89,16 +111,24 @@ impl Recipe {
 
     /// The bytes, uncompressed, that cross a field cell's link in the busier direction for each write that every one of
     /// `field_count` cells takes.
-    pub fn link_bytes_per_write(&self, field_count: u16) -> f64 {
+    fn link_bytes_per_write(&self, field_count: u16) -> f64 {
         let write_bytes = self.bytes_per_write();
         let from_region = f64::from(field_count.min(REGION_CELLS) - 1) * REGION_SHARE * write_bytes;
         let from_stock = f64::from(field_count - 1) * 0.35 * STOCK_SHARE * SMALL_WRITE_BYTES;
         write_bytes.max(from_region + from_stock)
     }
 
-    /// The same, over the bytes of a cell's own writes.
-    pub fn busier_way_share(&self, field_count: u16) -> f64 {
-        self.link_bytes_per_write(field_count) / self.bytes_per_write()
+    /// The most requests a second that each of `field_count` cells may take, if they leave most of such a link free.
+    pub fn rate_allowed(&self, link: Shape, field_count: u16) -> f64 {
+        let request_bytes = self.link_bytes_per_write(field_count) / f64::from(READS_PER_WRITE + 1);
+        link.bytes_per_second.map_or(f64::INFINITY, |cap| cap * LINK_SHARE / request_bytes)
+    }
+
+    /// About what each of `dark_count` cells must write for their merge to have this floor. A link brings down its
+    /// region's writes, which come to more than its own if the region is full.
+    pub fn bytes_for_floor(&self, link: Shape, floor: Duration, dark_count: u16) -> u64 {
+        let floor_bytes = link.bytes_per_second.unwrap_or(0.0) * floor.as_secs_f64();
+        (floor_bytes * BYTES_PER_FLOOR_BYTE * self.bytes_per_write() / self.link_bytes_per_write(dark_count)) as u64
     }
 
     fn bytes_per_write(&self) -> f64 {
@@ -126,9 +156,16 @@ impl Mix {
         if self.random.random_ratio(reads_per_write, reads_per_write + 1) { self.read() } else { self.write() }
     }
 
-    fn read(&mut self) -> Operation {
-        if let Some(key) = self.shared_counter(CORE_SHARED_READS) {
+    pub fn recipe(&self) -> Recipe {
+        self.recipe
+    }
+
+    pub fn read(&mut self) -> Operation {
+        if let Some(key) = self.shared_counter(CORE_SHARED_READS, STOCK_SHARE) {
             return Operation { key, item: Some(0), effect: None };
+        }
+        if self.field.is_none() && self.recipe.shelves > 0 && self.random.random_bool(SHELF_READS) {
+            return Operation { key: self.shelf_key(), item: Some(0), effect: None };
         }
         let model = match self.random.random_range(0..98) {
             0..35 => return Operation { key: self.popular_key(Model::Document), item: None, effect: None },
@@ -164,17 +201,18 @@ impl Mix {
             Model::Set => Effect::Assign(1),
             _ => self.assignment(),
         };
-        let shared = self.shared_counter(if model == Model::Counter { CORE_SHARED_INCREMENTS } else { 0.0 });
+        let share = if model == Model::Counter { CORE_SHARED_INCREMENTS } else { 0.0 };
+        let shared = self.shared_counter(share, if self.recipe.spares_regions { 1.0 } else { STOCK_SHARE });
         Operation { key: shared.unwrap_or_else(|| self.popular_key(model)), item: Some(item), effect: Some(effect) }
     }
 
     /// At a core cell, for this share of the calls, a counter that field cells hold.
-    fn shared_counter(&mut self, share: f64) -> Option<Key> {
+    fn shared_counter(&mut self, share: f64, stock_share: f64) -> Option<Key> {
         if self.field.is_some() || self.recipe.regions == 0 || !self.random.random_bool(share) {
             return None;
         }
         let region = Tag::Region(self.random.random_range(0..self.recipe.regions));
-        let tag = if self.random.random_bool(STOCK_SHARE) { Tag::Stock } else { region };
+        let tag = if self.random.random_bool(stock_share) { Tag::Stock } else { region };
         Some(self.popular_key_in(tag, Model::Counter))
     }
 
@@ -244,9 +282,19 @@ impl Mix {
     }
 
     fn popular_key_in(&mut self, tag: Tag, model: Model) -> Key {
-        let ranks = Zipf::new(self.key_count(tag, model) as f64, ZIPF_EXPONENT).expect("every tag in use has a key");
-        let index = self.random.sample(ranks) as u64 - 1;
+        let index = self.popular_index(self.key_count(tag, model));
         self.key(tag, model, index)
+    }
+
+    /// The most popular keys each lie on another shelf.
+    fn shelf_key(&mut self) -> Key {
+        let shelves = u64::from(self.recipe.shelves);
+        let index = self.popular_index(shelves * SHELF_KEYS);
+        Key { tag: Tag::Shelf((index % shelves) as u32), run: 0, model: Model::Counter, number: index / shelves }
+    }
+
+    fn popular_index(&mut self, count: u64) -> u64 {
+        self.random.sample(Zipf::new(count as f64, ZIPF_EXPONENT).expect("every tag in use has a key")) as u64 - 1
     }
 
     /// The keys that this cell knows of: those of the recipe, then the documents that it has made.
@@ -258,7 +306,7 @@ impl Mix {
     fn key(&self, tag: Tag, model: Model, index: u64) -> Key {
         let is_own = index >= self.recipe.key_count(tag, model);
         let number = index + if is_own { u64::from(self.cell + 1) * DOCUMENTS_PER_CELL } else { 0 };
-        Key { tag, run: self.recipe.run, model, number }
+        self.recipe.key(tag, model, number)
     }
 }
 
@@ -268,7 +316,7 @@ mod tests {
 
     /// Of 500,000 requests at a cell, how many pass a test, in this unit.
     fn count(field: Option<u16>, unit: usize, wanted: fn(&Operation) -> bool) -> usize {
-        let recipe = Recipe { keys_per_tag: 500, small_items_only: false, regions: 2, run: 0, seed: 1 };
+        let recipe = Recipe { regions: 2, ..Recipe::new(500, 0, 1) };
         let mut mix = Mix::new(recipe, 3, field);
         ((0..500_000).map(|_| mix.next(READS_PER_WRITE)).filter(wanted).count() + unit / 2) / unit
     }

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 pub use self::order::Moment;
 use self::order::{Seen, Timeline};
 use self::outcomes::Outcomes;
-use crate::mix::{Contents, DOCUMENT_ITEMS, Effect, Item, Key, document};
+use crate::mix::{Contents, DOCUMENT_ITEMS, Effect, Item, Key, Tag, document};
 
 const SHARDS: usize = 256;
 
@@ -39,6 +39,8 @@ pub enum Reader {
 
 pub struct Oracle {
     start: Instant,
+    /// The tags that nobody else writes to, if not all.
+    own_tags: Option<Vec<Tag>>,
     timeline: RwLock<Timeline>,
     hasher: RandomState,
     shards: Vec<Mutex<HashMap<Key, Vec<Write>>>>,
@@ -47,11 +49,20 @@ pub struct Oracle {
 impl Default for Oracle {
     fn default() -> Self {
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        Self { start: Instant::now(), timeline: RwLock::default(), hasher: RandomState::new(), shards }
+        Self { start: Instant::now(), own_tags: None, timeline: RwLock::default(), hasher: RandomState::new(), shards }
     }
 }
 
 impl Oracle {
+    /// An oracle that hears of every write only under these tags. It records the other writes that it is told of too.
+    pub fn of_tags(tags: Vec<Tag>) -> Self {
+        Self { own_tags: Some(tags), ..Self::default() }
+    }
+
+    pub fn can_judge(&self, key: Key) -> bool {
+        self.own_tags.as_ref().is_none_or(|tags| tags.contains(&key.tag))
+    }
+
     pub fn now_ns(&self) -> u64 {
         self.start.elapsed().as_nanos() as u64
     }
@@ -83,7 +94,7 @@ impl Oracle {
 
     /// Call it before the write is sent.
     pub fn note_sent(&self, key: Key, write: Write) {
-        self.with_writes(key, |writes| writes.push(write));
+        self.shard(key).lock().entry(key).or_default().push(write);
     }
 
     /// Notes that the write sent at `sent` was saved just now, or else that it was not applied.
@@ -106,17 +117,22 @@ impl Oracle {
         self.with_writes(key, |writes| writes.last().is_some_and(|write| write.moment.sent_ns >= time_ns))
     }
 
+    pub fn last_writer(&self, key: Key) -> Option<u16> {
+        self.with_writes(key, |writes| writes.last().map(|write| write.moment.cell))
+    }
+
     pub fn writes(&self, key: Key) -> Vec<Write> {
         self.with_writes(key, |writes| writes.clone())
     }
 
-    /// The keys with a write sent during `period_ns`, in order.
+    /// The keys that it can judge with a write sent during `period_ns`, in order.
     pub fn keys_written(&self, period_ns: &Range<u64>) -> Vec<Key> {
         let mut keys = Vec::new();
         for shard in &self.shards {
             let was_written = |writes: &[Write]| writes.iter().any(|write| period_ns.contains(&write.moment.sent_ns));
             keys.extend(shard.lock().iter().filter(|(_, writes)| was_written(writes)).map(|(key, _)| *key));
         }
+        keys.retain(|key| self.can_judge(*key));
         keys.sort_unstable();
         keys
     }
@@ -154,7 +170,11 @@ impl Oracle {
     }
 
     fn with_writes<T>(&self, key: Key, action: impl FnOnce(&mut Vec<Write>) -> T) -> T {
-        action(self.shards[self.hasher.hash_one(key) as usize % SHARDS].lock().entry(key).or_default())
+        action(self.shard(key).lock().get_mut(&key).unwrap_or(&mut Vec::new()))
+    }
+
+    fn shard(&self, key: Key) -> &Mutex<HashMap<Key, Vec<Write>>> {
+        &self.shards[self.hasher.hash_one(key) as usize % SHARDS]
     }
 }
 

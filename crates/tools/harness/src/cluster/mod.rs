@@ -56,9 +56,7 @@ impl Cluster {
 
     /// Provisions the cells and starts none of them.
     pub async fn provision(plan: ClusterPlan) -> Result<Self> {
-        // The relay listens once for each pair of cells.
-        let files_max = getrlimit(Resource::Nofile).maximum;
-        setrlimit(Resource::Nofile, Rlimit { current: files_max, maximum: files_max })?;
+        allow_many_sockets()?;
         let (directory, temporary) = match &plan.directory {
             Some(directory) => {
                 fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -87,11 +85,14 @@ impl Cluster {
     }
 
     async fn add_to_file(&self, cells: Vec<CellPlan>) -> Result<()> {
-        let path = self.file_path();
         self.file.lock().add(cells, &self.relay)?;
-        fs::write(&path, toml::to_string(&*self.file.lock())?)?;
+        fs::write(self.file_path(), toml::to_string(&*self.file.lock())?)?;
+        self.run_provision(&[]).await
+    }
+
+    async fn run_provision(&self, options: &[&str]) -> Result<()> {
         let mut command = self.program();
-        command.arg("provision").arg(&path).arg("--out").arg(self.directory.join("cells"));
+        command.arg("provision").arg(self.file_path()).arg("--out").arg(self.directory.join("cells")).args(options);
         let output = command.output().await.with_context(|| format!("cannot run {}", self.plan.program.display()))?;
         ensure!(output.status.success(), "provision failed: {}", String::from_utf8_lossy(&output.stderr));
         Ok(())
@@ -316,6 +317,12 @@ impl Cluster {
         copy_folder(copy, &self.folder(cell).join("data")).await?;
         self.serve(cell).await
     }
+}
+
+/// The relay listens once for each pair of cells.
+fn allow_many_sockets() -> Result<()> {
+    let files_max = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: files_max, maximum: files_max })?)
 }
 
 async fn copy_folder(from: &Path, to: &Path) -> Result<()> {

@@ -1,6 +1,9 @@
-//! A cluster whose cells somebody else runs, on other hosts.
+//! A cluster on several hosts, whose cells somebody else runs, or each host its own.
 
-use std::net::ToSocketAddrs;
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -8,7 +11,7 @@ use serde::Serialize;
 
 use super::file::{ClusterFile, Entry};
 use super::processes::Processes;
-use super::{CellPlan, Cluster, ClusterPlan, Tier};
+use super::{CellPlan, Cluster, ClusterPlan, Tier, allow_many_sockets};
 use crate::Relay;
 
 /// The first cell on a host takes these ports, and each further one the next.
@@ -37,6 +40,8 @@ struct RemoteEntry<'a> {
     plan: &'a CellPlan,
     client: String,
     peer: Option<String>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    via: BTreeMap<String, SocketAddr>,
 }
 
 impl Remote {
@@ -46,7 +51,7 @@ impl Remote {
         let entry = |(index, (plan, host)): (usize, (&'a CellPlan, &String))| {
             let earlier = self.hosts[..index].iter().filter(|other| *other == host).count();
             let peer = (plan.tier == Tier::Core).then(|| format!("{host}:{}", FIRST_PEER_PORT + earlier));
-            RemoteEntry { plan, client: format!("{host}:{}", FIRST_CLIENT_PORT + earlier), peer }
+            RemoteEntry { plan, client: format!("{host}:{}", FIRST_CLIENT_PORT + earlier), peer, via: BTreeMap::new() }
         };
         Ok(plan.cells.iter().zip(&self.hosts).enumerate().map(entry).collect())
     }
@@ -57,22 +62,48 @@ impl Remote {
     }
 }
 
+fn resolve(address: &str) -> Result<SocketAddr> {
+    let found = address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    found.with_context(|| format!("cannot find {address}"))
+}
+
 impl Cluster {
     /// Takes the running cells of [`Remote::cluster_file`] as a cluster. It can reach them, but not break them.
     pub fn attach(plan: ClusterPlan, remote: &Remote) -> Result<Self> {
-        let resolve = |entry: RemoteEntry| {
-            let found = entry.client.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-            Ok(Entry::unrouted(entry.plan.clone(), found.with_context(|| format!("cannot find {}", entry.client))?))
-        };
-        let cells = remote.entries(&plan)?.into_iter().map(resolve).collect::<Result<_>>()?;
+        allow_many_sockets()?;
+        let reach = |entry: RemoteEntry| Ok(Entry::unrouted(entry.plan.clone(), resolve(&entry.client)?));
+        let cells = remote.entries(&plan)?.into_iter().map(reach).collect::<Result<_>>()?;
         Ok(Self {
             relay: Relay::default(),
             file: Mutex::new(ClusterFile { copies: plan.copies, horizon: None, cells }),
             processes: Mutex::new(Processes::new()?),
             remote: Some(remote.clone()),
-            directory: Default::default(),
+            directory: plan.directory.clone().unwrap_or_default(),
             _temporary: None,
             plan,
         })
+    }
+
+    /// The file in which provisioning keeps the key that signs certificates. Every host needs the same.
+    pub fn authority_path(&self) -> PathBuf {
+        self.folder("_authority.toml")
+    }
+
+    /// Provisions an attached cluster in the plan's directory, so that the cells of `host` can be started from here. Its
+    /// field cells dial through the relay. Cells that have a folder there keep their data.
+    pub async fn provision_host(&self, host: &str) -> Result<()> {
+        let remote = self.remote.as_ref().context("the cluster is on one machine")?;
+        let mut entries = remote.entries(&self.plan)?;
+        let peers: Vec<_> = entries.iter().filter_map(|entry| Some((&entry.plan.name, entry.peer.clone()?))).collect();
+        for (entry, _) in
+            entries.iter_mut().zip(&remote.hosts).filter(|(entry, at)| *at == host && entry.peer.is_none())
+        {
+            for (name, address) in &peers {
+                entry.via.insert((*name).clone(), self.relay.route(&entry.plan.name, name, resolve(address)?)?);
+            }
+        }
+        let file = RemoteFile { copies: self.plan.copies, password: &remote.password, cell: entries };
+        fs::write(self.file_path(), toml::to_string(&file)?)?;
+        self.run_provision(&["--update"]).await
     }
 }

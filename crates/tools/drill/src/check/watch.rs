@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 
-use super::Drill;
+use super::Checker;
 use crate::mix::{BATCH_KEYS, Key, read_keys};
 use crate::oracle::Reader;
 
@@ -66,12 +66,12 @@ struct Counters {
     progressed_ns: AtomicU64,
 }
 
-impl Drill {
+impl Checker {
     /// Polls until each cell stores its targets with every write saved before `before_ns`.
-    pub(super) async fn watch(self: &Arc<Self>, targets: Targets, before_ns: u64) -> Result<Watched> {
+    pub async fn watch(&self, targets: Targets, before_ns: u64) -> Result<Watched> {
         let total: usize = targets.values().map(Vec::len).sum();
         let counters = Arc::new(Counters { progressed_ns: self.oracle.now_ns().into(), ..Counters::default() });
-        let poll = |(cell, keys)| Arc::clone(self).poll(cell, keys, before_ns, Arc::clone(&counters));
+        let poll = |(cell, keys)| self.clone().poll(cell, keys, before_ns, Arc::clone(&counters));
         let mut pollers: JoinSet<_> = targets.into_iter().map(poll).collect();
         let (mut progress, mut ticks) = (Vec::new(), interval(PROGRESS_INTERVAL));
         let mut found_before = 0;
@@ -84,19 +84,18 @@ impl Drill {
             if found > found_before {
                 found_before = found;
                 progress.push((now_ns, found as f64 / total as f64));
-                self.progress.set_message(format!("{found} of {total} found at their replicas"));
+                self.cells.progress.set_message(format!("{found} of {total} found at their replicas"));
             }
             let stalled = Duration::from_nanos(now_ns.saturating_sub(counters.progressed_ns.load(Relaxed)));
-            if pollers.is_empty() || stalled > self.options.patience {
+            if pollers.is_empty() || stalled > self.patience {
                 let last_arrival_ns = counters.last_arrival_ns.load(Relaxed);
                 return Ok(Watched { is_complete: pollers.is_empty(), last_arrival_ns, progress });
             }
         }
     }
 
-    async fn poll(self: Arc<Self>, cell: u16, keys: Vec<Key>, before_ns: u64, counters: Arc<Counters>) -> Result<()> {
-        let name = &self.names[usize::from(cell)];
-        let connect = || self.cluster.wait_for("a cell to listen", || self.cluster.connect_local(name));
+    async fn poll(self, cell: u16, keys: Vec<Key>, before_ns: u64, counters: Arc<Counters>) -> Result<()> {
+        let connect = || self.cells.cluster.wait_for("a cell to listen", || self.cells.connect_local(cell));
         let mut client = connect().await?;
         let (mut unread, mut missing) = (VecDeque::from(keys), VecDeque::new());
         let mut batch_size = POLL_KEYS;
@@ -107,8 +106,8 @@ impl Drill {
             let keys: Vec<_> = missing.drain(..again_count).chain(unread.drain(..unread_count)).collect();
             let contents = loop {
                 match read_keys(&mut client, &keys).await {
-                    Err(_) if self.has_outage(cell) => client = connect().await?,
-                    contents => break contents?,
+                    Ok(contents) => break contents,
+                    Err(_) => client = connect().await?,
                 }
             };
             let (answered_ns, missing_before) = (self.oracle.now_ns(), missing.len());

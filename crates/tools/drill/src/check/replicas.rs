@@ -1,8 +1,8 @@
 //! Reads what the replicas store, and holds it against the oracle.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::num::NonZero;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -12,7 +12,7 @@ use itertools::Itertools;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::Drill;
+use super::Checker;
 use crate::mix::{BATCH_KEYS, Contents, Key, Tag, read_keys};
 use crate::oracle::{Moment, Reader};
 
@@ -29,17 +29,18 @@ pub struct Checked {
     wrong_keys: Vec<Key>,
 }
 
-impl Drill {
+impl Checker {
     /// The keys that each cell keeps, by the map. The map must name the field cells that hold them, and enough homes.
     async fn keys_by_cell(&self, client: &mut Client, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
         let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
-        let copies = self.options.copy_count();
+        let copies = self.cells.copies;
         for batch in keys.chunks(BATCH_KEYS) {
             for (key, location) in batch.iter().zip(client.locate_all(batch.iter().map(Key::to_string)).await?) {
-                let cells = (0..).zip(&self.names).filter(|(_, name)| location.replicas.contains(name));
+                let cells = (0..).zip(&self.cells.names).filter(|(_, name)| location.replicas.contains(name));
                 let cells = cells.map(|(cell, _)| cell).collect_vec();
-                let fields = cells.iter().filter_map(|cell| self.options.field_index(*cell)).collect_vec();
-                let holders = (0..self.options.field).filter(|field| Tag::held_by(*field).contains(&key.tag));
+                let fields = cells.iter().filter_map(|cell| self.cells.field_index(*cell)).collect_vec();
+                let holders =
+                    (0..self.cells.fields.len() as u16).filter(|field| Tag::held_by(*field).contains(&key.tag));
                 let is_complete = cells.len() - fields.len() >= copies && holders.eq(fields);
                 ensure!(is_complete, "the map gives {key} the replicas {:?}", location.replicas);
                 cells.into_iter().for_each(|cell| by_cell.entry(cell).or_default().push(*key));
@@ -49,11 +50,11 @@ impl Drill {
     }
 
     /// The same, with the keys shared out among the core cells that are asked.
-    pub(super) async fn locate_everywhere(self: &Arc<Self>, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
-        let shares = keys.chunks(keys.len().div_ceil(self.options.core.into()).max(1));
-        let located = shares.zip(&self.names).map(|(share, name)| {
-            let (drill, share, name) = (Arc::clone(self), share.to_vec(), name.clone());
-            tokio::spawn(async move { drill.keys_by_cell(&mut drill.cluster.connect(&name).await?, &share).await })
+    pub async fn locate_everywhere(&self, keys: &[Key]) -> Result<BTreeMap<u16, Vec<Key>>> {
+        let shares = keys.chunks(keys.len().div_ceil(self.cells.cores().len()).max(1));
+        let located = shares.zip(0..).map(|(share, cell)| {
+            let (checker, share) = (self.clone(), share.to_vec());
+            tokio::spawn(async move { checker.keys_by_cell(&mut checker.cells.connect(cell).await?, &share).await })
         });
         let mut by_cell: BTreeMap<u16, Vec<Key>> = BTreeMap::new();
         for share in try_join_all(located).await? {
@@ -63,11 +64,11 @@ impl Drill {
     }
 
     /// Checks every key at every replica, once writes have stopped. Keys that are wrong get `patience` to come right.
-    pub(super) async fn check_everything(self: &Arc<Self>, patience: Duration) -> Result<Checked> {
+    pub async fn check_everything(&self, patience: Duration) -> Result<Checked> {
         let deadline = Instant::now() + patience;
         let mut checked = self.check_keys(&self.oracle.keys_written(&(0..Moment::NEVER))).await?;
         while !checked.wrong_keys.is_empty() && Instant::now() < deadline {
-            self.progress.set_message(format!("{} keys are not right yet", checked.wrong_keys.len()));
+            self.cells.progress.set_message(format!("{} keys are not right yet", checked.wrong_keys.len()));
             sleep(RETRY_PAUSE).await;
             let again = self.check_keys(&checked.wrong_keys).await?;
             (checked.wrong, checked.wrong_keys) = (again.wrong, again.wrong_keys);
@@ -75,13 +76,13 @@ impl Drill {
         Ok(checked)
     }
 
-    async fn check_keys(self: &Arc<Self>, keys: &[Key]) -> Result<Checked> {
+    async fn check_keys(&self, keys: &[Key]) -> Result<Checked> {
         let worker_count = std::thread::available_parallelism().map_or(1, NonZero::get).min(WORKERS_MAX);
         let mut workers: JoinSet<_> = (0..worker_count)
             .map(|worker| {
                 let share = keys.chunks(BATCH_KEYS).skip(worker).step_by(worker_count).flatten().copied().collect_vec();
-                let drill = Arc::clone(self);
-                async move { drill.check_share(&share).await }
+                let checker = self.clone();
+                async move { checker.check_share(&share).await }
             })
             .collect();
         let mut total = Checked::default();
@@ -97,12 +98,17 @@ impl Drill {
     }
 
     async fn check_share(&self, keys: &[Key]) -> Result<Checked> {
-        let mut clients = try_join_all(self.names.iter().map(|name| self.cluster.connect_local(name))).await?;
-        let mut checked = Checked::default();
+        let mut locator = self.cells.connect(rand::random_range(self.cells.cores())).await?;
+        let (mut clients, mut checked) = (BTreeMap::new(), Checked::default());
         for batch in keys.chunks(BATCH_KEYS) {
-            let by_cell = self.keys_by_cell(&mut clients[0], batch).await?;
-            let reads = (0..).zip(&mut clients).filter_map(|(cell, client)| {
-                let (keys, name) = (by_cell.get(&cell)?, &self.names[usize::from(cell)]);
+            let by_cell = self.keys_by_cell(&mut locator, batch).await?;
+            for cell in by_cell.keys() {
+                if let Entry::Vacant(entry) = clients.entry(*cell) {
+                    entry.insert(self.cells.connect_local(*cell).await?);
+                }
+            }
+            let reads = clients.iter_mut().filter_map(|(cell, client)| {
+                let (keys, name) = (by_cell.get(cell)?, self.cells.name(*cell));
                 Some(async move {
                     let contents = read_keys(client, keys).await?;
                     anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
@@ -114,7 +120,7 @@ impl Drill {
         Ok(checked)
     }
 
-    fn judge(&self, key: Key, replicas: Vec<(&String, Result<Contents>)>, checked: &mut Checked) {
+    fn judge(&self, key: Key, replicas: Vec<(&str, Result<Contents>)>, checked: &mut Checked) {
         let expected = self.oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });
         checked.replica_reads += replicas.len();
         checked.items += expected.item_count();

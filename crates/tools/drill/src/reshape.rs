@@ -1,0 +1,53 @@
+//! Splits and moves every slot that the dark cells hold.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use cellmesh_harness::command;
+use futures_util::future::join_all;
+use itertools::Itertools;
+
+use crate::cells::Cells;
+use crate::mix::Tag;
+
+/// Keys of a tag whose positions stand for all of it.
+const SAMPLE_KEYS: usize = 65;
+
+fn sample(tag: Tag) -> impl Iterator<Item = String> {
+    (0..SAMPLE_KEYS).map(move |number| format!("{tag}:{number}"))
+}
+
+/// Has a slot begin at this position.
+async fn split_at(cells: &Cells, position: &str) -> Result<()> {
+    let slots = cells.connect(0).await?.slots().await?;
+    match slots.iter().find(|slot| *slot.start < *position && *position <= *slot.end) {
+        Some(slot) => cells.cluster.change_map(cells.name(0), command!["MESH", "SPLIT", slot.id, position]).await,
+        None => Ok(()),
+    }
+}
+
+/// Gives each tag slots of its own, so that it can move without the keys around it.
+pub async fn set_apart(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<()> {
+    /// The last bits of a position come from the key, and the rest from its tag.
+    const KEY_BITS: u64 = 0xff_ffff;
+    for tag in tags {
+        let position = u64::from_str_radix(&cells.connect(0).await?.locate(&tag.to_string()).await?.position, 16)?;
+        for border in [position & !KEY_BITS, (position | KEY_BITS).wrapping_add(1)] {
+            split_at(cells, &format!("{border:016x}")).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Splits each tag, so that what a cell holds as one range comes to lie in two slots, and moves both to other homes.
+/// Returns how many copies of each slot moved.
+pub async fn split_and_move(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<Vec<Result<usize>>> {
+    let mut client = cells.connect(0).await?;
+    for tag in tags {
+        let positions = client.locate_all(sample(*tag)).await?.into_iter().map(|location| location.position);
+        split_at(cells, &positions.sorted().collect_vec()[SAMPLE_KEYS / 2]).await?;
+    }
+    let locations = client.locate_all(tags.iter().copied().flat_map(sample).collect_vec()).await?;
+    let slots: BTreeSet<_> = locations.iter().map(|location| location.slot).collect();
+    Ok(join_all(slots.into_iter().map(|slot| cells.cluster.move_to_other_homes(cells.name(0), slot))).await)
+}

@@ -1,0 +1,149 @@
+//! The foreground load of one host, and how the hosts measure it together, period by period.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::Result;
+use tokio::time::{Instant, sleep_until};
+
+use super::Host;
+use super::report::{LoadFigures, Period};
+use super::stock::hot_increment;
+use crate::homes::Homes;
+use crate::load::{Routing, Tally};
+use crate::traffic::Running;
+
+/// How much load to send, and where.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    /// In multiples of the peak. Without it, only the core gets load, as fast as it answers.
+    pub peaks: Option<f64>,
+    /// Requests at the core go straight to a home, as from cluster clients.
+    pub is_direct: bool,
+    /// The dark cells get none.
+    pub spares_the_dark: bool,
+    /// This core cell gets none, and the others its share.
+    pub spares: Option<u16>,
+}
+
+pub const PEAK: Demand = Demand { peaks: Some(1.0), is_direct: false, spares_the_dark: false, spares: None };
+
+impl Host {
+    pub(super) async fn start_load(&self, demand: Demand) -> Result<Running> {
+        let (layout, mut running) = (&self.layout, Running::default());
+        let total = demand.peaks.map(|peaks| peaks * layout.peak);
+        for (part, clients) in
+            self.parts.iter().flat_map(|part| part.clients.iter().map(move |clients| (part, clients)))
+        {
+            let cell = clients.load.cell;
+            match (part.region, total) {
+                (None, _) if demand.spares == Some(cell) => {}
+                (None, _) => {
+                    let writers = usize::from(layout.core - u16::from(demand.spares.is_some())) * part.clients.len();
+                    let routing = match demand.is_direct {
+                        true => Routing::Homes(Arc::new(Homes::ask(&self.cells, cell).await?)),
+                        false => clients.load.routing.clone(),
+                    };
+                    running.foreground(
+                        &clients.routed(routing),
+                        total.map(|total| layout.core_rate(total) / writers as f64),
+                    );
+                }
+                (Some(_), None) => {}
+                (Some(region), Some(total)) => {
+                    if !demand.spares_the_dark || part.homecoming.is_none() {
+                        running.foreground(clients, Some(layout.field_rate(region, total)));
+                    }
+                    if let Some(rate) = layout.hot_rate(cell) {
+                        let increment = hot_increment(layout.recipe(self.run, 0));
+                        running.until_stopped(
+                            &clients.routed(Routing::Sessions),
+                            move || increment.with_command(),
+                            Some(rate),
+                        );
+                    }
+                }
+            }
+        }
+        Ok(running)
+    }
+
+    /// Measures `running` for at least `count` periods, and until every host has done its `work`. Only the first host
+    /// gets the periods.
+    pub(super) async fn measure<T>(
+        &self,
+        name: &str,
+        running: &Running,
+        count: usize,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<(Vec<Period>, T)> {
+        let is_done = AtomicBool::new(false);
+        let work = async { work.await.inspect(|_| is_done.store(true, Relaxed)) };
+        let measure = async {
+            let (mut periods, mut start) = (Vec::new(), Instant::now());
+            for passed in 1.. {
+                sleep_until(start + self.layout.options.period).await;
+                self.cells.cluster.check_alive()?;
+                let seconds = std::mem::replace(&mut start, Instant::now()).elapsed().as_secs_f64();
+                let combine = |all: Vec<([Tally; 3], bool)>| {
+                    let (mut period, busy) =
+                        (Period { seconds, ..Period::default() }, all.iter().filter(|host| !host.1).count());
+                    all.into_iter().for_each(|(tallies, _)| period.absorb(tallies));
+                    let figures =
+                        LoadFigures::of(&format!("{name} {passed}"), std::slice::from_ref(&period), self.layout.core);
+                    self.announce(&figures);
+                    self.report.lock().periods.push(figures);
+                    self.count(period.tallies.clone());
+                    periods.push(period);
+                    busy == 0
+                };
+                if self.meeting.share((self.take(running), is_done.load(Relaxed)), combine).await? && passed >= count {
+                    break;
+                }
+            }
+            Ok(periods)
+        };
+        tokio::try_join!(measure, work)
+    }
+
+    /// Ends load and counts its last answers. Load that broke off is a wrong answer, and no reason to stop.
+    pub(super) async fn finish(&self, mut running: Running) -> Result<()> {
+        let mut broken = Tally::default();
+        while let Err(fault) = running.finish().await {
+            broken.wrong.add(format_args!("{fault:#}"));
+        }
+        let [mut all] = running.take(|_| 0);
+        all.absorb(broken);
+        self.meeting.share(all, |all| self.count(all)).await
+    }
+
+    fn take(&self, running: &Running) -> [Tally; 3] {
+        running
+            .take(|cell| usize::from(cell >= self.layout.core) + usize::from(self.layout.dark_cells().contains(&cell)))
+    }
+
+    fn count(&self, tallies: impl IntoIterator<Item = Tally>) {
+        let mut report = self.report.lock();
+        for tally in tallies {
+            report.reads_checked += tally.reads_checked;
+            report.refusals.absorb(tally.refusals);
+            report.wrong_answers.absorb(tally.wrong);
+        }
+    }
+
+    pub(super) fn report_load(&self, name: &str, periods: &[Period]) {
+        if !periods.is_empty() {
+            self.report.lock().loads.push(LoadFigures::of(name, periods, self.layout.core));
+        }
+    }
+
+    /// Sends one load for a period to warm up, and then for `count` that are reported.
+    pub(super) async fn try_load(&self, name: &str, demand: Demand, count: usize) -> Result<()> {
+        let running = self.start_load(demand).await?;
+        let (periods, ()) = self.measure(name, &running, 1 + count, async { Ok(()) }).await?;
+        self.report_load(name, periods.get(1..).unwrap_or_default());
+        self.finish(running).await?;
+        // The next load may send a key's writes to another cell, which must have the earlier ones.
+        self.settle().await
+    }
+}
