@@ -22,8 +22,6 @@ use crate::network::End;
 use crate::serving::Surroundings;
 use crate::world::World;
 
-const START_UNIX_MS: i64 = 1_800_000_000_000;
-
 /// One cell. While it runs, it also stands for its [`Process`].
 pub struct Cell {
     /// What it tells the cluster of itself.
@@ -155,7 +153,7 @@ impl Cell {
     /// The cell's clocks at this true time.
     pub fn now(&self, time: Duration) -> Now {
         let started_at = self.process.as_ref().map_or(time, |process| process.started_at);
-        let unix_ms = START_UNIX_MS + time.as_millis() as i64 + self.clock_error_ms;
+        let unix_ms = (World::FIRST_UNIX_MS + time.as_millis() as u64) as i64 + self.clock_error_ms;
         Now { uptime: time - started_at, unix_ms: unix_ms.max(0) as u64 }
     }
 }

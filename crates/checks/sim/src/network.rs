@@ -182,6 +182,12 @@ impl World {
         }
     }
 
+    /// Each end of a link, by its cell and its peer.
+    pub fn links(&self) -> impl Iterator<Item = (usize, usize)> {
+        let running = self.all().filter_map(|cell| Some((cell, self.cells[cell].process.as_ref()?)));
+        running.flat_map(|(cell, process)| process.ends.keys().map(move |peer| (cell, *peer)))
+    }
+
     /// Ends the link between two cells, and both notice at once.
     pub fn hang_up(&mut self, one: usize, other: usize) {
         self.close_end(one, other);
@@ -243,7 +249,8 @@ impl World {
         self.run_soon(cell, Task::Ahead);
     }
 
-    pub(crate) fn close_end(&mut self, cell: usize, peer: usize) {
+    /// Ends a link at one cell. The peer finds out in its own time.
+    pub fn close_end(&mut self, cell: usize, peer: usize) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let Some(process) = &mut self.cells[cell].process else { return };
         if let Some(end) = process.ends.remove(&peer) {

@@ -60,6 +60,16 @@ impl World {
         self.cells[cell].gaps.get(&task.into()).map_or(at, |gap| round_up(at, *gap))
     }
 
+    /// Goes on to the next tick. Every running cell follows what the test has done to it, and runs these tasks.
+    pub fn tick(&mut self, tasks: &[Task]) {
+        let Timing::Ticks(tick) = self.timing else { panic!("{:?} has no ticks", self.timing) };
+        let running = self.all().filter(|cell| self.cells[*cell].process.is_some()).collect_vec();
+        running.iter().for_each(|cell| self.follow_replica(*cell));
+        self.now += tick;
+        running.into_iter().cartesian_product(tasks).for_each(|(cell, task)| self.run_soon(cell, *task));
+        self.run_for(Duration::ZERO);
+    }
+
     /// Gives these tasks of a cell a turn only this often, or with `None` whenever they ask. It outlasts restarts.
     pub fn slow(&mut self, cell: usize, kind: TaskKind, gap: Option<Duration>) {
         let gaps = &mut self.cells[cell].gaps;

@@ -69,6 +69,9 @@ pub struct World {
 }
 
 impl World {
+    /// The true wall time at which every run begins.
+    pub const FIRST_UNIX_MS: u64 = 1_800_000_000_000;
+
     /// A cluster whose first map has these cells. None of them runs yet.
     pub fn new(specs: &[CellSpec], copies: usize, limits: Limits, timing: Timing) -> Self {
         Self {
@@ -90,6 +93,11 @@ impl World {
             fingerprint: Xxh3Default::new(),
             traces: false,
         }
+    }
+
+    /// The true wall time.
+    pub fn true_ms(&self) -> u64 {
+        Self::FIRST_UNIX_MS + self.now.as_millis() as u64
     }
 
     /// The indexes of all cells.

@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use crate::world::{FIRST_UNIX_MS, World, field};
+use cellmesh_sim::World as Simulator;
+
+use crate::world::{World, field};
 
 const TEN_YEARS_MS: i64 = 10 * 365 * 86_400_000;
-const AT_1970_MS: i64 = -(FIRST_UNIX_MS as i64);
+const AT_1970_MS: i64 = -(Simulator::FIRST_UNIX_MS as i64);
 
 fn assert_all_on_time(world: &mut World) {
     world.run_for(Duration::from_secs(2));
-    for (name, cell) in &world.running {
-        let time_ms = world.now(name).corrected(cell.mesh.view().clock_origin_ms).unix_ms;
+    for cell in world.running() {
+        let name = &cell.spec.name;
+        let time_ms = cell.now(world.now).corrected(cell.view().clock_origin_ms).unix_ms;
         assert!(time_ms.abs_diff(world.true_ms()) < 500, "{name} goes by {time_ms}");
     }
 }
@@ -19,12 +22,12 @@ fn assert_all_on_time(world: &mut World) {
 fn one_wrong_clock_is_corrected_and_drags_nobody_along() {
     for (cell, error_ms) in [("ship", TEN_YEARS_MS), ("ship", AT_1970_MS), ("c0", TEN_YEARS_MS), ("c2", AT_1970_MS)] {
         let mut world = World::new(3, 3, &[field("ship", &["*"])]);
-        world.clock_errors_ms.insert(cell.into(), error_ms);
+        world.cell(cell).clock_error_ms = error_ms;
         assert_all_on_time(&mut world);
         world.dark.insert(cell.into());
         world.restart(cell);
         assert_all_on_time(&mut world);
-        world.clock_errors_ms.clear();
+        world.cell(cell).clock_error_ms = 0;
         assert_all_on_time(&mut world);
         world.restart(cell);
         assert_all_on_time(&mut world);
@@ -35,7 +38,7 @@ fn one_wrong_clock_is_corrected_and_drags_nobody_along() {
 #[test]
 fn two_core_cells_that_disagree_correct_nobody() {
     let mut world = World::new(2, 2, &[field("ship", &["*"])]);
-    world.clock_errors_ms.insert("c0".into(), TEN_YEARS_MS);
+    world.cell("c0").clock_error_ms = TEN_YEARS_MS;
     world.run_for(Duration::from_secs(2));
     assert_eq!(["c0", "c1", "ship"].map(|cell| world.view(cell).clock_origin_ms), [None; 3]);
 }

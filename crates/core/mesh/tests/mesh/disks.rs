@@ -20,8 +20,9 @@ fn cluster() -> World {
 }
 
 fn measure_round_trips(world: &mut World, round_trip: Duration) {
-    for cell in world.running.values_mut() {
-        cell.links.keys().for_each(|peer| cell.mesh.handle_round_trip(peer, round_trip));
+    for (cell, peer) in world.links().collect_vec() {
+        let [cell, peer] = [cell, peer].map(|cell| world.cells[cell].spec.name.clone());
+        world.cell(cell.as_str()).mesh().handle_round_trip(&peer, round_trip);
     }
 }
 
@@ -35,7 +36,7 @@ fn waits_for_the_writes(world: &mut World, cell: &str, disk: MemoryDisk) {
     }
     world.clogged.clear();
     world.run_until(|world| world.serves(cell, KEY));
-    assert_eq!(world.known_writes(cell, KEY), world.saved.len());
+    assert_eq!(world.known_writes(cell, KEY), world.oracle.operations().len());
 }
 
 #[test]
@@ -87,7 +88,7 @@ fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
         if !is_snapshot {
             world.kill(cell);
             ["c0", "c1", "c2"].into_iter().filter(|peer| *peer != cell).for_each(|peer| world.restart(peer));
-            world.place += 1;
+            world.cell(cell).place += 1;
         }
         waits_for_the_writes(&mut world, cell, backup);
     }
@@ -97,12 +98,12 @@ fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
 fn a_copy_serves_in_the_dark_and_still_catches_up_first_when_a_home_answers() {
     let mut world = cluster();
     world.dark.insert("ship".into());
-    world.place += 1;
+    world.cell("ship").place += 1;
     world.restart("ship");
     world.run_until(|world| world.serves("ship", KEY));
     world.write("c0", KEY);
     world.dark.clear();
-    let disk = world.disks[&"ship".into()].clone();
+    let disk = world.cell("ship").disk.clone();
     waits_for_the_writes(&mut world, "ship", disk);
 
     // From then on it is an ordinary disk.
@@ -146,16 +147,16 @@ fn a_start_in_silence_waits_in_proportion_to_the_last_round_trip() {
         let mut world = cluster();
         measure_round_trips(&mut world, Duration::from_millis(round_trip_ms));
         world.tick();
-        world.place = u64::from(is_copy);
+        world.cell(cell).place = u64::from(is_copy);
         world.restart(cell);
         // Its dials are neither answered nor refused.
         let mut now = Now { uptime: Duration::ZERO, unix_ms: world.true_ms() };
         loop {
-            world.cell(cell).mesh.poll(now);
+            world.cell(cell).mesh().poll(now);
             if world.serves(cell, KEY) {
                 break;
             }
-            now.uptime = world.cell(cell).mesh.wake_at().unwrap();
+            now.uptime = world.cell(cell).mesh().wake_at().unwrap();
         }
         assert_eq!(now.uptime, Duration::from_millis(wait_ms), "{cell}, {round_trip_ms} ms, a copy: {is_copy}");
     }
@@ -198,12 +199,12 @@ fn a_replaced_disk_that_starts_again_delivers_its_unsent_writes() {
     let mut world = cluster();
     world.dark.insert("ship".into());
     world.write("ship", KEY);
-    let (first_disk, unsent) = (world.backup("ship"), std::mem::take(&mut world.saved));
+    let (first_disk, unsent) = (world.backup("ship"), std::mem::take(&mut world.oracle));
     world.start_on("ship", MemoryDisk::default());
     world.dark.clear();
     world.settle();
     world.start_on("ship", first_disk);
-    world.saved = unsent;
+    world.oracle = unsent;
     world.settle();
     assert_eq!(world.known_writes("c0", KEY), 1);
 }
@@ -295,7 +296,8 @@ fn voters_that_are_all_empty_take_a_field_cells_map_and_answer_only_what_every_h
         world.write("ship", KEY);
         world.write("truck", KEY);
         world.run_for(A_WHILE);
-        let lost_map = std::mem::replace(&mut world.map, world.first_map.clone());
+        let lost_map = world.map.clone();
+        world.map = world.first_map.clone();
         world.is_formed = false;
         cores.iter().for_each(|core| world.start_on(core, MemoryDisk::default()));
         world.run_until(|world| world.map == lost_map);
@@ -316,7 +318,7 @@ fn voters_that_are_all_empty_take_a_field_cells_map_and_answer_only_what_every_h
 #[test]
 fn a_full_disk_serves_again_after_a_restart() {
     let mut world = cluster();
-    world.disks[&"c0".into()].set_fault(Fault::Full);
+    world.cell("c0").set_fault(Fault::Full);
     world.restart("c0");
     world.run_until(|world| world.serves("c0", KEY));
     world.restart("c1");
@@ -328,12 +330,12 @@ fn a_full_disk_serves_again_after_a_restart() {
 fn a_full_disk_serves_no_range_that_it_has_no_note_of() {
     let mut world = World::new(3, 3, &[field("ship", &["{west}"])]);
     assert!(world.write("ship", "{west}stock"));
-    world.disks[&"ship".into()].set_fault(Fault::Full);
+    world.cell("ship").set_fault(Fault::Full);
     assert!(world.cell("ship").replica.write_back().is_err());
     world.propose("c0", Change::Hold("ship".into(), "{empty}".parse().unwrap())).unwrap();
     world.run_for(A_WHILE);
     assert_eq!(["{west}stock", "{empty}stock"].map(|key| world.serves("ship", key)), [true, false]);
-    world.disks[&"ship".into()].set_fault(Fault::None);
+    world.cell("ship").set_fault(Fault::None);
     world.cell("ship").replica.prepare_log().unwrap();
     world.run_until(|world| world.serves("ship", "{empty}stock"));
 }

@@ -1,4 +1,4 @@
-//! Runs meshes and real replicas on a made-up clock and network.
+//! Meshes, replicas and data links in the simulator's world.
 
 #![cfg(test)]
 

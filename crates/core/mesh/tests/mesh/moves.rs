@@ -156,7 +156,7 @@ fn multi_at_a_dark_cell_pins_the_tag_even_after_a_restart() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
     let position = Position::of(KEY.as_bytes());
     world.dark.insert("ship".into());
-    world.cell("ship").mesh.handle_transaction(position);
+    world.cell("ship").mesh().handle_transaction(position);
     world.tick();
     world.restart("ship");
     world.dark.clear();

@@ -32,7 +32,10 @@ fn no_saved_write_is_lost() {
         for _ in 0..300 {
             let cell = *[&CORES[..], &FIELDS[..]].concat().choose(random).unwrap();
             match random.random_range(0..20) {
-                0..3 => drop(world.map.apply(&random_change(&world, random))),
+                0..3 => {
+                    let change = random_change(&world, random);
+                    _ = world.map.apply(&change);
+                }
                 3 => world.restart(cell),
                 4 => drop(world.dark.insert(cell.into())),
                 5 => drop(world.clogged.insert(cell.into())),

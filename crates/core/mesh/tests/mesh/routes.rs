@@ -7,6 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Now, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, first_voters};
 use cellmesh_mesh::{Effect, View};
+use cellmesh_sim::Lane;
 use proptest::prelude::*;
 
 use crate::world::{World, field};
@@ -19,10 +20,10 @@ fn an_idle_cluster_is_silent() {
     let mut world = World::new(7, 3, &[field("ship", &["{east}"]), field("truck", &["*"]), field("tent", &[])]);
     world.write("ship", KEY);
     world.run_for(A_WHILE);
-    let before = world.message_count;
+    let before = world.network.messages_sent(&[Lane::Control]);
     world.run_for(A_WHILE);
-    assert_eq!(world.message_count, before);
-    assert_eq!((world.cell("ship").mesh.wake_at(), world.cell("ship").links.len()), (None, 1));
+    assert_eq!(world.network.messages_sent(&[Lane::Control]), before);
+    assert_eq!((world.cell("ship").mesh().wake_at(), world.cell("ship").ends.len()), (None, 1));
 }
 
 #[test]
@@ -33,11 +34,11 @@ fn a_field_cell_fails_over_and_goes_back_when_it_has_no_backlog() {
     world.kill(&preferred);
     world.write("ship", KEY);
     world.settle();
-    world.cell("ship").mesh.handle_backlog(true);
+    world.cell("ship").mesh().handle_backlog(true);
     world.restart(&preferred);
     world.run_for(A_WHILE);
     assert!(world.partners("ship", KEY).len() == 1 && world.partners("ship", KEY) != [&preferred]);
-    world.cell("ship").mesh.handle_backlog(false);
+    world.cell("ship").mesh().handle_backlog(false);
     let took = world.run_until(|world| world.partners("ship", KEY) == [&preferred]);
     assert!(took >= cellmesh_mesh::Config::default().return_delay, "a lull in the backlog was enough: {took:?}");
 }
@@ -128,7 +129,7 @@ fn bad_control_messages_end_the_link_and_nothing_else() {
         ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..ProptestConfig::with_cases(4000) };
     proptest!(config, |(format in prop::sample::select(vec![1u8, 1, 1, 0x81, 9]), body in prop::collection::vec(0u8..14, 0..40))| {
         let mut world = world.borrow_mut();
-        let (mesh, peer) = (&mut world.cell("c0").mesh, "stranger".into());
+        let (mesh, peer) = (world.cell("c0").mesh(), "stranger".into());
         mesh.handle_link_up(&peer, Tier::Field, Now::default());
         mesh.handle_message(&peer, &[&[format], &body[..]].concat(), Now::default());
         let is_closed = mesh.poll(Now::default()).iter().any(|effect| matches!(effect, Effect::Close(..)));

@@ -34,7 +34,7 @@ fn returning_cells_spare_a_home_that_merges_for_every_region() {
     world.settle();
     world.dark.clear();
     // With a backlog they stay at the home that they first attach to.
-    ships.iter().for_each(|(ship, _)| world.cell(ship).mesh.handle_backlog(true));
+    ships.iter().for_each(|(ship, _)| world.cell(ship).mesh().handle_backlog(true));
     world.settle();
     world.run_for(Duration::from_secs(1));
 

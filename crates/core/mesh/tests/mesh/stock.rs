@@ -23,9 +23,7 @@ const FIELDS: [&str; 3] = ["ship", "truck", "camp"];
 fn cluster(copies: usize) -> World {
     let camp = CellSpec { neighbors: vec!["truck".into()], ..field("camp", &["{east}"]) };
     let truck = CellSpec { peer: Some("truck:1".into()), ..field("truck", &["*"]) };
-    let mut world = World::new(CORES.len(), copies, &[field("ship", &["{east}"]), truck, camp]);
-    world.carried = Some(KEY);
-    world
+    World::new(CORES.len(), copies, &[field("ship", &["{east}"]), truck, camp])
 }
 
 impl World {
@@ -33,8 +31,8 @@ impl World {
     fn run(&mut self, cell: &str, line: &str) -> Option<String> {
         let line = line.replace(" K", &format!(" {KEY}"));
         let args = line.split(' ').map(str::as_bytes).collect_vec();
-        let (command, now, running) = (Command::find(args[0]).unwrap(), self.now(&cell.into()), self.cell(cell));
-        let site = &**running.mesh.view();
+        let (command, now, running) = (Command::find(args[0]).unwrap(), self.clock(cell), self.cell(cell));
+        let site = &**running.view();
         let ran =
             running.replica.execute(&[KEY.as_bytes()], Access::Write, now, |keys, _| command.run_at(site, &args, keys));
         running.replica.settle().unwrap();
@@ -42,8 +40,8 @@ impl World {
     }
 
     fn ask(&mut self, cell: &str, amount: u64) {
-        let until = self.now(&cell.into()).uptime + Duration::from_secs(2);
-        self.cell(cell).mesh.handle_shortage(Shortage { key: KEY.into(), need: Need::Amount(amount), until });
+        let until = self.clock(cell).uptime + Duration::from_secs(2);
+        self.cell(cell).mesh().handle_shortage(Shortage { key: KEY.into(), need: Need::Amount(amount), until });
     }
 
     /// Takes as a client does: it asks for what the cell lacks.
@@ -60,18 +58,18 @@ impl World {
     }
 
     fn overdrafts(&self, cell: &str) -> Vec<String> {
-        let (replica, now) = (&self.running[&cell.into()].replica, self.now(&cell.into()));
+        let (replica, now) = (&self.cells[self.index(cell)].replica, self.clock(cell));
         let found = replica.execute(&[KEY.as_bytes()], Access::Relay, now, |keys, _| conflicts(keys[0])).unwrap();
         found.value.iter().map(|conflict| format!("{}={}", conflict.path, conflict.value)).collect()
     }
 
     fn known(&self, cell: &str) -> Vector {
-        self.running[&cell.into()].replica.published().knowledge.at(&Border::before(Position::of(KEY.as_bytes())))
+        self.cells[self.index(cell)].replica.published().knowledge.at(&Border::before(Position::of(KEY.as_bytes())))
     }
 
     /// Starts a cell on a copy of a disk, which it can tell for one.
     fn restore(&mut self, cell: &str, disk: MemoryDisk) {
-        self.places.insert(cell.into(), self.time.as_millis() as u64 + 1);
+        self.cell(cell).place = self.now.as_millis() as u64 + 1;
         self.start_on(cell, disk);
     }
 
@@ -145,7 +143,7 @@ fn play(world: &mut World, random: &mut StdRng, loses_disks: bool) -> Option<i64
         }
         world.tick();
         for cell in &cells {
-            assert_eq!(world.overdrafts(cell), [""; 0], "at {cell}, {:?}", world.time);
+            assert_eq!(world.overdrafts(cell), [""; 0], "at {cell}, {:?}", world.now);
         }
     }
     total

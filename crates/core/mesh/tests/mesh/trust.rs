@@ -20,7 +20,7 @@ fn a_neighbour_takes_no_map_that_the_core_did_not_seal() {
     world.dark.extend(["ship".into(), "truck".into()]);
     let mut forged = world.map.clone();
     forged.apply(&Change::Hold("truck".into(), Stretch::RING)).unwrap();
-    world.cell("truck").mesh.handle_committed(Arc::new(forged));
+    world.cell("truck").mesh().handle_committed(Arc::new(forged));
     world.write("ship", "{west}stock");
     world.run_for(A_WHILE);
     assert_eq!(world.view("ship").map.as_deref(), Some(&world.map));
@@ -33,7 +33,7 @@ fn the_voters_ignore_a_map_version_that_the_core_did_not_seal() {
     world.run_for(A_WHILE);
     let (before, mut forged) = (world.map.clone(), world.map.clone());
     forged.apply(&Change::Outlive(u64::from(u32::MAX) - (2 << 20))).unwrap();
-    world.cell("ship").mesh.handle_committed(Arc::new(forged));
+    world.cell("ship").mesh().handle_committed(Arc::new(forged));
     world.run_for(A_WHILE);
     assert_eq!(world.map, before);
 }
@@ -42,7 +42,7 @@ fn the_voters_ignore_a_map_version_that_the_core_did_not_seal() {
 fn a_field_cell_pins_only_what_it_holds_and_cannot_bloat_the_map() {
     let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
     let positions = [b"{east}", b"{west}"].map(|tag| Position::of(tag));
-    positions.into_iter().for_each(|position| world.cell("ship").mesh.handle_transaction(position));
+    positions.into_iter().for_each(|position| world.cell("ship").mesh().handle_transaction(position));
     world.add(CellSpec { zone: Some("z".repeat(100_000)), ..field("truck", &[]) });
     world.run_for(A_WHILE);
     assert_eq!(positions.map(|position| world.map.is_pinned(position.hash_slot())), [true, false]);
@@ -57,7 +57,8 @@ fn a_field_cell_whose_map_was_saved_with_no_seal_gets_one_and_can_pass_the_map_o
     replica.settle().unwrap();
     world.restart("ship");
     world.run_for(A_WHILE);
-    let lost_map = std::mem::replace(&mut world.map, world.first_map.clone());
+    let lost_map = world.map.clone();
+    world.map = world.first_map.clone();
     world.is_formed = false;
     world.restart("ship");
     world.start_on("c0", MemoryDisk::default());
@@ -70,10 +71,10 @@ fn a_field_cell_that_joins_later_gets_only_holds_that_it_has_a_permit_for() {
     let held = |world: &World, cell: &str| world.map.range_at(Position::of(b"{west}")).member(&cell.into()).is_some();
     world.add(field("ship", &["{west}"]));
     world.add(field("truck", &["{east}"]));
-    world.specs.insert("truck".into(), field("truck", &["*"]));
+    world.cell("truck").spec = field("truck", &["*"]);
     world.start_on("truck", MemoryDisk::default());
     world.add(field("camp", &["*"]));
-    world.proofs.insert("camp".into(), Proof::Permit(Vec::new()));
+    world.cell("camp").proof = Proof::Permit(Vec::new());
     world.start_on("camp", MemoryDisk::default());
     world.settle();
     assert_eq!(world.map.cells().filter(|cell| cell.spec.tier == Tier::Field).count(), 3);
