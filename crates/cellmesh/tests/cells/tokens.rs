@@ -117,6 +117,62 @@ async fn after_a_restore_in_the_dark_an_increment_counts_once_and_any_other_repe
     cluster.wait_for_reply_everywhere("MESH CONFLICTS stops", "[]").await
 }
 
+/// Which of a token's runs counts depends on random ids, so each case is tried after several restores.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expiry_or_a_set_that_saw_one_run_of_a_token_ends_both_and_no_read_shows_the_other() -> Result<()> {
+    const KEY_COUNT: usize = 100;
+    let cluster = start(1, 1).await?;
+    for round in 0..3 {
+        let keys = |name: &str| (0..KEY_COUNT).map(|index| format!("{name}-{round}-{index}")).collect_vec();
+        let groups @ [set_first, set_second, expired_first, expired_second] =
+            &["set-first", "set-second", "expired-first", "expired-second"].map(keys);
+        let for_all = async |keys: &[String], command: &str| {
+            let commands = keys.iter().map(|key| Command::from(command.replace("KEY", key))).collect_vec();
+            cluster
+                .connect(SHIP)
+                .await?
+                .pipeline(&commands)
+                .await?
+                .into_iter()
+                .try_for_each(|it| it.accepted().map(drop))
+        };
+        let old = back_up_ship(&cluster).await?;
+        for (set, expired) in [(set_first, expired_first), (set_second, expired_second)] {
+            for_all(&groups.concat(), "MESH ONCE KEY INCRBY KEY 40").await?;
+            for_all(set, "SET KEY 500").await?;
+            for_all(expired, "PEXPIRE KEY 200").await?;
+            cluster.wait_for_reply(SHIP, format!("EXISTS {}", expired.join(" ")), "0").await?;
+            if set == set_first {
+                restore_in_the_dark(&cluster, &old).await?;
+            }
+        }
+        let all = |keys: &[String], value: &str| {
+            (format!("MGET {}", keys.join(" ")), format!("[{}]", vec![value; keys.len()].join(", ")))
+        };
+        let sides = [("core-1", set_first, expired_first), (SHIP, set_second, expired_second)];
+        let watch = async {
+            loop {
+                for (cell, set, expired) in sides {
+                    let mut client = cluster.connect(cell).await?;
+                    for (read, expected) in [all(set, "500"), all(expired, "nil")] {
+                        ensure!(client.show(read).await? == expected, "{cell} showed a repeat");
+                    }
+                }
+            }
+        };
+        let merge = async {
+            cluster.relay.heal();
+            for (read, expected) in sides.iter().flat_map(|(_, set, expired)| [all(set, "500"), all(expired, "nil")]) {
+                cluster.wait_for_reply_everywhere(read, &expected).await?;
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! { shown = watch => return shown, merged = merge => merged? }
+        assert_eq!(cluster.run(SHIP, format!("INCR {}", expired_first[0])).await?, "1");
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_outbox_that_is_sent_after_each_of_three_restores_counts_once_through_crashes_and_a_move() -> Result<()> {
     const ORDERS: usize = 3000;

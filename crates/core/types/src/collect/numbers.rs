@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 
 use super::{Plan, Setting, Stable};
 use crate::expiry::Expiry;
-use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run, Void};
+use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run, Terms, Void};
 use crate::{Kind, payload};
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
@@ -81,19 +81,27 @@ pub(super) fn collect(unit: &Unit, closings: &[Closing], stable: &Stable, plan: 
             plan.puts.extend(total.map(|total| (name, Fold::payload(anchor, &total))));
             old_runs(&number, stable.round).for_each(|run| _ = live_runs.remove(&run.first));
         }
-        let is_garbage = |item: &Item| match item.role {
+        // What shows that a twin was removed may go now.
+        let is_due = |void: &Void| void.terms != Terms::Sure && live_runs.contains(&void.run) && void.holds(&number);
+        let due = number.voids().map(|(_, void)| void).filter(is_due);
+        plan.puts.extend(due.map(|void| Void { terms: Terms::Sure, ..void }.encode(place)));
+        let is_garbage = |item: &Item| {
+            match item.role {
             Role::Run => Run::decode(*item).is_some_and(|run| !live_runs.contains(&run.first)),
             // A run that is younger, or that some replica never saw, may go on somewhere and come back.
             Role::Cut | Role::Mark | Role::Notch => Cut::decode(*item)
                 .is_some_and(|cut| !live_runs.contains(&cut.run) && cut.round < stable.round && (stable.has)(cut.run)),
             // Every replica has reported since a stable void was made, so an increment that is not here never comes.
-            Role::Void => {
-                Void::decode(item).is_some_and(|void| !live_runs.contains(&void.run) && (stable.has)(item.version.dot))
-            }
+            Role::Void | Role::Pairing => Void::decode(item).is_some_and(|void| {
+                let is_twin_folded = |twin| number.runs.iter().any(|run| run.first == twin && !live_runs.contains(&twin));
+                (!live_runs.contains(&void.run) && (stable.has)(item.version.dot))
+                    || matches!(void.terms, Terms::WithRemovalOf(twin) if void.holds(&number) || is_twin_folded(twin.run))
+            }),
             Role::Rerun => false,
             Role::Stub => new_anchor.is_some() || (stable.has)(item.version.dot),
             Role::Anchor => !kept_anchors.contains(&item.version.dot),
             Role::Fold => kept_folds.iter().all(|fold| fold.item.version.dot != item.version.dot),
+        }
         };
         let garbage = Item::at(unit, place, b"").filter(is_garbage);
         plan.removals.extend(garbage.map(|item| (item.part.clone(), item.version.dot)));

@@ -21,7 +21,7 @@ pub(crate) enum Role {
     Cut = 1,
     /// Its id is the run's first dot.
     Mark = 2,
-    /// It has no id.
+    /// It has no id. It holds the dots of other actors' stubs that it replaced, if there were any.
     Stub = 3,
     /// Its id is the round. In a key with a deadline, it holds the dot of a write that it expires with.
     Anchor = 4,
@@ -33,11 +33,15 @@ pub(crate) enum Role {
     Void = 7,
     /// Its id is the dot of a write that ran twice. It has no bearing on the number: see [`crate::once`].
     Rerun = 8,
+    /// Its id is that of a void, and then the first dot of the run whose removal makes it one.
+    Pairing = 9,
 }
 
 impl Role {
-    const ALL: [Self; 9] =
-        [Self::Run, Self::Cut, Self::Mark, Self::Stub, Self::Anchor, Self::Fold, Self::Notch, Self::Void, Self::Rerun];
+    const ALL: [Self; 10] = {
+        use Role::{Anchor, Cut, Fold, Mark, Notch, Pairing, Rerun, Run, Stub, Void};
+        [Run, Cut, Mark, Stub, Anchor, Fold, Notch, Void, Rerun, Pairing]
+    };
 
     fn id_bytes(self) -> usize {
         match self {
@@ -45,6 +49,7 @@ impl Role {
             Self::Cut | Self::Mark | Self::Rerun => size_of::<Dot>(),
             Self::Notch => size_of::<Dot>() + size_of::<u64>(),
             Self::Void => size_of::<Dot>() + 2 * size_of::<u64>(),
+            Self::Pairing => Self::Void.id_bytes() + size_of::<Dot>(),
             Self::Stub => 0,
             Self::Anchor | Self::Fold => size_of::<u32>(),
         }
@@ -94,6 +99,12 @@ impl<'a> Item<'a> {
     pub(crate) fn ends_with(&self) -> impl Iterator<Item = Dot> + use<> {
         let taken_in = (self.role == Role::Anchor).then(|| payload::decode(self.version)).flatten();
         [self.version.dot].into_iter().chain(taken_in)
+    }
+
+    /// Writes to its number that must have come before it or with it, though they may be gone.
+    pub(super) fn witnessed(&self) -> impl Iterator<Item = Dot> + use<> {
+        let replaced: Option<Vec<Dot>> = (self.role == Role::Stub).then(|| payload::decode(self.version)).flatten();
+        replaced.into_iter().flatten().chain([self.version.dot]).chain(Cut::decode(*self).map(|cut| cut.seen()))
     }
 
     pub(crate) fn round_in_id(&self) -> Option<u64> {

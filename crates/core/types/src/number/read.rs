@@ -1,10 +1,13 @@
 //! What a number's increments are worth, and which of them are in doubt.
 
-use cellmesh_crdt::{Closing, Dot, Unit, Version};
+use std::cell::OnceCell;
+
+use cellmesh_crdt::{Closing, Dot, Unit, Vector, Version};
 use smallvec::SmallVec;
 
 use super::parts::{Fold, Item, Role, Run, is_number_part};
-use super::{Amount, Point, voids};
+use super::{Amount, Increment, Point, Terms, Void, voids};
+use crate::payload::Buffer;
 
 /// The sum of the increments at one place, or `None` if none counts.
 pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amount> {
@@ -14,7 +17,8 @@ pub(crate) fn sum(unit: &Unit, place: &[u8], closings: &[Closing]) -> Option<Amo
 
 /// The decoded increments at one place.
 pub(crate) struct Number<'a> {
-    unit: &'a Unit,
+    pub(super) unit: &'a Unit,
+    place: Buffer,
     closings: &'a [Closing],
     pub(crate) runs: SmallVec<[Run<'a>; 2]>,
     pub(crate) folds: Vec<Fold<'a>>,
@@ -22,13 +26,24 @@ pub(crate) struct Number<'a> {
     has_cut: bool,
     has_stub: bool,
     has_void: bool,
+    witnessed: OnceCell<Vector>,
 }
 
 impl<'a> Number<'a> {
     pub(crate) fn read(unit: &'a Unit, place: &[u8], closings: &'a [Closing]) -> Self {
-        let (runs, folds, anchors) = Default::default();
-        let mut number =
-            Self { unit, closings, runs, folds, anchors, has_cut: false, has_stub: false, has_void: false };
+        let (runs, folds, anchors, has_cut, has_stub, has_void, witnessed) = Default::default();
+        let mut number = Self {
+            unit,
+            place: Buffer::from_slice(place),
+            closings,
+            runs,
+            folds,
+            anchors,
+            has_cut,
+            has_stub,
+            has_void,
+            witnessed,
+        };
         for item in Item::at(unit, place, b"") {
             match item.role {
                 Role::Run => number.runs.extend(Run::decode(item)),
@@ -36,7 +51,7 @@ impl<'a> Number<'a> {
                 Role::Anchor => number.anchors.push(item),
                 Role::Cut => number.has_cut = true,
                 Role::Stub => number.has_stub = true,
-                Role::Void => number.has_void = true,
+                Role::Void | Role::Pairing => number.has_void = true,
                 Role::Mark | Role::Notch | Role::Rerun => {}
             }
         }
@@ -70,6 +85,35 @@ impl<'a> Number<'a> {
         self.counted().any(|(version, _)| is_covered(version.dot))
             || self.counted_anchors().any(|anchor| anchor.ends_with().any(&is_covered))
             || self.runs.iter().any(|run| seen_by(run, Role::Mark) > seen_by(run, Role::Cut))
+            || self.voids().any(|(_, void)| {
+                matches!(void.terms, Terms::WithRemovalOf(twin) if is_covered(twin.dot()) && self.holds_uncut(twin))
+            })
+    }
+
+    pub(super) fn items(&self) -> impl Iterator<Item = Item<'a>> + use<'a> {
+        Item::at(self.unit, &self.place, b"")
+    }
+
+    pub(crate) fn voids(&self) -> impl Iterator<Item = (Item<'a>, Void)> + use<'a> {
+        let items = self.has_void.then(|| self.items()).into_iter().flatten();
+        items.filter_map(|item| Some((item, Void::decode(&item)?)))
+    }
+
+    /// Whether the number shows that this write has arrived, even if it has been removed since.
+    pub(super) fn has_had(&self, write: Increment) -> bool {
+        let witnessed = || Vec::from_iter(self.items().flat_map(|item| item.witnessed())).into();
+        write.run_among(&self.runs).is_some() || self.witnessed.get_or_init(witnessed).has(write.dot())
+    }
+
+    /// Whether a write that has arrived was then deleted or replaced. Beside a fold, only a cut can show that.
+    pub(crate) fn has_removed(&self, write: Increment) -> bool {
+        !self.holds_uncut(write) && (self.folds.is_empty() || write.run_among(&self.runs).is_some())
+    }
+
+    fn holds_uncut(&self, write: Increment) -> bool {
+        let is_uncut =
+            |run: &Run| run.highest(Role::Cut, self.unit).is_none_or(|cut| cut.seen_sequence < write.sequence);
+        write.run_among(&self.runs).is_some_and(is_uncut)
     }
 
     /// The last increment before each of the run's notches.
@@ -83,7 +127,7 @@ impl<'a> Number<'a> {
         match cut {
             _ if self.has_void => {
                 let start = cut.map(|cut| Point { sequence: cut.seen_sequence, total: cut.total });
-                voids::worth_since(start.unwrap_or_default(), run, &self.runs, self.unit)
+                voids::worth_since(start.unwrap_or_default(), run, self)
             }
             Some(cut) => (cut.seen_sequence < run.item.version.dot.sequence).then(|| &run.total - &cut.total),
             None => Some(run.total.clone()),

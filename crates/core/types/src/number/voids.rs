@@ -4,15 +4,17 @@
 //! may fall inside one, and any number of cells may make the same. It can come before its increments. It stays for as
 //! long as they could count, and a fold takes it in with its run.
 //!
-//! One that is made before the increments' twins have arrived names the last of them, and holds only beside it. So the
-//! two never show together, and neither is lost if the other never comes.
+//! Of a token's writes, the first in a fixed order counts, unless a removal or an expiry has seen any of them. Writes and
+//! removals arrive in any order, so a void may have [`Terms`], which each read judges by what the number holds.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Actor, Blob, Dot, Key, Unit};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::Amount;
-use super::parts::{Item, Role, Run};
+use super::parts::{Cut, Item, Role, Run};
+use super::{Amount, Number};
 use crate::payload::{self, Buffer};
 
 /// One write to one run.
@@ -37,11 +39,54 @@ pub(crate) struct Void {
     pub(crate) run: Dot,
     pub(crate) from: Point,
     pub(crate) to: Point,
-    /// If there are any, it holds only while one of them is here.
-    pub(crate) twins: Vec<Increment>,
+    pub(crate) terms: Terms,
+}
+
+/// When a void holds. It names the last twin of its stretch.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Terms {
+    Sure,
+    /// Once one of these has arrived. So the two never show together, and neither is lost if the other never comes.
+    WithArrivalOf(Vec<Increment>),
+    /// While this one is removed or has expired. A longer life undoes that.
+    WithRemovalOf(Increment),
+}
+
+impl Terms {
+    fn twins(&self) -> &[Increment] {
+        match self {
+            Self::Sure => &[],
+            Self::WithArrivalOf(twins) => twins,
+            Self::WithRemovalOf(twin) => std::slice::from_ref(twin),
+        }
+    }
+
+    /// The same for voids that may be joined.
+    fn class(&self) -> (bool, Vec<Dot>) {
+        (matches!(self, Self::WithRemovalOf(_)), self.twins().iter().map(|twin| twin.run).collect())
+    }
+
+    /// The terms of a joined void, unless a cut or a deadline's end falls between the twins.
+    fn join(&self, other: &Self, borders: &BTreeSet<Dot>) -> Option<Self> {
+        let later = |(own, other): (&Increment, &Increment)| if own.sequence < other.sequence { *other } else { *own };
+        match (self, other) {
+            (Self::WithRemovalOf(own), Self::WithRemovalOf(other)) => {
+                let between = own.dot().min(other.dot())..own.dot().max(other.dot());
+                borders.range(between).next().is_none().then(|| Self::WithRemovalOf(later((own, other))))
+            }
+            (Self::WithArrivalOf(own), _) => {
+                Some(Self::WithArrivalOf(own.iter().zip(other.twins()).map(later).collect()))
+            }
+            _ => Some(Self::Sure),
+        }
+    }
 }
 
 impl Increment {
+    pub(crate) fn dot(self) -> Dot {
+        Dot { sequence: self.sequence, ..self.run }
+    }
+
     /// Its run, if that has it.
     pub(crate) fn run_among<'r, 'a>(self, runs: &'r [Run<'a>]) -> Option<&'r Run<'a>> {
         runs.iter().find(|run| self.run == run.first && self.sequence <= run.item.version.dot.sequence)
@@ -50,28 +95,46 @@ impl Increment {
 
 impl Void {
     pub(crate) fn decode(item: &Item) -> Option<Self> {
-        let (&[actor, first, from, to], []) = item.id.as_chunks() else { return None };
+        let (&[actor, first, from, to, ..], []) = item.id.as_chunks() else { return None };
         let [actor, first, from, to] = [actor, first, from, to].map(u64::from_be_bytes);
-        let (from_total, to_total, twins) = (item.role == Role::Void).then(|| payload::decode(item.version))??;
+        let (from_total, to_total, twins): (_, _, Vec<Increment>) = payload::decode(item.version)?;
+        let terms = match (item.role, &twins[..]) {
+            (Role::Void, []) => Terms::Sure,
+            (Role::Void, _) => Terms::WithArrivalOf(twins),
+            (Role::Pairing, &[twin]) => Terms::WithRemovalOf(twin),
+            _ => return None,
+        };
         let (from, to) = (Point { sequence: from, total: from_total }, Point { sequence: to, total: to_total });
-        Some(Self { run: Dot { actor: Actor(actor), sequence: first }, from, to, twins })
+        Some(Self { run: Dot { actor: Actor(actor), sequence: first }, from, to, terms })
     }
 
-    fn part_name(&self, place: &[u8]) -> Buffer {
-        let id = [self.run.actor.0, self.run.sequence, self.from.sequence, self.to.sequence];
-        Role::Void.part_name(place, id.map(u64::to_be_bytes).as_flattened())
+    /// Its part's name, and its payload.
+    pub(crate) fn encode(&self, place: &[u8]) -> (Buffer, Blob) {
+        let mut id = vec![self.run.actor.0, self.run.sequence, self.from.sequence, self.to.sequence];
+        let role = match self.terms {
+            Terms::WithRemovalOf(twin) => {
+                id.extend([twin.run.actor.0, twin.run.sequence]);
+                Role::Pairing
+            }
+            _ => Role::Void,
+        };
+        let id = id.into_iter().flat_map(u64::to_be_bytes).collect_vec();
+        (role.part_name(place, &id), payload::encode(&(&self.from.total, &self.to.total, self.terms.twins())))
     }
 
-    fn twin_runs(&self) -> impl Iterator<Item = Dot> {
-        self.twins.iter().map(|twin| twin.run)
-    }
-
-    /// Takes in the next in order, if they meet and wait for the same runs.
-    fn absorb(&mut self, next: &Self) -> bool {
-        if self.run != next.run || next.from.sequence > self.to.sequence || self.twin_runs().ne(next.twin_runs()) {
-            return false;
+    pub(crate) fn holds(&self, number: &Number) -> bool {
+        match &self.terms {
+            Terms::Sure => true,
+            Terms::WithArrivalOf(twins) => twins.iter().any(|twin| number.has_had(*twin)),
+            Terms::WithRemovalOf(twin) => number.has_removed(*twin) && number.has_had(*twin),
         }
-        self.twins.iter_mut().zip(&next.twins).for_each(|(own, other)| own.sequence = own.sequence.max(other.sequence));
+    }
+
+    /// Takes in the next in order of its class, if they meet.
+    fn absorb(&mut self, next: &Self, borders: &BTreeSet<Dot>) -> bool {
+        let meets = self.run == next.run && next.from.sequence <= self.to.sequence;
+        let Some(terms) = meets.then(|| self.terms.join(&next.terms, borders)).flatten() else { return false };
+        self.terms = terms;
         if next.to.sequence > self.to.sequence {
             self.to = next.to.clone();
         }
@@ -88,39 +151,44 @@ impl Void {
     }
 }
 
-fn joined(voids: impl Iterator<Item = Void>) -> Vec<Void> {
-    let mut voids = voids.sorted_by_key(Void::order).collect_vec();
-    voids.dedup_by(|next, last| last.absorb(next));
+fn joined(voids: Vec<Void>, borders: &BTreeSet<Dot>) -> Vec<Void> {
+    let mut voids =
+        voids.into_iter().sorted_by_cached_key(|it| (it.terms.class(), it.order(), it.to.sequence)).collect_vec();
+    voids.dedup_by(|next, last| last.terms.class() == next.terms.class() && last.absorb(next, borders));
     voids
 }
 
 /// Adds voids to a number, and leaves as few as say the same.
 pub(crate) fn add_voids(key: &mut dyn Key, unit_name: &[u8], place: &[u8], new: Vec<Void>) {
-    let items = key.unit(unit_name).into_iter().flat_map(|unit| Item::at(unit, place, b""));
-    let old: Vec<(Blob, Void)> = items.filter_map(|item| Some((item.part.clone(), Void::decode(&item)?))).collect();
-    let (sure, unsure): (Vec<_>, Vec<_>) = new.into_iter().partition(|void| void.twins.is_empty());
-    let old_sure = old.iter().map(|(_, void)| void).filter(|void| void.twins.is_empty()).cloned();
-    let sure = joined(old_sure.chain(sure));
-    let unsure = joined(unsure.into_iter()).into_iter().filter(|void| !void.lies_in(&sure)).collect_vec();
-    let is_kept =
-        |void: &Void| sure.binary_search_by_key(&void.order(), Void::order).is_ok_and(|at| sure[at].to == void.to);
-    for (part, _) in old.iter().filter(|(_, void)| void.lies_in(&sure) && !is_kept(void)) {
-        key.remove(unit_name, part);
-    }
-    for void in sure.iter().chain(&unsure) {
-        let name = void.part_name(place);
-        let namesakes = &old[old.partition_point(|(part, _)| **part < *name)..];
-        if !namesakes.iter().take_while(|(part, _)| **part == *name).any(|(_, old)| old == void) {
-            key.put(unit_name, &name, 0, payload::encode(&(&void.from.total, &void.to.total, &void.twins)));
-        }
-    }
+    let no_unit = Unit::default();
+    let number = Number::read(key.unit(unit_name).unwrap_or(&no_unit), place, &[]);
+    let borders = number.items().filter_map(Cut::decode).map(|cut| cut.seen()).collect();
+    // A void whose twins are on their way may hold later than an older one, so the two are not joined.
+    let is_waiting = |void: &Void| match void.terms {
+        Terms::Sure => false,
+        Terms::WithArrivalOf(_) => true,
+        Terms::WithRemovalOf(twin) => twin.run_among(&number.runs).is_none(),
+    };
+    let (old_waiting, old): (Vec<_>, Vec<_>) = number.voids().map(|(_, void)| void).partition(is_waiting);
+    let (waiting, new): (Vec<_>, Vec<_>) = new.into_iter().partition(is_waiting);
+    let (sure, paired): (Vec<_>, Vec<_>) = old.into_iter().chain(new).partition(|void| void.terms == Terms::Sure);
+    let sure = joined(sure, &borders);
+    let unsure = [old_waiting, joined(waiting, &borders), joined(paired, &borders)].into_iter().flatten();
+    let unsure = unsure.filter(|void| !void.lies_in(&sure)).collect_vec();
+    let mut wanted = BTreeMap::from_iter(unsure.iter().chain(&sure).map(|void| void.encode(place)));
+    let parts = number.voids().map(|(item, _)| item.part);
+    let unwanted = parts.filter(|part| !wanted.contains_key(&***part)).dedup().cloned().collect_vec();
+    wanted.retain(|part, payload| number.unit.versions(part).iter().all(|stored| stored.payload != *payload));
+    drop(number);
+    unwanted.iter().for_each(|part| key.remove(unit_name, part));
+    wanted.into_iter().for_each(|(part, payload)| key.put(unit_name, &part, 0, payload));
 }
 
 /// What the run has added since `start` outside its voids, or `None` if it has no such write.
-pub(super) fn worth_since(mut start: Point, run: &Run, runs: &[Run], unit: &Unit) -> Option<Amount> {
+pub(super) fn worth_since(mut start: Point, run: &Run, number: &Number) -> Option<Amount> {
     let end = Point { sequence: run.item.version.dot.sequence, total: run.total.clone() };
-    let holds = |void: &Void| void.twins.is_empty() || void.twins.iter().any(|twin| twin.run_among(runs).is_some());
-    let voids = Item::at(unit, run.item.place, &run.id()).filter_map(|item| Void::decode(&item)).filter(holds);
+    let voids = Item::at(number.unit, run.item.place, &run.id()).filter_map(|item| Void::decode(&item));
+    let voids = voids.filter(|void| void.holds(number));
     let stretches = voids.map(|void| (void.from, void.to)).take_while(|(from, _)| from.sequence < end.sequence);
     let mut worth = None;
     for (from, to) in stretches.chain([(end.clone(), end.clone())]) {

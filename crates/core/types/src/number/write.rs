@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::planted::{self, Bug};
-use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Version, probe};
+use cellmesh_crdt::{Actor, Blob, Closing, Dot, Key, Part, Unit, Vector, Version, probe};
 use smallvec::SmallVec;
 
 use super::parts::{Cut, Fold, Item, Role, Run, is_number_part, number_parts, parts_under, places};
 use super::{Amount, Number, Void};
 use crate::entry::Entry;
 use crate::expiry::Expiry;
-use crate::payload::Buffer;
+use crate::payload::{self, Buffer};
 
 /// Adds to the number at one place.
 pub(crate) fn increment(entry: &mut Entry, unit_name: &[u8], place: &[u8], amount: &Amount) {
@@ -116,7 +116,7 @@ pub(crate) fn expire(key: &mut dyn Key, unit_name: &[u8], place: &[u8], expiry: 
         // But only a deadline from an old disk can pass and leave a fold standing.
         for fold in numbers.iter().flat_map(Number::counted_folds).filter(|fold| are_marks_due && !ends(&fold.item)) {
             probe!("a fold outlived a deadline");
-            edits.puts.insert(Role::Stub.part_name(fold.item.place, b""), Blob::default());
+            edits.leave_stub(unit, fold.item.place, actor);
         }
         for run in items_under(unit, place).filter_map(Run::decode).filter(|run| !ends(&run.item)) {
             let seen_by_cut = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence);
@@ -212,17 +212,31 @@ impl Edits {
         for item in items_under(unit, place) {
             let is_removed = match item.role {
                 Role::Cut => spent_cuts.contains(&**item.part),
-                Role::Void => Void::decode(&item)
+                Role::Void | Role::Pairing => Void::decode(&item)
                     .is_some_and(|void| ended.get(&(item.place, void.run)) >= Some(&void.to.sequence)),
                 _ => ends(&item),
             };
             if is_removed {
                 self.removals.push((item.part.clone(), item.version.dot));
                 if matches!(item.role, Role::Run | Role::Fold | Role::Stub) {
-                    self.puts.insert(Role::Stub.part_name(item.place, b""), Blob::default());
+                    self.leave_stub(unit, item.place, actor);
                 }
             }
         }
+    }
+
+    /// An actor leaves no cut on its own run, so only its stub shows that the run was here. The next one carries that on.
+    fn leave_stub(&mut self, unit: &Unit, place: &[u8], actor: Actor) {
+        self.puts.entry(Role::Stub.part_name(place, b"")).or_insert_with_key(|name| {
+            let replaced = unit.find(name).map_or(&[][..], |index| &unit.parts[index..=index]);
+            let others = Item::all(replaced).flat_map(|stub| stub.witnessed()).filter(|dot| dot.actor != actor);
+            let others = Vec::from_iter(others);
+            if others.is_empty() {
+                Blob::default()
+            } else {
+                payload::encode(&Vec::from_iter(Vector::from(others).dots()))
+            }
+        });
     }
 }
 

@@ -8,7 +8,7 @@
 mod recorder;
 
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use cellmesh_crdt::{Blob, Dot, Key, Unit, Vector, probe};
 use itertools::Itertools;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::inspect::Conflict;
 use crate::kind::Kind;
-use crate::number::{Amount, Increment, Item, Point, Role, Run, Void, WHOLE_UNIT, add_voids};
+use crate::number::{Amount, Increment, Item, Number, Point, Role, Terms, Void, WHOLE_UNIT, add_voids};
 use crate::payload;
 
 /// A token is free again after 7 days, while other cells may still have its receipt. Writes that are further apart than
@@ -73,11 +73,11 @@ impl Addition {
         Increment { run, sequence: dot.sequence }
     }
 
-    fn void(&self, dot: Dot, twins: Vec<Increment>) -> Void {
+    fn void(&self, dot: Dot, terms: Terms) -> Void {
         probe!("types: a repeated increment is void");
         let from = self.before.as_ref().map(|(_, point)| point.clone()).unwrap_or_default();
         let to = Point { sequence: dot.sequence, total: &from.total + &self.amount };
-        Void { run: self.by(dot).run, from, to, twins }
+        Void { run: self.by(dot).run, from, to, terms }
     }
 
     /// What another write of the token added to the same number.
@@ -87,45 +87,36 @@ impl Addition {
     }
 }
 
-/// What is to be made void in one number.
-#[derive(Default)]
-struct Settling {
-    /// By each run's first dot: the sequence numbers of its writes that count.
-    counted: BTreeMap<Dot, RangeInclusive<u64>>,
-    has_fold: bool,
-    voids: Vec<Void>,
+/// One addition that other writes of its token made too.
+struct Repeat<'a> {
+    addition: &'a Addition,
+    dot: Dot,
+    /// The writes before it in the fixed order, and those after it.
+    earlier: Vec<&'a Write>,
+    later: Vec<&'a Write>,
 }
 
-impl Settling {
-    fn of(key: &mut dyn Key, Addition { unit, place, .. }: &Addition) -> Self {
-        let Some(unit) = key.unit(unit) else { return Self::default() };
-        let uncut = |run: Run| {
-            let first = run.highest(Role::Cut, unit).map_or(0, |cut| cut.seen_sequence + 1);
-            (run.first, first..=run.item.version.dot.sequence)
-        };
-        let counted = Item::at(unit, place, b"").filter_map(Run::decode).map(uncut).collect();
-        Self { counted, has_fold: Item::at(unit, place, b"").any(|item| item.role == Role::Fold), voids: Vec::new() }
+impl Repeat<'_> {
+    fn twins(&self, writes: &[&Write]) -> Vec<Increment> {
+        writes.iter().filter_map(|write| self.addition.twin_in(write)).map(|(dot, twin)| twin.by(dot)).collect()
     }
 
-    /// Whether a write that has arrived no longer counts, since the number was replaced or has expired. Beside a fold
-    /// there is no telling: the fold may have it.
-    fn has_removed(&self, write: Increment) -> bool {
-        !self.has_fold && !self.counted.get(&write.run).is_some_and(|counted| counted.contains(&write.sequence))
-    }
-
-    /// Voids an addition, given its token's earlier writes.
-    fn add(&mut self, addition: &Addition, dot: Dot, earlier: &[&Write], seen: &Vector) {
-        let Some(counted) = earlier.iter().find(|(dot, _)| seen.has(*dot)) else {
-            let twins =
-                earlier.iter().filter_map(|it| addition.twin_in(it)).map(|(dot, twin)| twin.by(dot)).collect_vec();
-            return self.voids.extend((!twins.is_empty()).then(|| addition.void(dot, twins)));
-        };
-        if !(seen.has(dot) && self.has_removed(addition.by(dot))) {
-            self.voids.push(addition.void(dot, Vec::new()));
-        } else if let Some((dot, twin)) = addition.twin_in(counted).filter(|(dot, it)| !self.has_removed(it.by(*dot))) {
-            // Whoever replaced the number had seen this increment, if only in its other copy.
-            self.voids.push(twin.void(dot, Vec::new()));
+    fn voids(&self, number: &Number, seen: &Vector) -> Vec<Void> {
+        let (earlier, later) = (self.twins(&self.earlier), self.twins(&self.later));
+        // Whoever removed a later one had seen this increment, if only in its other copy.
+        let is_sure = self.earlier.iter().any(|(dot, _)| seen.has(*dot))
+            || later.iter().any(|twin| seen.has(twin.dot()) && number.has_removed(*twin));
+        if is_sure {
+            let is_gone = seen.has(self.dot) && number.has_removed(self.addition.by(self.dot));
+            return Vec::from_iter((!is_gone).then(|| self.addition.void(self.dot, Terms::Sure)));
         }
+        let arrival = (!earlier.is_empty()).then_some(Terms::WithArrivalOf(earlier));
+        later
+            .into_iter()
+            .map(Terms::WithRemovalOf)
+            .chain(arrival)
+            .map(|terms| self.addition.void(self.dot, terms))
+            .collect()
     }
 }
 
@@ -135,23 +126,31 @@ impl Settling {
 /// The others are void for good only once it has arrived, since it may have been lost after its receipt had left.
 pub fn settle_repeats(key: &mut dyn Key, tokens: &[Vec<Encoded>]) {
     let read = |&(dot, summary): &Encoded| (dot, summary.and_then(|it| postcard::from_bytes(it).ok()));
-    let (seen, mut numbers) = (key.seen(), BTreeMap::new());
-    for writes in tokens {
-        let writes = writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot)).collect_vec();
+    let in_order =
+        |writes: &Vec<Encoded>| writes.iter().map(read).sorted_by_key(|(dot, it): &Write| (it.is_some(), *dot));
+    let tokens = tokens.iter().map(|writes| in_order(writes).collect_vec()).collect_vec();
+    let (seen, mut numbers) = (key.seen(), BTreeMap::<_, Vec<Repeat>>::new());
+    for writes in &tokens {
         for (index, (dot, summary)) in writes.iter().enumerate() {
             let Some(summary) = summary else { continue };
             let is_same = |(_, other): &&Write| other.as_ref().is_none_or(|other| other.repeats(summary));
-            let earlier = writes[..index].iter().filter(is_same).collect_vec();
-            for addition in summary.additions.iter().filter(|_| !earlier.is_empty()) {
-                let number = numbers.entry((addition.unit.clone(), addition.place.clone()));
-                number.or_insert_with(|| Settling::of(key, addition)).add(addition, *dot, &earlier, &seen);
+            let [earlier, later] =
+                [&writes[..index], &writes[index + 1..]].map(|it| it.iter().filter(is_same).collect_vec());
+            for addition in summary.additions.iter().filter(|_| earlier.len() + later.len() > 0) {
+                let repeat = Repeat { addition, dot: *dot, earlier: earlier.clone(), later: later.clone() };
+                numbers.entry((&addition.unit, &addition.place)).or_default().push(repeat);
             }
             let have_both_come = seen.has(*dot) && earlier.iter().any(|(dot, _)| seen.has(*dot));
             summary.other.iter().filter(|_| have_both_come).for_each(|rerun| rerun.note(*dot, key));
         }
     }
-    for ((unit, place), Settling { voids, .. }) in numbers {
-        add_voids(key, &unit, &place, voids);
+    let no_unit = Unit::default();
+    for ((unit, place), repeats) in numbers {
+        let voids = {
+            let number = Number::read(key.unit(unit).unwrap_or(&no_unit), place, &[]);
+            repeats.iter().flat_map(|repeat| repeat.voids(&number, &seen)).collect()
+        };
+        add_voids(key, unit, place, voids);
     }
 }
 

@@ -4,7 +4,7 @@ use cellmesh_crdt::{Blob, Dot, Key};
 use cellmesh_types::collect::census;
 use cellmesh_types::testing::{Cell, cells, merge_all};
 use cellmesh_types::{Command, Recorder, settle_repeats};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -116,7 +116,7 @@ fn rounds_clear_away_voids_and_old_reruns_and_a_late_cell_changes_nothing() {
 }
 
 #[test]
-fn an_outbox_that_is_sent_again_leaves_one_void_which_a_cut_may_fall_into() {
+fn an_outbox_that_is_sent_again_leaves_one_void_on_each_run_which_a_cut_may_fall_into() {
     let [mut first, mut second, mut third] = cells();
     let mut tokens = Vec::new();
     for order in 0..1000 {
@@ -131,9 +131,100 @@ fn an_outbox_that_is_sent_again_leaves_one_void_which_a_cut_may_fall_into() {
     second.hear(&first);
     assert_eq!(second.run("GET k"), "1007");
     tokens.rchunks(300).for_each(|some| settle_all(&mut second, some));
-    assert_eq!(second.with_key("k", census).cuts, 1);
+    assert_eq!(second.with_key("k", census).cuts, 2);
     second.hear(&third);
     assert_eq!(second.run("GET k"), "6007");
+}
+
+/// Commands that end an increment, and what they leave.
+const ENDINGS: [(&str, &str); 5] = [
+    ("SET k 50", "50"),
+    ("DEL k", "nil"),
+    ("EXPIRE k 5", "nil"),
+    ("EXPIRE k 5; INCR k", "nil"),
+    ("SET k 7; SET k 50", "50"),
+];
+
+#[test]
+fn what_ends_one_run_ends_the_other_at_once_and_in_any_order() {
+    for ((ending, left), [ended, other], is_by_third) in iproduct!(ENDINGS, [[0, 1], [1, 0]], [false, true]) {
+        for hearer in [ended, other] {
+            let mut cells = cells::<3>();
+            let receipts = [0, 1].map(|cell| run_with_token(&mut cells[cell], "INCRBY k 40"));
+            let mut lines = ending.split("; ");
+            cells[ended].run(lines.next().unwrap());
+            let [ender, third] = cells.get_disjoint_mut([ended, 2]).unwrap();
+            third.hear(ender);
+            lines.for_each(|line| _ = if is_by_third { third.run(line) } else { ender.run(line) });
+            ender.hear(third);
+            // Receipts come first, and a read may come before they are looked at again.
+            settle(&mut cells[hearer], &receipts);
+            let [hearer, speaker] = cells.get_disjoint_mut([hearer, 1 - hearer]).unwrap();
+            hearer.hear(speaker);
+            hearer.clock_ms += 6000;
+            assert_eq!(hearer.run("GET k"), left, "{ending} at {ended}, read at {:?}", hearer.actor);
+            assert_eq!(hearer.run("INCR k"), if left == "nil" { "1" } else { "51" });
+        }
+    }
+}
+
+#[test]
+fn a_repeat_in_the_keys_next_life_counts_only_if_a_longer_life_keeps_the_first() {
+    for ([early, late], is_persisted) in iproduct!([[0, 1], [1, 0]], [false, true]) {
+        let mut cells = cells::<3>();
+        cells[2].run("SET k 100 EX 5");
+        merge_all(&mut cells);
+        let first = run_with_token(&mut cells[early], "INCRBY k 40");
+        cells.iter_mut().take(2).for_each(|cell| cell.clock_ms += 6000);
+        let receipts = [first, run_with_token(&mut cells[late], "INCRBY k 40")];
+        cells[late].run("INCR k");
+        merge_and_settle(&mut cells[..2], &receipts);
+        assert_eq!(cells[early].run("GET k"), "1");
+        if is_persisted {
+            cells[2].run("PERSIST k");
+        }
+        cells[2].clock_ms += 6000;
+        let mut round = Round::default();
+        for _ in 0..STEPS {
+            merge_all(&mut cells);
+            assert_eq!(cells[2].run("GET k"), if is_persisted { "141" } else { "1" });
+            round.step(&mut cells);
+        }
+    }
+}
+
+#[test]
+fn a_deadline_that_saw_a_part_of_an_outbox_ends_just_that_part() {
+    for [seen, other] in [[0, 1], [1, 0]] {
+        let (mut cells, mut tokens) = (cells::<3>(), Vec::new());
+        for order in 0..100 {
+            tokens.push([0, 1].map(|cell| run_with_token(&mut cells[cell], "INCR k")).to_vec());
+            if order == 29 {
+                let [third, seen] = cells.get_disjoint_mut([2, seen]).unwrap();
+                third.hear(seen);
+                third.run("EXPIRE k 5");
+            }
+        }
+        merge_all(&mut cells);
+        tokens.chunks(7).for_each(|some| settle_all(&mut cells[other], some));
+        assert_eq!(cells[other].run("GET k"), "100");
+        cells[other].clock_ms += 6000;
+        assert_eq!(cells[other].run("GET k"), "70");
+    }
+}
+
+#[test]
+fn rounds_keep_an_increment_void_once_its_twins_removal_is_forgotten() {
+    let mut cells = cells::<3>();
+    let receipts = [0, 1].map(|cell| run_with_token(&mut cells[cell], "INCRBY k 40"));
+    settle(&mut cells[0], &receipts);
+    cells[1].run("SET k 50");
+    let mut round = Round::default();
+    for _ in 0..2 * STEPS {
+        merge_all(&mut cells);
+        assert_eq!(cells[0].run("GET k"), "50");
+        round.step(&mut cells);
+    }
 }
 
 fn sum_seen(cell: &Cell, receipts: &[Vec<Receipt>]) -> u32 {
