@@ -99,6 +99,10 @@ pub enum Change {
     RetireByForce(CellId),
     /// Puts all of the hash tag at this position in the slot that has its start, and pins it there.
     Join(Position),
+    /// A home runs on an old copy of its disk, and begins a new listing. Each claim has its `since`.
+    Restored(CellId, Vec<Claim>),
+    /// A home has all that each of these cells knew of a range, once it had a map of the claim's version.
+    HeardOut(Vec<(CellId, Claim)>),
 }
 
 /// Why the map stays as it was.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cellmesh_crdt::{CellId, Position, Spans, Tier};
 
+use crate::lost_homes::History;
 use crate::{Cell, CellSpec, DiskId, Map, Refusal, Standing, Status, Stretch, VOTERS_MAX, Version};
 
 impl Map {
@@ -66,6 +67,9 @@ impl Map {
         let had_run = cell.announced > 0;
         (cell.disk, cell.announced) = (Some(disk), version);
         for start in self.listings(name) {
+            if had_run {
+                self.note_lost_home(name, start);
+            }
             let range = self.range_mut(start);
             let member = range.member(name).expect("it is listed").clone();
             let status = if member.status == Status::Leaving { Status::Leaving } else { Status::Joining };
@@ -74,7 +78,7 @@ impl Map {
                 range.wiped = version;
             }
             // Nobody has served this range yet, so an empty disk lacks nothing.
-            if member.is_staying_home() && !range.founded {
+            if member.is_staying_home() && range.history == History::New {
                 range.found(name, version);
             }
             self.settle(start);
@@ -112,6 +116,7 @@ impl Map {
             return Err(Refusal::TooFewCores(self.copies()));
         }
         for start in self.listings(name) {
+            self.note_lost_home(name, start);
             let range = self.range_mut(start);
             range.remove(name, version);
             range.wiped = version;

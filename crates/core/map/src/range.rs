@@ -3,6 +3,7 @@
 use cellmesh_crdt::{CellId, Span};
 use serde::{Deserialize, Serialize};
 
+use crate::lost_homes::History;
 use crate::{Rounds, Stretch, Version};
 
 /// How far a replica has come in its life. Homes rank in this order in a range's tree.
@@ -55,8 +56,7 @@ pub struct Range {
     pub wiped: Version,
     /// How far collection has come.
     pub rounds: Rounds,
-    /// Whether it has ever had an active home.
-    pub(crate) founded: bool,
+    pub(crate) history: History,
     /// The version that last changed anything here.
     pub(crate) changed: Version,
     /// The version that last changed its borders or removed a member: older cells need the whole list.
@@ -73,7 +73,7 @@ impl Range {
             list_version: version,
             wiped: 0,
             rounds,
-            founded: false,
+            history: History::New,
             changed: version,
             rebuilt: version,
             members,
@@ -132,7 +132,9 @@ impl Range {
 
     /// Makes the home active with whatever it has.
     pub(crate) fn found(&mut self, cell: &CellId, version: Version) {
-        self.founded = true;
+        if self.history == History::New {
+            self.history = History::Founded;
+        }
         self.edit_member(cell, version, |member| (member.status, member.founded) = (Status::Active, Some(version)));
     }
 

@@ -154,7 +154,7 @@ impl Map {
     }
 
     /// The ranges that lie wholly inside a claim and pass the test with its version.
-    fn claimed(&self, claims: &[Claim], test: impl Fn(&Range, u64) -> bool) -> Vec<Position> {
+    pub(crate) fn claimed(&self, claims: &[Claim], test: impl Fn(&Range, u64) -> bool) -> Vec<Position> {
         let select = |claim: &Claim| {
             self.select(claim.stretch, |range| claim.stretch.encloses(range.stretch) && test(range, claim.version))
         };
@@ -178,6 +178,7 @@ impl Map {
             range.member(cell).is_some_and(|member| member.status == Status::Active && member.since == since)
         };
         for start in self.claimed(claims, is_same_listing) {
+            self.note_lost_home(cell, start);
             let range = self.range_mut(start);
             range.list(cell, range.member(cell).is_some_and(|member| member.home), Status::Joining, version);
             range.wiped = version;
@@ -191,7 +192,9 @@ impl Map {
             range.list_version == list_version && range.member(cell).is_some() && !is_staying(range, cell)
         };
         for start in self.claimed(claims, is_confirmed) {
-            self.range_mut(start).remove(cell, version);
+            let range = self.range_mut(start);
+            range.remove(cell, version);
+            range.stop_awaiting(cell, version, version);
         }
     }
 
