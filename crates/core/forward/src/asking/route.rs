@@ -90,6 +90,15 @@ impl Route {
         Self { stretch, own, holders, debt, survey, words, earlier_writers, awaits_writers, ..*self }
     }
 
+    /// A replica that the range comes back to is filled anew. If disks were lost meanwhile, it gets less than it once showed.
+    pub fn forget_earlier_copies<W: Work>(&self, old: &Self, peers: &mut Peers<W>) {
+        let is_new = |peer: &PeerIndex| old.holders.iter().all(|holder| holder.peer != *peer);
+        let here = (old.own == Own::Nothing && self.own != Own::Nothing).then_some(HERE);
+        for peer in self.holders.iter().map(|holder| holder.peer).filter(is_new).chain(here) {
+            peers.any_link(peer).into_iter().for_each(|link| link.shown.set(self.stretch.span(), Vector::default()));
+        }
+    }
+
     /// Notes an actor's last write for this cell's clients from before the start.
     pub fn recall_write<W: Work>(
         &mut self,

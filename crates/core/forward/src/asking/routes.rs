@@ -85,6 +85,7 @@ impl Routes {
         for old in std::mem::take(&mut self.list) {
             // A route's borders stay, also if restored voters have forgotten them. So each route has one forerunner.
             let heirs = Vec::from_iter(map.ranges_in(old.stretch).map(|range| heir(&old, range, view, map, peers)));
+            heirs.iter().for_each(|heir| heir.forget_earlier_copies(&old, peers));
             match (heirs[0].stretch, heirs[0].own, &heirs[0].holders) == (old.stretch, old.own, &old.holders) {
                 true => self.list.push(old),
                 false => self.list.extend(heirs),
