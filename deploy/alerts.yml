@@ -29,6 +29,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A disk was lost with unsent writes. `cellmesh status` lists the ranges to check." }
 
+      - alert: DiskLost
+        expr: max(cellmesh_lost_disks) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A disk was lost with any writes that it had not sent, and WAIT may fail until MESH ACCEPTLOSS. `cellmesh status` names it." }
+
       # Every core cell reports the whole fleet, also the cells that it has no link to.
       - alert: CellDarkForThreeDays
         expr: time() - max by (peer) (cellmesh_fleet_last_heard_timestamp_seconds) > 72 * 3600

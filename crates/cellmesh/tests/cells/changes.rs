@@ -118,6 +118,53 @@ async fn a_mirror_ends_equal_to_the_store_under_writes_moves_and_crashes() -> Re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_gives_up_the_writes_that_went_with_a_disk() -> Result<()> {
+    let cluster = start(3, 1).await?;
+    let mut mirror = Mirror::from("0");
+    for (cell, is_restored) in [("field-1", false), ("field-1", true), ("core-3", false), ("core-1", true)] {
+        cluster.run("core-2", "MSET {a}changed old {a}removed old {b}late old").await?;
+        cluster.wait_until_caught_up().await?;
+        let backup = cluster.back_up(cell).await?;
+        cluster.wait_until_caught_up().await?;
+        cluster.relay.isolate(cell, Cut::Reset);
+        run_all(&cluster, cell, ["MSET {a}changed lost {a}added lost", "DEL {a}removed"].map(Command::from)).await?;
+        mirror.follow(&cluster, cell).await?;
+        // A read that follows a page may show a write beyond its cursor.
+        cluster.run(cell, "SET {b}late lost").await?;
+        mirror.values.insert("{b}late".into(), cluster.run(cell, "GET {b}late").await?);
+        assert!(mirror.values.values().eq(["lost"; 3]));
+        if is_restored {
+            cluster.restore(cell, &backup).await?;
+        } else {
+            cluster.kill(cell).await?;
+            cluster.wipe(cell)?;
+            cluster.serve(cell).await?;
+        }
+        cluster.relay.heal();
+        cluster.wait_until_caught_up().await?;
+        mirror.follow(&cluster, "core-2").await?;
+        let stored = ["{a}changed", "{a}removed", "{b}late"].map(|key| (key.to_owned(), "old".to_owned()));
+        assert_eq!(mirror.values, stored.into(), "{cell}, restored: {is_restored}");
+        assert_eq!(mirror.follow(&cluster, cell).await?, names(&[]));
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ships_new_disk_costs_a_consumer_at_the_core_nothing() -> Result<()> {
+    let (cluster, mut mirror) = (start(1, 1).await?, Mirror::from("0"));
+    cluster.run("field-1", "SET rice 1").await?;
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(mirror.follow(&cluster, "core-1").await?, names(&["rice"]));
+    cluster.kill("field-1").await?;
+    cluster.wipe("field-1")?;
+    cluster.serve("field-1").await?;
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(mirror.follow(&cluster, "core-1").await?, names(&[]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_dark_cell_lists_what_it_holds_and_the_rest_comes_later() -> Result<()> {
     let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
     let (mut mirror, mut client) = (Mirror::from("$"), cluster.connect("ship").await?);

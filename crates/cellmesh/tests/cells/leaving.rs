@@ -82,9 +82,53 @@ async fn a_depot_that_is_stopped_in_mid_drain_is_listed_and_not_retired() -> Res
     all_crates_are_at_their_homes(&cluster, &other, crates).await
 }
 
-async fn lost_writes(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
+async fn listed(cluster: &Cluster, cell: &str, field: &str) -> Result<Vec<Value>> {
     let mut status: Value = cluster.connect(cell).await?.run("MESH STATUS").await?.json()?;
-    Ok(serde_json::from_value(status["lost_writes"].take())?)
+    Ok(serde_json::from_value(status[field].take())?)
+}
+
+async fn lost_writes(cluster: &Cluster, cell: &str) -> Result<Vec<Value>> {
+    listed(cluster, cell, "lost_writes").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_is_lost_in_the_dark_is_listed_everywhere_until_an_operator_accepts_that() -> Result<()> {
+    let cluster = start(2, 1).await?;
+    let backup = cluster.back_up("field-1").await?;
+    for fate in ["restored", "replaced", "retired"] {
+        cluster.wait_until_caught_up().await?;
+        cluster.relay.isolate("field-1", Cut::Reset);
+        cluster.run("field-1", "SET rice 1").await?;
+        if fate == "restored" {
+            cluster.restore("field-1", &backup).await?;
+        } else {
+            cluster.kill("field-1").await?;
+            cluster.wipe("field-1")?;
+        }
+        cluster.relay.heal();
+        match fate {
+            "replaced" => cluster.serve("field-1").await?,
+            "retired" => cluster.change_map("core-1", "MESH RETIRE field-1").await?,
+            _ => {}
+        }
+        let wait_for_list = async |cell: &str, fates: &[&str]| {
+            let is_listed = || async {
+                let disks = listed(&cluster, cell, "lost_disks").await?;
+                ensure!(disks.iter().map(|disk| &disk["fate"]).eq(fates), "{disks:?}");
+                ensure!(disks.iter().all(|disk| disk["cell"] == "field-1" && disk["last_heard"].is_u64()), "{disks:?}");
+                Ok(())
+            };
+            cluster.wait_for(&format!("{cell} to list {fates:?}"), is_listed).await
+        };
+        wait_for_list("core-2", &[fate]).await?;
+        cluster.stop("core-2").await?;
+        cluster.serve("core-2").await?;
+        wait_for_list("core-1", &[fate]).await?;
+        assert!(cluster.log("core-1")?.contains(&format!("fate=\"{fate}\"")));
+        cluster.run("core-2", "MESH ACCEPTLOSS field-1").await?;
+        wait_for_list("core-1", &[]).await?;
+    }
+    Ok(())
 }
 
 /// Waits until each cell reports a loss of `field-1`'s writes around this key.

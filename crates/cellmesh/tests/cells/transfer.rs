@@ -177,7 +177,8 @@ async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
 async fn an_export_names_the_dark_cells() -> Result<()> {
     let (cluster, folder) = (start(1, 2).await?, tempfile::tempdir()?);
     cluster.relay.isolate("field-1", Cut::Reset);
-    let cases = [("field-1", "cells: core-1\n"), ("core-1", "cells: field-1\n"), ("field-2", "only a core cell knows")];
+    let cases =
+        [("field-1", "cells: core-1, field-2\n"), ("core-1", "cells: field-1\n"), ("field-2", "cells: field-1\n")];
     for (cell, warning) in cases {
         let named = || async {
             let output = run(&cluster, cell, "export", &folder.path().join("all.csv"), &[]).await?;

@@ -1,5 +1,7 @@
 //! `WAIT` covers every write that the cell has answered, whichever connection asks.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use cellmesh_harness::{CellPlan, Cluster, Cut};
 
@@ -42,7 +44,7 @@ async fn wait_on_another_connection_counts_the_fewest_copies_even_after_a_crash(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn wait_never_confirms_a_write_that_went_with_its_homes_disk() -> Result<()> {
+async fn wait_confirms_nothing_after_a_write_went_with_its_homes_disk_until_an_operator_accepts_that() -> Result<()> {
     let cluster = start_with_ship().await?;
     strand_with_first_home(&cluster);
     cluster.wait_for("the write", || cluster.run("ship", "SET rice 1")).await?;
@@ -52,6 +54,19 @@ async fn wait_never_confirms_a_write_that_went_with_its_homes_disk() -> Result<(
     cluster.serve("core-1").await?;
     cluster.wait_until_caught_up().await?;
     assert_eq!(cluster.run("ship", "WAIT 1 1000").await?, "0");
+    // A restart forgets how far the lost writes went.
+    cluster.kill("ship").await?;
+    cluster.serve("ship").await?;
+    run_when_ready(&cluster, "ship", "SET rice 2").await?;
+    assert_eq!(cluster.run("ship", "WAIT 1 1000").await?, "0");
+
+    assert!(cluster.connect("core-2").await?.show("MESH ACCEPTLOSS core-3").await?.contains("not known"));
+    let accept = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.run("core-2", "MESH ACCEPTLOSS core-1").await
+    };
+    assert_eq!(tokio::try_join!(cluster.run("ship", "WAIT 1 0"), accept)?.0, "0", "it was asked about the lost write");
+    assert_eq!(cluster.run("ship", "WAIT 2 0").await?, "2");
     Ok(())
 }
 

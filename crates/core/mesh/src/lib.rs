@@ -29,7 +29,9 @@ mod stock;
 mod view;
 
 pub use config::Config;
-pub use fleet::{Contact, Fleet, LinkBacklog, Loss, Objection, Row, UNSENT_WRITES_KNOWN_AFTER};
+pub use fleet::{
+    Contact, Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Objection, Row, UNSENT_WRITES_KNOWN_AFTER,
+};
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;

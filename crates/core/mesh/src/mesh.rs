@@ -217,6 +217,7 @@ impl Mesh {
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
         self.wake_at = None;
         self.set_time(now);
+        self.note_old_disk();
         self.close_strangers();
         self.review_retired();
         self.correct_clock();
@@ -279,6 +280,7 @@ impl Mesh {
             clock_origin_ms: self.clocks.corrected,
             rounds: self.collection.status.clone(),
             stock: self.stock.proofs(),
+            lost_disks: self.roster.lost_disks.clone(),
         };
         if view != *self.view {
             self.view = Arc::new(view);

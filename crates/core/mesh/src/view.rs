@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Objection, Proofs, RoundStatus};
+use crate::{LostDisks, Objection, Proofs, RoundStatus};
 
 /// The routing view. A new one is published whenever any part of it changes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +33,8 @@ pub struct View {
     pub rounds: Vec<RoundStatus>,
     /// The purses of stock that it may take from.
     pub stock: Arc<Proofs>,
+    /// The disks that may have taken writes with them.
+    pub lost_disks: Arc<LostDisks>,
 }
 
 impl View {
@@ -49,6 +51,7 @@ impl View {
             clock_origin_ms: None,
             rounds: Vec::new(),
             stock: Arc::default(),
+            lost_disks: Arc::default(),
         }
     }
 

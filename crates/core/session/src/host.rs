@@ -27,6 +27,9 @@ pub trait Host: Send + Sync {
     /// Says that an operator gave a hold in these words, so that `MESH FLEET` can name it.
     fn note_hold(&self, _what: &str) {}
 
+    /// Gives up, at every cell, the writes that went with this cell's lost disks.
+    fn accept_loss(&self, _cell: &CellId) {}
+
     /// The fields of `MESH STATUS` that describe links and backlogs.
     fn status(&self) -> Map<String, Value>;
 

@@ -123,7 +123,7 @@ impl Service {
 
     /// Ages `MESH ONCE` tokens and what `WAIT` follows. Call it about once a minute. It reads the disk.
     pub fn maintain(&self, now: Now) -> Result<(), Refusal> {
-        self.executor.answered.close_idle();
+        self.executor.answered.close_idle(&self.executor.view.load().lost_disks);
         self.executor.tokens.maintain(now)
     }
 

@@ -12,8 +12,8 @@ use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier, Vector};
 use cellmesh_map::{Change, Map, Version};
 use cellmesh_mesh::{
-    Config, Effect, Fleet, Identity, LinkBacklog, Loss, Mesh, Proof, ProposalError, RoundsConfig, Shortage, Ticket,
-    UNSENT_WRITES_KNOWN_AFTER, View,
+    Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
+    Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View,
 };
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
@@ -53,6 +53,7 @@ enum Input {
     Verdict(Ticket, Outcome),
     Transaction(Position),
     Hold(String),
+    AcceptedLoss(CellId),
     Shortage(Shortage, oneshot::Sender<Option<Vector>>),
 }
 
@@ -165,6 +166,11 @@ impl MeshHandle {
         self.inputs.send(Input::Hold(what.into())).ok();
     }
 
+    /// Gives up the writes that went with this cell's lost disks.
+    pub fn accept_loss(&self, cell: &CellId) {
+        self.inputs.send(Input::AcceptedLoss(cell.clone())).ok();
+    }
+
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
         if let Change::Retire(cell) = &change {
@@ -211,6 +217,13 @@ impl MeshHandle {
     /// This cell's part in Raft, if it is a core cell.
     pub fn consensus(&self) -> Option<&Arc<Consensus>> {
         self.consensus.as_ref()
+    }
+}
+
+fn log_lost_disks(earlier: &Arc<LostDisks>, later: &Arc<LostDisks>) {
+    let is_new = |disk: &LostDisk| !Arc::ptr_eq(earlier, later) && earlier.iter().all(|(known, _)| known != disk);
+    for (LostDisk { cell, fate }, _) in later.unaccepted().filter(|(disk, _)| is_new(disk)) {
+        tracing::warn!(%cell, fate = fate.word(), "a disk was lost, with any writes that it had not sent");
     }
 }
 
@@ -331,6 +344,7 @@ impl Driver {
                     self.shortages.insert(self.mesh.handle_shortage(shortage), caller);
                 }
                 Input::Hold(what) => self.mesh.handle_tag(&what),
+                Input::AcceptedLoss(cell) => self.mesh.handle_accepted_loss(&cell),
                 Input::Verdict(ticket, verdict) => self.mesh.handle_verdict(ticket, verdict),
             }
         }
@@ -346,6 +360,7 @@ impl Driver {
         if hearing != *self.mesh.hearing() {
             self.set_admission();
         }
+        log_lost_disks(&self.view.borrow().lost_disks, &self.mesh.view().lost_disks);
         effects.into_iter().for_each(|effect| self.perform(effect));
         for (id, grants) in self.mesh.ended_shortages() {
             self.shortages.remove(&id).map(|caller| caller.send(grants));

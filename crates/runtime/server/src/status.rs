@@ -7,7 +7,7 @@ use std::sync::Arc;
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Knowledge, Position, Vector};
 use cellmesh_map::Change;
-use cellmesh_mesh::{Fleet, Loss, ProposalError, Shortage};
+use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
 use cellmesh_session::{Host, Pending};
 use cellmesh_sync::Status;
@@ -71,6 +71,10 @@ impl Host for CellHost {
         self.mesh.note_hold(what);
     }
 
+    fn accept_loss(&self, cell: &CellId) {
+        self.mesh.accept_loss(cell);
+    }
+
     fn status(&self) -> Map<String, Value> {
         let mut syncs = self.syncer.status();
         let is_level = syncs.values().all(|sync| sync.caught_up);
@@ -105,6 +109,7 @@ impl Host for CellHost {
             ("open_rounds", json!(map.as_ref().map(|map| map.ranges().filter(|range| range.rounds.is_open).count()))),
             ("rounds_held_back_by", json!(map.as_ref().map(|map| map.late_cells()))),
             ("lost_writes", fleet.losses.iter().map(describe_loss).collect()),
+            ("lost_disks", self.mesh.view().borrow().lost_disks.unaccepted().map(describe_lost_disk).collect()),
             ("links", peers.map(|peer| describe_link(peer, syncs.get(&peer.name))).collect()),
         ];
         fields
@@ -158,6 +163,10 @@ fn describe_process() -> [(&'static str, Value); 2] {
 
 fn describe_loss(Loss { cell, time_ms, stretch }: &Loss) -> Value {
     json!({"cell": cell, "time": time_ms, "start": stretch.start.to_string(), "end": stretch.end.to_string()})
+}
+
+fn describe_lost_disk((LostDisk { cell, fate }, finding): (&LostDisk, &Finding)) -> Value {
+    json!({"cell": cell, "fate": fate.word(), "time": finding.found_ms, "last_heard": finding.heard_ms})
 }
 
 fn describe_link(peer: &PeerStatus, sync: Option<&Status>) -> Value {

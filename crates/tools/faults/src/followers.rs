@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::sleep;
 
-use crate::checker::{Checker, Promise};
+use crate::checker::Promise;
 use crate::history::{Outcome, Source};
 use crate::keys::{Action, Elements, Fate, Key, Model, each};
 use crate::rounds::Suite;
@@ -75,13 +75,6 @@ impl Suite {
                 continue;
             };
             let Outcome::Read(shown) = settled.outcome else { continue };
-            // The feed does not take back a write that was lost with its disk.
-            let conditions = self.conditions.lock();
-            if (Checker { key: *key, events: &history[key], cells: &self.cells, conditions: &conditions })
-                .may_have_lost_a_write()
-            {
-                continue;
-            }
             for (cell, mirror) in &*mirrors {
                 let copy = mirror.get(key).copied().unwrap_or_default();
                 if copy != shown.elements {

@@ -3,7 +3,7 @@
 //! A key that is being written may differ for a moment, so one counts only when some replica has stood still with
 //! another value than the rest for as long as the caller allows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::{Client, Command, Reply, ReplyExt, render};
 const PAGE_SIZE: usize = 256;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// With more keys than this in doubt, the scan stops, to stay within bounded memory.
+/// With more keys than this in doubt, the scan stops.
 const SUSPECTS_MAX: usize = 100_000;
 
 type Key = Vec<u8>;
@@ -85,9 +85,9 @@ pub async fn run(cells: &BTreeMap<String, String>, password: Option<&str>, patie
 struct Replicas(BTreeMap<String, Client>);
 
 impl Replicas {
-    /// Scans every cell, since a key may be missing from any of its replicas.
+    /// Scans every cell, since a key may be missing from any of its replicas. It keeps a hash of each key.
     async fn find_suspects(&mut self, report: &mut Report) -> Result<BTreeMap<Key, Views>> {
-        let mut suspects = BTreeMap::new();
+        let (mut suspects, mut compared) = (BTreeMap::new(), HashSet::new());
         for cell in self.0.keys().cloned().collect_vec() {
             let mut cursor = "0".to_owned();
             loop {
@@ -97,8 +97,8 @@ impl Replicas {
                     .await
                     .with_context(|| format!("at {cell}"))?;
                 let (next, keys) = page(&reply)?;
-                let keys = keys.iter().filter_map(|key| Some(key.as_bytes()?.to_vec())).collect_vec();
-                let keys = self.first_met_at(&cell, keys).await?;
+                let fresh = keys.iter().filter_map(Reply::as_bytes).filter(|key| compared.insert(xxh3_64(key)));
+                let keys = fresh.map(<[u8]>::to_vec).collect_vec();
                 report.keys_compared += keys.len() as u64;
                 suspects.extend(self.compare(&keys).await?);
                 report.stopped_early = suspects.len() > SUSPECTS_MAX;
@@ -112,20 +112,6 @@ impl Replicas {
             }
         }
         Ok(suspects)
-    }
-
-    /// Those of `keys` that `cell` keeps and that no replica scanned before it has.
-    async fn first_met_at(&mut self, cell: &str, keys: Vec<Key>) -> Result<Vec<Key>> {
-        let mut by_cell = self.keys_by_cell(&keys).await?;
-        let mut fresh = by_cell.remove(cell).unwrap_or_default();
-        for (earlier, client) in self.0.iter_mut().take_while(|(name, _)| *name != cell) {
-            let shared = by_cell.remove(earlier).unwrap_or_default().intersection(&fresh).cloned().collect_vec();
-            let replies = client.pipeline(&shared.iter().map(|key| on_key("EXISTS", key)).collect_vec()).await?;
-            for (key, _) in shared.iter().zip(replies).filter(|(_, exists)| *exists == Reply::Integer(1)) {
-                fresh.remove(key);
-            }
-        }
-        Ok(fresh.into_iter().collect())
     }
 
     async fn keys_by_cell(&mut self, keys: &[Key]) -> Result<BTreeMap<String, BTreeSet<Key>>> {

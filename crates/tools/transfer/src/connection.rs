@@ -42,7 +42,8 @@ pub(crate) fn send(connection: &mut dyn Connection, requests: &[Request]) -> Res
 
 /// The JSON that a `MESH` subcommand replies, or why the cell refused it.
 pub(crate) fn ask_mesh(connection: &mut dyn Connection, subcommand: &str) -> Result<Result<Value, String>> {
-    Ok(match connection.pipeline(&[request(&[b"MESH", subcommand.as_bytes()])])?.remove(0) {
+    let words = Vec::from_iter(["MESH"].into_iter().chain(subcommand.split(' ')).map(str::as_bytes));
+    Ok(match connection.pipeline(&[request(&words)])?.remove(0) {
         Reply::Error(text) => Err(text.into()),
         reply => Ok(serde_json::from_slice(reply.as_bytes().unwrap_or_default())?),
     })

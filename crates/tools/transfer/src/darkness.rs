@@ -17,18 +17,15 @@ pub(crate) struct Darkness {
 }
 
 impl Darkness {
-    /// Adds the cells that are dark now. A cell that is cut off itself knows only of its own links.
+    /// Adds the cells that are dark now. To a cell that is cut off itself, all others are.
     pub fn look(&mut self, connection: &mut dyn Connection) -> Result<()> {
-        match ask_mesh(connection, "FLEET")? {
+        match ask_mesh(connection, "FLEET ALL")? {
             Ok(fleet) => self.add(&fleet, "name", |cell| cell["state"] == "dark"),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
         let status = ask_mesh(connection, "STATUS")?.unwrap_or_default();
         if status["attached"] == false {
             self.add(&status["links"], "cell", |link| link["up"] == false);
-        }
-        if status["tier"] == "field" {
-            self.blindness = Some("only a core cell knows the whole fleet".into());
         }
         Ok(())
     }

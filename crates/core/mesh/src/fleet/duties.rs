@@ -36,6 +36,18 @@ impl Mesh {
         self.roster.name_tag(tag);
     }
 
+    /// An operator gives up the writes that went with this cell's lost disks.
+    pub fn handle_accepted_loss(&mut self, cell: &CellId) {
+        self.roster.accept_loss(cell);
+    }
+
+    /// It must come before the disk can catch up, which ends the suspicion.
+    pub(crate) fn note_old_disk(&mut self) {
+        if self.is_suspect() {
+            self.roster.note_restored(&self.identity.spec.name, self.replica.actor(), self.now.unix_ms);
+        }
+    }
+
     pub(crate) fn note_known_to(&mut self, cell: &CellId, known: &Knowledge) {
         self.with_roster(|roster, around| roster.note_known(cell, known, around));
     }
@@ -43,6 +55,7 @@ impl Mesh {
     pub(crate) fn on_fleet(&mut self, from: &CellId, message: Message) {
         match message {
             Message::Facts(facts) if self.peers[from].tier == Tier::Core => self.roster.learn(facts, from),
+            Message::LostDisks(told) if self.peers[from].tier == Tier::Core => self.roster.learn_lost_disks(&told),
             message => drop(self.with_roster(|roster, around| roster.hear(from, message, around))),
         }
     }

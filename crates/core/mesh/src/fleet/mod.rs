@@ -7,6 +7,7 @@ mod board;
 mod duties;
 mod line;
 mod links;
+mod lost_disks;
 mod report;
 mod roster;
 mod rows;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::board::Facts;
 pub use self::links::LinkBacklog;
+pub use self::lost_disks::{Fate, Finding, LostDisk, LostDisks};
 pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
 pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;
@@ -46,12 +48,14 @@ pub(crate) enum Message {
     Tags(Vec<String>),
     /// To a field cell: all the losses in what it holds.
     Losses(Vec<Loss>),
+    /// Those that the sender has not told on this link yet.
+    LostDisks(LostDisks),
 }
 
 /// The rest of the cell, as the roster needs it.
 struct Surroundings<'a> {
     own: &'a Cell,
-    map: &'a Map,
+    map: &'a Arc<Map>,
     peers: &'a BTreeMap<CellId, Peer>,
     dials: &'a Dials,
     /// Over how many links it reaches its homes.

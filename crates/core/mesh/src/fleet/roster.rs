@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Now, Tier};
+use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Tier};
 use cellmesh_map::{Cell, Map, Stretch};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
@@ -12,11 +12,13 @@ use itertools::Itertools;
 use super::board::{Board, Facts};
 use super::line::Line;
 use super::links::{Link, Parting};
-use super::{Fleet, LinkBacklog, Loss, Message, Surroundings, telling};
+use super::lost_disks::dropped_between;
+use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
 use crate::NotebookError;
 use crate::notebook::{read, write};
 
 const NOTE: &str = "mesh/fleet";
+const LOST_DISKS_NOTE: &str = "mesh/lost-disks";
 
 /// How often backlogs are read. Writes count as unsent once a home has waited this long for them.
 const READING_PERIOD: Duration = Duration::from_secs(1);
@@ -49,7 +51,12 @@ pub(crate) struct Roster {
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
-    version: u64,
+    /// The map at the last poll.
+    map: Option<Arc<Map>>,
+    has_noted_restore: bool,
+    /// They are saved and published at the next poll, without waiting for other news.
+    found_disks: LostDisks,
+    pub lost_disks: Arc<LostDisks>,
     look_at: Duration,
     read_at: Duration,
     save_at: Duration,
@@ -62,6 +69,8 @@ impl Roster {
         let mut roster = Self::default();
         roster.board.learn(read(replica, NOTE)?.unwrap_or_default(), None);
         roster.board.clear_news();
+        roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
+        roster.lost_disks = Arc::new(roster.found_disks.clone());
         Ok(roster)
     }
 
@@ -81,6 +90,17 @@ impl Roster {
             self.board.tags.learn(tag.into(), (), None);
             self.is_changed = true;
         }
+    }
+
+    /// This cell runs on a copy of its disk.
+    pub fn note_restored(&mut self, own: &CellId, run: Actor, now_ms: u64) {
+        if !std::mem::replace(&mut self.has_noted_restore, true) {
+            self.found_disks.find(LostDisk { cell: own.clone(), fate: Fate::Restored(run) }, None, None, now_ms);
+        }
+    }
+
+    pub fn accept_loss(&mut self, cell: &CellId) {
+        self.found_disks.accept(cell);
     }
 
     pub fn is_reading_due(&self, uptime: Duration) -> bool {
@@ -113,6 +133,11 @@ impl Roster {
         self.is_changed = true;
     }
 
+    /// The same for its lost disks.
+    pub fn learn_lost_disks(&mut self, told: &LostDisks) {
+        told.iter().for_each(|(disk, finding)| self.found_disks.learn(disk.clone(), finding.clone()));
+    }
+
     /// A field cell can be stolen, so it is believed only about itself, its neighbours and what it holds.
     pub(super) fn hear(&mut self, from: &CellId, message: Message, around: &Surroundings) {
         let (map, is_from_core) = (around.map, around.peers[from].tier == Tier::Core);
@@ -123,6 +148,21 @@ impl Roster {
                 let lacking = around.known.gains(&expected).flat_map(|(_, known, expected)| expected.beyond(known));
                 let runs = lacking.map(|dot| dot.actor).unique().collect_vec();
                 self.outbox.extend((!runs.is_empty()).then(|| (from.clone(), Message::Forgotten(runs))));
+            }
+            Message::LostDisks(told) if !around.own.is_core() => {
+                // An operator's word comes only from the direction of the core.
+                let may_accept = telling::is_nearer_to_core(from, around);
+                for (disk, finding) in told.iter().filter(|(disk, _)| map.cell(&disk.cell).is_some()) {
+                    let is_accepted = finding.is_accepted && may_accept;
+                    self.found_disks.learn(disk.clone(), Finding { is_accepted, ..finding.clone() });
+                }
+            }
+            Message::LostDisks(told) => {
+                let near = neighborhood(map, from);
+                let is_believed = |disk: &LostDisk| matches!(disk.fate, Fate::Restored(_)) && near.contains(&disk.cell);
+                told.iter()
+                    .filter(|(disk, _)| is_believed(disk))
+                    .for_each(|(disk, _)| self.find(disk.clone(), None, around));
             }
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
@@ -150,7 +190,8 @@ impl Roster {
     /// Does what is due, and returns the uptime at which there may be more to do.
     pub(super) fn poll(&mut self, around: &Surroundings) -> Option<Duration> {
         let uptime = around.now.uptime;
-        self.is_changed |= std::mem::replace(&mut self.version, around.map.version()) != around.map.version();
+        self.follow_map(around);
+        self.spread_lost_disks(around);
         if self.is_reading_due(uptime) {
             self.read_at = uptime + READING_PERIOD;
             self.take_reading(around);
@@ -167,6 +208,34 @@ impl Roster {
             around.own.is_core().then_some(self.save_at.max(self.look_at)),
         ];
         times.into_iter().flatten().min()
+    }
+
+    fn follow_map(&mut self, around: &Surroundings) {
+        let earlier = self.map.replace(around.map.clone());
+        if earlier.as_ref().is_none_or(|earlier| earlier.version() != around.map.version()) {
+            self.is_changed = true;
+            let earlier = earlier.filter(|_| around.own.is_core());
+            for disk in earlier.iter().flat_map(|earlier| dropped_between(earlier, around.map)) {
+                self.find(disk, earlier.as_deref(), around);
+            }
+        }
+    }
+
+    fn find(&mut self, disk: LostDisk, earlier_map: Option<&Map>, around: &Surroundings) {
+        let ended = self.ended.iter().filter(|(cell, _)| *cell == disk.cell).filter_map(|(_, line)| line.heard_ms);
+        let heard_ms = ended.chain(self.board.partings.get(&disk.cell).map(|parting| parting.at_ms)).max();
+        self.found_disks.find(disk, earlier_map, heard_ms, around.now.unix_ms);
+    }
+
+    fn spread_lost_disks(&mut self, around: &Surroundings) {
+        if self.found_disks != *self.lost_disks {
+            self.lost_disks = Arc::new(self.found_disks.clone());
+            // A full disk refuses it, and the peers tell it again after a restart.
+            write(around.replica, LOST_DISKS_NOTE, &self.found_disks).ok();
+        }
+        for (cell, line) in &mut self.lines {
+            self.outbox.extend(line.told.lost_disks(&self.lost_disks).map(|message| (cell.clone(), message)));
+        }
     }
 
     fn take_reading(&mut self, around: &Surroundings) {

@@ -1,13 +1,14 @@
 //! What a cell tells each of its peers about the fleet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, CellId, Tier};
 use itertools::Itertools;
 
 use super::board::{Board, Facts};
 use super::line::Line;
-use super::{Fleet, Loss, Message, Surroundings};
+use super::{Fleet, Loss, LostDisks, Message, Surroundings};
 use crate::view::affinity;
 
 /// What one peer has been told on the present link.
@@ -18,6 +19,7 @@ pub(super) struct Told {
     expected: BTreeSet<Actor>,
     relayed: BTreeSet<CellId>,
     losses: Vec<Loss>,
+    lost_disks: Arc<LostDisks>,
 }
 
 /// All that the peers have yet to be told.
@@ -42,6 +44,12 @@ pub(super) fn messages(
 }
 
 impl Told {
+    pub fn lost_disks(&mut self, known: &Arc<LostDisks>) -> Option<Message> {
+        let told = std::mem::replace(&mut self.lost_disks, known.clone());
+        let news = (!Arc::ptr_eq(&told, known)).then(|| known.beyond(&told))?;
+        (news != LostDisks::default()).then_some(Message::LostDisks(news))
+    }
+
     /// Asks, once for each run, whether the peer still has the writes that this home is waiting for.
     fn expected(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
         around.announced(peer)?;
@@ -76,7 +84,7 @@ impl Told {
 }
 
 /// Names pass only towards the core, so no ring of neighbours can keep a dark cell's going round.
-fn is_nearer_to_core(cell: &CellId, around: &Surroundings) -> bool {
+pub(super) fn is_nearer_to_core(cell: &CellId, around: &Surroundings) -> bool {
     let peer = &around.peers[cell];
     peer.tier == Tier::Core || peer.attached_in.1.is_some_and(|hops| around.hops.is_none_or(|own| hops < own))
 }

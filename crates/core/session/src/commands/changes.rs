@@ -2,29 +2,35 @@
 //!
 //! A cursor is knowledge: for each stretch of the ring, the writes that the consumer has been told of. So it means the
 //! same at every replica, whatever has split or moved. Calls go round the ring, so that no busy range starves another.
+//!
+//! A write that is lost with its disk leaves no trace to list, and the consumer may have read it, also one beyond its
+//! cursor. So a cursor remembers the losses that it has met, and each new one starts its ranges afresh.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector};
+use cellmesh_crdt::{Blob, Border, Knowledge, Position, Span, Spans, Vector, overlap};
 use cellmesh_map::Stretch;
+use cellmesh_mesh::Finding;
 use cellmesh_resp::Reply;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{SYNTAX, error, integer, keyword, stretch_of_pattern};
 use crate::connection::{Next, Port, Session};
 use crate::forward::{Failure, Job};
-use crate::work::{Changes, ChangesPage, Work};
+use crate::work::{Changes, ChangesPage, Executor, Work};
 
 const DEFAULT_COUNT: usize = 1000;
 /// The most ranges that are asked at once.
 const STEPS_AT_ONCE_MAX: usize = 256;
 /// A call that blocks looks again after a pause, which doubles between these.
 const PAUSES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(320)];
-const CURSOR_FORMAT: u8 = 1;
+const CURSOR_FORMAT: u8 = 2;
 const CURSOR_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -32,9 +38,41 @@ struct Cursor {
     told: Knowledge,
     /// Where the last call stopped in mid-ring, and in mid-range the vector that it left there.
     resume: Option<(Border, Option<Vector>)>,
+    /// A hash of each loss that it has met.
+    losses: BTreeSet<u64>,
+    /// Where the consumer is still to be told to compare its keys, which it can do only while they are in reach.
+    doubted: Spans,
+    /// Whether it was ever used at a field cell. Core cells show only those writes of a field cell that they know of.
+    has_been_in_field: bool,
 }
 
 impl Cursor {
+    /// Forgets what it was told wherever the consumer may have read a write that is lost.
+    fn meet_losses(&mut self, executor: &Executor, is_new: bool) {
+        let (view, fleet) = (executor.view.load(), executor.host.fleet());
+        let Some(map) = &view.map else { return };
+        let mut lost = Spans::new();
+        for (disk, Finding { spans, .. }) in view.lost_disks.iter() {
+            if let Some(cell) = map.cell(&disk.cell)
+                && self.losses.insert(hash(&(disk, spans)))
+                && (cell.is_core() || self.has_been_in_field)
+            {
+                lost.extend(if cell.is_core() { spans.clone() } else { spans & &cell.granted });
+            }
+        }
+        let known = fleet.losses.iter().map(|loss| (hash(&(&loss.cell, loss.time_ms)), loss.stretch.span()));
+        for (name, span) in known.filter(|(name, _)| !self.losses.contains(name)).collect_vec() {
+            self.losses.insert(name);
+            lost.insert(span);
+        }
+        self.has_been_in_field |= executor.is_field();
+        for span in lost.into_iter().filter(|_| !is_new) {
+            self.told.set(span.clone(), Vector::default());
+            self.doubted.insert(span);
+            self.resume = None;
+        }
+    }
+
     fn decode(text: &[u8]) -> Option<Self> {
         let packed = URL_SAFE_NO_PAD.decode(text).ok()?;
         let mut bytes = Vec::new();
@@ -51,6 +89,10 @@ impl Cursor {
         };
         URL_SAFE_NO_PAD.encode(pack().expect("memory takes any cursor"))
     }
+}
+
+fn hash(value: &impl Serialize) -> u64 {
+    xxh3_64(&postcard::to_stdvec(value).expect("a loss is plain data"))
 }
 
 /// One call.
@@ -71,10 +113,10 @@ struct Feed {
 pub(super) fn changes(session: &Session, cursor: &[u8], options: &[&[u8]]) -> Result<Next, Reply> {
     let (keys, seen_count, rescan, unreached, has_lapped, pattern) = Default::default();
     let (skips, count) = (cursor == b"$", DEFAULT_COUNT);
-    let cursor = match cursor {
-        b"0" | b"$" => Cursor::default(),
-        text => Cursor::decode(text).ok_or(error("ERR invalid cursor"))?,
-    };
+    let is_new = matches!(cursor, b"0" | b"$");
+    let mut cursor =
+        if is_new { Cursor::default() } else { Cursor::decode(cursor).ok_or(error("ERR invalid cursor"))? };
+    cursor.meet_losses(&session.service.executor, is_new);
     let mut feed = Feed { cursor, skips, pattern, count, keys, seen_count, rescan, unreached, has_lapped };
     let mut block = None;
     for option in options.chunks(2) {
@@ -107,6 +149,7 @@ pub(super) fn changes(session: &Session, cursor: &[u8], options: &[&[u8]]) -> Re
             port.sleep(pause.min(left)).await;
             port.renew_deadline();
             pause = (pause * 2).min(PAUSES[1]);
+            feed.cursor.meet_losses(&port.service.executor, false);
         }
     }))
 }
@@ -182,6 +225,11 @@ impl Feed {
         self.keys.extend(page.keys);
         self.seen_count += page.seen_count;
         self.rescan.extend(page.forgotten);
+        let walked = from..page.end.clone();
+        if !walked.is_empty() {
+            self.rescan.extend(self.cursor.doubted.overlapping(&walked).filter_map(|span| overlap(span, &walked)));
+            self.cursor.doubted.remove(walked);
+        }
         page.end
     }
 

@@ -23,7 +23,7 @@ const CONFLICT_PAGE_KEYS: usize = 10_000;
 
 const HELP: &str =
     "MESH <subcommand> [<arg> ...]. <what> is a hash tag such as {east}, hash slots such as 0-1023, or *.
-STATUS | FLEET | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
+STATUS | FLEET [ALL] | SLOTS | HOTKEYS | LOCATE <key> | KEYINFO <key>
 CONFLICTS <key> | CONFLICTS [CURSOR <cursor> [HELD]]
 SCAN <cursor> [<options of SCAN>]
 CHANGES <cursor> [MATCH <pattern>] [COUNT <count>] [BLOCK <ms>]
@@ -31,7 +31,7 @@ READS MERGED|LOCAL|STRICT
 ONCE <token> <command> [<arg> ...]
 SPLIT <slot> [<position>] | MOVE <slot> <from> <to> | RECOVER <slot> | BALANCE ON|OFF
 HOLD <cell> <what> | RELEASE <cell> <what> | PRIORITY <what> <n>
-DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | RESTOREVOTERS";
+DRAIN <cell> | RETIRE <cell> [FORCE] | ADMIT <cell> | ACCEPTLOSS <cell> | RESTOREVOTERS";
 
 pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let subcommand = keyword(args[0]);
@@ -49,6 +49,11 @@ pub(super) fn mesh(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("status", []) => as_json(session.service.status()),
         ("slots", []) => as_json(fleet::slots(&*current_map(session)?, &session.service.executor.host.fleet())),
         ("fleet", []) => as_json(fleet::cells(&*current_map(session)?, &session.service.executor.host.fleet(), now)),
+        ("fleet", [word]) if keyword(word) == "all" => {
+            let map = current_map(session)?;
+            return Ok(session.task(|port| fleet::all_cells(port, map)));
+        }
+        ("acceptloss", [cell]) => return fleet::accept_loss(session, CellId::from(&*quoted(cell))),
         ("hotkeys", []) => as_json(hot_keys(session, now)),
         ("locate", [key]) => as_json(locate(&*current_map(session)?, key)),
         ("keyinfo", [key]) => measure(session, key, now)?,
@@ -211,9 +216,7 @@ async fn change_map(port: Port, map: Arc<Map>, command: MapCommand, mut args: Ve
         return Ok(propose(executor.host.clone(), change).await.into());
     }
     // The core checks the client's password itself, so a field cell's certificate alone changes nothing.
-    let linked = executor.view.load().linked.clone();
-    let core = linked.into_iter().find(|name| map.cell(name).is_some_and(|cell| cell.is_core()));
-    let core = core.ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
+    let core = fleet::linked_core_cell(&port, &map).ok_or("NOREPLICA this cell reaches no core cell".to_owned())?;
     let reply = port.run(Job { is_write: true, ..Job::ask(Work::Change(args), core) }).await.into_reply()?;
     Ok(Ending::Encoded(reply, Lsn::default()))
 }

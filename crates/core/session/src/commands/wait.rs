@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::{error, integer};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Job};
-use crate::work::{Holding, UNKNOWN, Work, Writes};
+use crate::work::{Disks, Holding, Work, Writes};
 
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -23,6 +23,16 @@ struct Followed {
     /// The last of them, as far as it is still to be had.
     last: Dot,
     holders: BTreeSet<CellId>,
+    fate: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Saved,
+    /// Their writer has lost a disk, and lacks some of them.
+    Lost,
+    /// An operator has accepted that since this `WAIT` began.
+    GivenUp,
 }
 
 impl Followed {
@@ -31,19 +41,24 @@ impl Followed {
     }
 
     fn copies(&self) -> usize {
-        self.holders.iter().filter(|holder| **holder != self.writes.writer).count()
+        self.holders.iter().filter(|holder| **holder != self.writes.writer).count().max(self.writes.copies)
     }
 
     /// Takes in what a cell says.
     ///
-    /// The writer knows best how far its writes went, or a home once the writer has left. If it has less than was
-    /// answered and is no longer in that run, the rest was lost with a disk. That counts as having no copies while
-    /// the entry is open. Were it to count for ever, no `WAIT` here would succeed again.
-    fn hear(&mut self, from: &CellId, holding: Holding, map: &Map) {
-        let Writes { writer, is_open, .. } = &self.writes;
+    /// The writer knows best how far its writes went, or a home once the writer has left. But if the writer has lost a
+    /// disk, the rest went with that. No `WAIT` shows which client asks about which write, so all of them count the
+    /// rest as having no copies, until an operator gives it up.
+    fn hear(&mut self, from: &CellId, holding: Holding, map: &Map, own: &CellId) {
+        let writer = &self.writes.writer;
         let knows_best = holding.serves && (from == writer || self.range(map).member(writer).is_none());
-        if knows_best && (holding.is_its_run || !is_open || self.last.sequence == UNKNOWN) {
-            self.last.sequence = self.last.sequence.min(holding.highest);
+        if knows_best && holding.highest < self.last.sequence {
+            // A cell's record of its own writes is on the same disk as they are.
+            match (holding.may_be_lost && !holding.is_its_run && writer != own, self.fate) {
+                (true, _) => self.fate = Fate::Lost,
+                (false, Fate::Saved) => self.last.sequence = holding.highest,
+                (false, _) => self.fate = Fate::GivenUp,
+            }
         }
         let range = self.range(map);
         self.holders.extend(holding.holders.into_iter().filter(|holder| range.member(holder).is_some()));
@@ -60,9 +75,11 @@ pub(super) fn wait(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next
 async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<usize, Failure> {
     port.lift_deadline();
     let (executor, started) = (&port.service.executor, port.now().uptime);
-    let Some(first_map) = executor.view.load().map.clone() else { return Ok(0) };
-    let (writes, other_copies) = executor.answered.with_fewer_copies_than(wanted.max(1), &first_map);
-    let follow = |writes: Writes| Followed { last: writes.last, writes, holders: BTreeSet::new() };
+    let first_view = executor.view.load_full();
+    let Some(first_map) = first_view.map.clone() else { return Ok(0) };
+    let disks = Disks { map_version: first_map.version(), lost: first_view.lost_disks.clone() };
+    let (writes, other_copies) = executor.answered.with_fewer_copies_than(wanted.max(1), &first_map, &disks);
+    let follow = |writes: Writes| Followed { last: writes.last, writes, holders: BTreeSet::new(), fate: Fate::Saved };
     let mut followed = writes.into_iter().map(follow).collect_vec();
     executor.host.hurry();
     let copies = loop {
@@ -70,14 +87,15 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
         for piece in followed.iter_mut().filter(|piece| piece.copies() < wanted.max(1)) {
             let (mut holding, lsn) = executor.holding(piece.writes.stretch, piece.last);
             holding.holders.retain(|holder| lsn <= executor.replica.synced() || *holder != executor.cell);
-            piece.hear(&executor.cell, holding, &map);
+            piece.hear(&executor.cell, holding, &map, &executor.cell);
         }
         let waited = port.now().uptime - started;
         let time_left = timeout.map(|timeout| timeout.saturating_sub(waited));
+        let is_over = time_left == Some(Duration::ZERO) || followed.iter().any(|piece| piece.fate == Fate::GivenUp);
         match followed.iter().map(Followed::copies).chain(other_copies).min() {
             // With no writes, every cell has them all.
             None => break executor.view.load().linked.len(),
-            Some(copies) if copies >= wanted || time_left == Some(Duration::ZERO) => break copies,
+            Some(copies) if copies >= wanted || is_over => break copies,
             Some(_) => {}
         }
         let is_lacking = |piece: &Followed| piece.copies() < wanted;
@@ -92,7 +110,7 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
         }
     };
     let found = followed.iter().map(|piece| (&piece.writes, piece.last.sequence, piece.copies()));
-    executor.answered.confirm(found, first_map.version());
+    executor.answered.confirm(found, &disks);
     Ok(copies)
 }
 
@@ -114,6 +132,6 @@ async fn ask_homes(port: &Port, mut pieces: Vec<&mut Followed>, map: &Map, time_
     let outcomes = port.run_within(jobs.collect(), time_left).await;
     for ((other, indexes), outcome) in questions.iter().zip(outcomes) {
         let holdings: Vec<Holding> = outcome.and_then(|outcome| outcome.into_value().ok()).unwrap_or_default();
-        indexes.iter().zip(holdings).for_each(|(index, holding)| pieces[*index].hear(other, holding, map));
+        indexes.iter().zip(holdings).for_each(|(index, holding)| pieces[*index].hear(other, holding, map, cell));
     }
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use cellmesh_crdt::{Actor, CellId, Dot, Position, RING, Spans};
 use cellmesh_map::{Map, Stretch, Version};
+use cellmesh_mesh::LostDisks;
 use cellmesh_replica::{Lsn, Note, Refusal, Replica, StorageError};
 use crossbeam_utils::CachePadded;
 use itertools::Itertools;
@@ -24,7 +25,7 @@ const BEGUN: &[u8] = b"answered1-begun";
 const TALLIES: usize = 32;
 
 /// Stands for the sequence number of an entry that was open at the last stop.
-pub(crate) const UNKNOWN: u64 = u64::MAX;
+const UNKNOWN: u64 = u64::MAX;
 
 type Place = (Stretch, Actor);
 
@@ -35,7 +36,8 @@ pub(crate) struct Writes {
     pub writer: CellId,
     pub stretch: Stretch,
     pub last: Dot,
-    pub is_open: bool,
+    /// How many other cells an earlier `WAIT` found to have them.
+    pub copies: usize,
 }
 
 #[derive(Clone)]
@@ -48,14 +50,21 @@ struct Entry {
     opened: Option<Lsn>,
     /// Whether it has been written since the last call of [`Answered::close_idle`].
     is_busy: bool,
-    /// How many other cells were found to have it all, under the current map.
+    /// How many other cells were found to have it all, on the present disks.
     copies: usize,
 }
 
 #[derive(Default)]
 struct State {
     entries: BTreeMap<Place, Entry>,
-    map_version: Version,
+    disks: Disks,
+}
+
+/// Names the disks that each range is on. Copies that were counted on others may be gone.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Disks {
+    pub map_version: Version,
+    pub lost: Arc<LostDisks>,
 }
 
 /// One thread's latest writes to open entries, each with the place in the log that opened it.
@@ -153,24 +162,24 @@ impl Answered {
     }
 
     /// The writes that are not known to have this many copies, and the fewest copies of the rest, if there are any.
-    pub fn with_fewer_copies_than(&self, wanted: usize, map: &Map) -> (Vec<Writes>, Option<usize>) {
+    pub fn with_fewer_copies_than(&self, wanted: usize, map: &Map, disks: &Disks) -> (Vec<Writes>, Option<usize>) {
         let mut state = self.gather();
+        if std::mem::replace(&mut state.disks, disks.clone()) != *disks {
+            state.entries.values_mut().for_each(|entry| entry.copies = 0);
+        }
         self.cut_by_ranges(&mut state, map);
         let lacking = state.entries.iter().filter(|(_, entry)| entry.copies < wanted);
         let writes = lacking.map(|(&(stretch, actor), entry)| Writes {
             writer: entry.writer.clone(),
             stretch,
             last: entry.last(actor),
-            is_open: entry.opened.is_some(),
+            copies: entry.copies,
         });
         (writes.collect(), state.entries.values().map(|entry| entry.copies).filter(|copies| *copies >= wanted).min())
     }
 
-    /// Gives each entry one list of replicas, and forgets the copies that were counted under another map.
+    /// Gives each entry one list of replicas.
     fn cut_by_ranges(&self, state: &mut State, map: &Map) {
-        if std::mem::replace(&mut state.map_version, map.version()) != map.version() {
-            state.entries.values_mut().for_each(|entry| entry.copies = 0);
-        }
         let spans_ranges = |(stretch, _): &Place, entry: &mut Entry| {
             entry.copies == 0 && map.range_at(stretch.start).stretch.end < stretch.end
         };
@@ -188,10 +197,10 @@ impl Answered {
         self.save(state, changed);
     }
 
-    /// Keeps what a `WAIT` has found under this map: how far the writes went, and how many copies they have.
-    pub fn confirm<'a>(&self, found: impl Iterator<Item = (&'a Writes, u64, usize)>, map_version: Version) {
+    /// Keeps what a `WAIT` has found on these disks: how far the writes went, and how many copies they have.
+    pub fn confirm<'a>(&self, found: impl Iterator<Item = (&'a Writes, u64, usize)>, disks: &Disks) {
         let mut state = self.gather();
-        if state.map_version != map_version {
+        if state.disks != *disks {
             return;
         }
         for (Writes { stretch, last, .. }, sequence, copies) in found.filter(|(_, sequence, _)| *sequence != UNKNOWN) {
@@ -205,8 +214,8 @@ impl Answered {
     }
 
     /// Closes the entries that have been idle since the last call, and drops those that a later run of their writer
-    /// stands in for.
-    pub fn close_idle(&self) {
+    /// stands in for. A run on another disk stands in for nothing.
+    pub fn close_idle(&self, lost: &LostDisks) {
         let mut state = self.gather();
         let (mut newest, mut changed) = (BTreeMap::<CellId, (Lsn, Actor, Spans)>::new(), Vec::new());
         for (&(stretch, actor), entry) in &mut state.entries {
@@ -223,6 +232,7 @@ impl Answered {
         let is_succeeded = |(stretch, actor): &Place, entry: &mut Entry| {
             let later = newest.get(&entry.writer).filter(|(_, newest, _)| entry.opened.is_none() && newest != actor);
             later.is_some_and(|(.., spans)| spans.gaps(&stretch.span()).next().is_none())
+                && !lost.may_have_taken(*actor)
         };
         changed.extend(state.entries.extract_if(.., is_succeeded).map(|(place, _)| place));
         self.save(&state, changed);

@@ -55,13 +55,33 @@ impl Executor {
                 let told = Some(self.replica.latest(&span).0.within(&span));
                 ChangesPage { keys: Vec::new(), seen_count: 0, end: span.end.clone(), told, forgotten: Spans::new() }
             }
-            Some(told) => self.page_beyond(told, step, &span)?,
+            Some(told) => {
+                let (lost, mut kept) = (self.own_writes_lacking(told, &span), told.clone());
+                lost.iter().for_each(|span| kept.set(span.clone(), Vector::default()));
+                let mut page = self.page_beyond(&kept, step, &span)?;
+                let walked = span.start.clone()..page.end.clone();
+                page.told = page.told.or_else(|| (!lost.is_empty()).then(|| kept.within(&walked)));
+                page.forgotten.extend(lost.iter().filter_map(|lost| overlap(lost, &walked)));
+                page
+            }
         };
         // Checked after the read, so that a range that was dropped meanwhile does not pass for an unchanged one.
         if !self.view.load().serves(stretch.start) {
             return Err(Stop::NotServed);
         }
         Ok(Ran::value(&page, self.replica.latest(&span).1, &[stretch.start]))
+    }
+
+    /// Where the consumer was told of writes that this cell made and no longer has. Its disk has then gone back, even if
+    /// nothing else shows that.
+    fn own_writes_lacking(&self, told: &Knowledge, span: &Span) -> Spans {
+        let latest = self.replica.latest(span).0;
+        let lacks_own = |has: &Vector, told: &Vector| told.beyond(has).any(|dot| dot.actor.is_of(&self.cell));
+        latest
+            .gains(told)
+            .filter(|(_, has, told)| lacks_own(has, told))
+            .filter_map(|(at, ..)| overlap(&at, span))
+            .collect()
     }
 
     fn page_beyond(&self, told: &Knowledge, step: &Changes, span: &Span) -> Result<ChangesPage, Refusal> {

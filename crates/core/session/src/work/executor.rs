@@ -68,6 +68,8 @@ pub(crate) struct Holding {
     pub serves: bool,
     /// Whether the actor is the one that the cell writes as now.
     pub is_its_run: bool,
+    /// Whether the actor's cell has lost a disk, and no operator has accepted that.
+    pub may_be_lost: bool,
 }
 
 /// Why work did not run.
@@ -225,6 +227,12 @@ impl Executor {
                     pieces.iter().map(|&(at, last)| self.holding(at, last)).unzip();
                 Ok(Ran::value(&holdings, lsns.into_iter().max().unwrap_or_default(), &[]))
             }
+            Work::Fleet => {
+                self.permit(caller, None, |user| user.check(Builtin::mesh_action(b"fleet")))?;
+                let (map, fleet) = (self.view.load().map.clone().ok_or(Stop::NotServed)?, self.host.fleet());
+                let rows = serde_json::json!(fleet.rows(&map, now.unix_ms));
+                Ok(Ran::value(&rows.to_string(), Lsn::default(), &[]))
+            }
             Work::Change(_) | Work::Join(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
         }
     }
@@ -238,7 +246,8 @@ impl Executor {
         let mut holders = self.host.cells_covering(&vec![(span, writes)].into());
         holders.extend(is_here.then(|| self.cell.clone()));
         let highest = known.iter().map(|(_, known)| known.get(last.actor)).max().unwrap_or(0);
-        (Holding { holders, highest, serves, is_its_run }, if is_here { lsn } else { Lsn::default() })
+        let may_be_lost = self.view.load().lost_disks.may_have_taken(last.actor);
+        (Holding { holders, highest, serves, is_its_run, may_be_lost }, if is_here { lsn } else { Lsn::default() })
     }
 
     /// Lets a field cell do what its user may, or else anything at `positions` if it holds them all.

@@ -7,7 +7,7 @@ mod scan;
 mod stock;
 mod tokens;
 
-pub(crate) use answered::{Answered, UNKNOWN, Writes};
+pub(crate) use answered::{Answered, Disks, Writes};
 use cellmesh_ahead::Freshness;
 use cellmesh_crdt::{Blob, Dot, Position};
 use cellmesh_map::Stretch;
@@ -49,6 +49,8 @@ pub(crate) enum Work {
     Median(Stretch),
     /// Who has one actor's writes up to this one, in each of these stretches: a `Vec<Holding>`.
     Holdings(Vec<(Stretch, Dot)>),
+    /// The JSON text for `MESH FLEET`: a `String`.
+    Fleet,
     /// The arguments of a `MESH` command that changes the map. Its reply is RESP.
     Change(Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.

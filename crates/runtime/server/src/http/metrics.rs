@@ -52,7 +52,8 @@ const OF_LINK: [Metric; 6] = [
     ("link_backlog_seconds", "backlog_seconds", Gauge, "The time that the backlog will take at the recent rate."),
 ];
 
-const OF_LOSSES: [Metric; 2] = [
+const OF_LOSSES: [Metric; 3] = [
+    ("lost_disks", "disks", Gauge, "Disks that may have taken unsent writes with them, until MESH ACCEPTLOSS."),
     ("lost_write_ranges", "count", Gauge, "Ranges that lack saved writes whose disk is gone."),
     ("last_lost_writes_timestamp_seconds", "latest_ms", Gauge, "When the latest of those was found, or 0."),
 ];
@@ -72,7 +73,9 @@ pub(super) async fn scrape(State(site): State<Arc<Site>>, mut visitor: Visitor) 
     let status = visitor.ask(&["MESH", "STATUS"]).await?;
     let times =
         Vec::from_iter(status["lost_writes"].as_array().into_iter().flatten().map(|loss| loss["time"].as_u64()));
-    let losses = json!({"count": times.len(), "latest_ms": times.into_iter().flatten().max().unwrap_or(0)});
+    let disks = status["lost_disks"].as_array().map_or(0, Vec::len);
+    let losses =
+        json!({"disks": disks, "count": times.len(), "latest_ms": times.into_iter().flatten().max().unwrap_or(0)});
     // A field cell knows only a few cells, and takes them for dark whenever it is.
     let map = site.view.borrow().map.clone().filter(|_| status["tier"] == "core");
     let rows = map.as_ref().map(|map| site.fleet.borrow().rows(map, site.clock.now().unix_ms)).unwrap_or_default();

@@ -233,12 +233,6 @@ impl Checker<'_> {
             && self.conditions.lost_disks.iter().any(|(lost, period)| overlaps(period) && may_have_run_at(*lost))
     }
 
-    /// Whether a read may have shown a write that then went with a disk.
-    pub fn may_have_lost_a_write(&self) -> bool {
-        let is_write = |event: &&Event| event.action != Action::Read && event.possible_period().is_some();
-        self.events.iter().filter(is_write).any(|write| self.may_be_lost(write))
-    }
-
     fn first_try_may_be_lost(&self, repeat: &Event) -> bool {
         let mut tries = self.events.iter().filter(|other| other.action == repeat.action && other.sent <= repeat.sent);
         tries.any(|other| other.is_saved() && self.may_be_lost(other) || self.may_have_run(other))

@@ -138,6 +138,7 @@ impl<'a> Nemesis<'a> {
 
     /// Causes faults from now until `end`, and has undone them all when it returns.
     pub async fn rage(&self, round: usize, start: Time, end: Time) -> Result<()> {
+        self.accept_losses().await;
         let weather = self.forecast(round);
         let storm = async {
             if weather == Weather::Calm {

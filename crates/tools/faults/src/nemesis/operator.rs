@@ -86,6 +86,14 @@ impl Nemesis<'_> {
         Ok(())
     }
 
+    /// Gives up what earlier rounds have lost, or `WAIT` would confirm nothing more where they had answered it.
+    pub(super) async fn accept_losses(&self) {
+        for cell in self.cluster.names() {
+            // Most have lost no disk, and are refused.
+            _ = timeout(MAP_PATIENCE, self.cluster.run(self.name(0), command!["MESH", "ACCEPTLOSS", cell])).await;
+        }
+    }
+
     fn operator_besides(&self, cell: usize) -> String {
         self.pick(&self.cluster.names_in(Tier::Core).into_iter().filter(|core| core != self.name(cell)).collect_vec())
     }

@@ -58,7 +58,13 @@ function attentionGroup(state, cells, { now_ms: nowMs, merge }) {
   return element("ul", "", ...rows);
 }
 
-function showLosses(losses) {
+function lostDiskNotice({ cell, fate, time, last_heard: heard }) {
+  const since = heard === null ? "" : ` It was last heard on ${moment(heard)}.`;
+  const advice = `Any writes that it had not sent are gone.${since} MESH ACCEPTLOSS ${cell} gives them up.`;
+  return element("p", "notice", element("b", "busy", `The disk of ${cell} was ${fate} on ${moment(time)}.`), ` ${advice}`);
+}
+
+function showLosses({ lost_writes: losses, lost_disks: disks }) {
   const byDisk = new Map();
   for (const loss of losses) {
     const words = `${loss.cell} lost saved writes with its disk on ${moment(loss.time)}.`;
@@ -69,7 +75,7 @@ function showLosses(losses) {
     const where = `Transactions may be half applied in ${ranges.slice(0, 2).join(", ")}${more}.`;
     return element("p", "notice", element("b", "bad", words), ` ${where}`);
   });
-  byId("losses").replaceChildren(...notices);
+  byId("losses").replaceChildren(...notices, ...disks.map(lostDiskNotice));
 }
 
 function showAllCells({ fleet, now_ms: nowMs }) {
@@ -90,7 +96,7 @@ function showAllCells({ fleet, now_ms: nowMs }) {
 export function showFleet(answer) {
   latest = answer;
   const { status, fleet } = answer;
-  showLosses(status.lost_writes);
+  showLosses(status);
   if (fleet.error) {
     for (const id of ["attention", "cells"]) byId(id).replaceChildren(element("p", "quiet", refusal(fleet)));
     byId("counts").replaceChildren();
@@ -104,7 +110,8 @@ export function showFleet(answer) {
   byId("counts").replaceChildren(...counts, ...scope);
   const urgent = states.filter((state) => !["linked", "retired"].includes(state));
   const groups = urgent.map((state) => attentionGroup(state, inState(state).sort(byUrgency), answer));
-  const calm = status.lost_writes.length > 0 ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
+  const hasLosses = status.lost_writes.length + status.lost_disks.length > 0;
+  const calm = hasLosses ? [] : [element("p", "good", "Nothing. Every cell is linked.")];
   byId("attention").replaceChildren(...(groups.length > 0 ? groups : calm));
   showAllCells(answer);
 }

@@ -1,0 +1,126 @@
+//! The disks that are gone or have gone back, with whatever they had not yet sent.
+//!
+//! No other cell can know what that was, so each of them may have taken writes with it. Such events are rare, and every
+//! cell keeps them all and passes them on to each peer.
+
+use std::collections::BTreeMap;
+
+use cellmesh_crdt::{Actor, CellId, RING, Spans};
+use cellmesh_map::{Map, Version};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+/// A stolen cell could make up any number.
+const KEPT_PER_CELL: usize = 8;
+
+/// One disk that a cell has lost.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LostDisk {
+    /// The cell.
+    pub cell: CellId,
+    /// What became of it. This also tells one cell's losses apart.
+    pub fate: Fate,
+}
+
+/// What became of a lost disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fate {
+    /// This version of the map announced another.
+    Replaced(Version),
+    /// Its cell was retired without a drain. This version had announced it.
+    Retired(Version),
+    /// This run found itself on a copy.
+    Restored(Actor),
+}
+
+impl Fate {
+    /// As operators see it.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Replaced(_) => "replaced",
+            Self::Retired(_) => "retired",
+            Self::Restored(_) => "restored",
+        }
+    }
+}
+
+/// What is known of a lost disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    /// Where it may have had writes.
+    pub spans: Spans,
+    /// When it was found to be lost.
+    pub found_ms: u64,
+    /// When its cell was last heard before that, if ever.
+    pub heard_ms: Option<u64>,
+    /// Whether an operator has given up the writes that went with it.
+    pub is_accepted: bool,
+}
+
+/// Every lost disk that one cell has heard of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostDisks(BTreeMap<LostDisk, Finding>);
+
+impl LostDisks {
+    /// In order of cell.
+    pub fn iter(&self) -> impl Iterator<Item = (&LostDisk, &Finding)> {
+        self.0.iter()
+    }
+
+    /// Those that no operator has accepted yet.
+    pub fn unaccepted(&self) -> impl Iterator<Item = (&LostDisk, &Finding)> {
+        self.iter().filter(|(_, finding)| !finding.is_accepted)
+    }
+
+    /// Whether writes of this actor may have been lost, and are not given up.
+    pub fn may_have_taken(&self, actor: Actor) -> bool {
+        self.unaccepted().any(|(disk, _)| actor.is_of(&disk.cell))
+    }
+
+    /// Those that are missing from the others, or differ there.
+    pub(super) fn beyond(&self, others: &Self) -> Self {
+        let news = self.iter().filter(|(disk, finding)| others.0.get(disk) != Some(finding));
+        Self(news.map(|(disk, finding)| (disk.clone(), finding.clone())).collect())
+    }
+
+    /// Adds one that this cell has found, as its cell's latest whatever the clocks say. No map says what a
+    /// restored cell has held since its backup.
+    pub(super) fn find(&mut self, disk: LostDisk, earlier_map: Option<&Map>, heard_ms: Option<u64>, now_ms: u64) {
+        let listed = |map: &Map| map.ranges_of(&disk.cell).map(|(range, _)| range.span()).collect();
+        let spans = earlier_map.map_or_else(|| Spans::from_iter([RING.clone()]), listed);
+        let earlier = self.iter().filter(|(other, _)| other.cell == disk.cell);
+        let found_ms = earlier.map(|(_, finding)| finding.found_ms.saturating_add(1)).fold(now_ms, u64::max);
+        if !self.0.contains_key(&disk) {
+            self.learn(disk, Finding { spans, found_ms, heard_ms, is_accepted: false });
+        }
+    }
+
+    /// Joins in what another cell says.
+    pub(super) fn learn(&mut self, disk: LostDisk, told: Finding) {
+        let cell = disk.cell.clone();
+        let finding = self.0.entry(disk).or_insert_with(|| told.clone());
+        *finding = Finding {
+            spans: &finding.spans | &told.spans,
+            found_ms: finding.found_ms.min(told.found_ms),
+            heard_ms: finding.heard_ms.max(told.heard_ms),
+            is_accepted: finding.is_accepted || told.is_accepted,
+        };
+        let of_cell = self.iter().filter(|(disk, _)| disk.cell == cell).collect_vec();
+        let oldest = of_cell.iter().min_by_key(|(_, finding)| finding.found_ms).map(|(disk, _)| (*disk).clone());
+        oldest.filter(|_| of_cell.len() > KEPT_PER_CELL).map(|oldest| self.0.remove(&oldest));
+    }
+
+    pub(super) fn accept(&mut self, cell: &CellId) {
+        self.0.iter_mut().filter(|(disk, _)| disk.cell == *cell).for_each(|(_, finding)| finding.is_accepted = true);
+    }
+}
+
+/// The disks that the earlier map had in a replica list, and that the later one has no more.
+pub(super) fn dropped_between(earlier: &Map, later: &Map) -> Vec<LostDisk> {
+    let dropped = earlier.cells().filter(|was| was.disk.is_some()).filter_map(|was| {
+        let now = later.cell(was.name()).filter(|now| now.disk != was.disk)?;
+        let fate = if now.disk.is_some() { Fate::Replaced(now.announced) } else { Fate::Retired(now.announced) };
+        earlier.ranges_of(was.name()).next().map(|_| LostDisk { cell: was.name().clone(), fate })
+    });
+    dropped.collect()
+}
