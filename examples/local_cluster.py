@@ -7,7 +7,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -35,7 +35,10 @@ def wait_until(what: str, is_done: Callable[[], object]) -> None:
 
 
 class LocalCluster:
-    """Use it in a `with` block. `field` gives each field cell's name and what it holds."""
+    """Use it in a `with` block. `field` gives each field cell's name and what it holds.
+
+    Every cell starts through `launcher`, and through its entry in `own_launchers`. `options` go to `cellmesh serve`.
+    """
 
     def __init__(
         self,
@@ -46,11 +49,14 @@ class LocalCluster:
         memory: str = "1GiB",
         field_settings: str = "",
         users: str = "",
+        own_launchers: Mapping[str, Sequence[str]] | None = None,
+        options: Sequence[str] = (),
     ) -> None:
         ports = iter(free_ports(2 * len(core) + len(field)))
         self.ports = {cell: next(ports) for cell in [*core, *field]}
         self.peer_ports = {cell: next(ports) for cell in core}
-        self._password, self._launcher, self._memory = password, launcher, memory
+        self._password, self._options = password, ["--memory", memory, *options]
+        self._launchers = {cell: [*launcher, *(own_launchers or {}).get(cell, ())] for cell in self.ports}
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._scratch = tempfile.TemporaryDirectory()
         self._folder = Path(self._scratch.name)
@@ -90,10 +96,20 @@ class LocalCluster:
     def start(self, cell: str, launcher: Sequence[str] = (), options: Sequence[str] = ()) -> int:
         """Returns the id of the process."""
         # The cell ends when its input closes, so it cannot outlive this program.
-        serve = [PROGRAM, "serve", "--dir", str(self._folder / cell), "--log", "error", "--stop-with-stdin"]
-        command = [*self._launcher, *launcher, *serve, "--memory", self._memory, *options]
+        serve = [PROGRAM, "serve", "--dir", str(self.folder(cell)), "--log", "error", "--stop-with-stdin"]
+        command = [*self._launchers[cell], *launcher, *serve, *self._options, *options]
         self._processes[cell] = subprocess.Popen(command, stdin=subprocess.PIPE)
+        return self.process_id(cell)
+
+    def folder(self, cell: str) -> Path:
+        return self._folder / cell
+
+    def process_id(self, cell: str) -> int:
         return self._processes[cell].pid
+
+    def check_running(self, cell: str) -> None:
+        if self._processes[cell].poll() is not None:
+            raise RuntimeError(f"{cell} has stopped")
 
     def stop(self, cell: str) -> None:
         self._processes.pop(cell).communicate()
@@ -106,8 +122,7 @@ class LocalCluster:
         wait_until("the cells to catch up", lambda: all(map(self._is_caught_up, self._processes)))
 
     def _is_caught_up(self, cell: str) -> bool:
-        if self._processes[cell].poll() is not None:
-            raise RuntimeError(f"{cell} has stopped")
+        self.check_running(cell)
         with self.connect(cell) as client:
             status = json.loads(client.execute_command("MESH", "STATUS"))
         return bool(status["name"] == cell and status["caught_up"])

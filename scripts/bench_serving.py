@@ -14,9 +14,8 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
-from local_cluster import PROGRAM, free_ports
+from local_cluster import PROGRAM, LocalCluster, free_ports
 
 CPUS = sorted(os.sched_getaffinity(0))
 # A row's name, and its test and value size for `cellmesh bench`.
@@ -60,28 +59,24 @@ def answers(port: int) -> bool:
 @contextlib.contextmanager
 def server(kind: str, cores: int) -> Iterator[int]:
     """A fresh server on the first cores. A forwarding cell gets as many again."""
-    (port, spare_port, peer_port), own = free_ports(3), CPUS[:cores]
-    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+    own = CPUS[:cores]
+    if kind in ("cellmesh", "forwarded"):
+        field: dict[str, list[str]] = {"front": []} if kind == "forwarded" else {}
+        launchers = {"home": pinned(own), "front": pinned(CPUS[cores : 2 * cores])}
+        threads = ["--threads", str(cores)]
+        with LocalCluster(["home"], field, memory="4GiB", own_launchers=launchers, options=threads) as cluster:
+            yield cluster.ports["front" if field else "home"]
+        return
+    [port] = free_ports(1)
+    with tempfile.TemporaryDirectory() as folder:
         if kind.startswith("valkey"):
             durable = ["--appendonly", "yes", "--appendfsync", "always", "--save", "", "--io-threads", kind[-1]]
             command = pinned(own, "valkey-server", "--port", port, "--dir", folder, *durable)
-        elif kind == "kvrocks":
+        else:
             durable = ["--rocksdb.write_options.sync", "yes", "--workers", str(cores)]
             command = pinned(own, "kvrocks", "--port", port, "--dir", folder, *durable)
-        else:
-            home_port = spare_port if kind == "forwarded" else port
-            cells = f'[[cell]]\nname = "home"\ntier = "core"\npeer = "127.0.0.1:{peer_port}"\n'
-            cells += f'client = "127.0.0.1:{home_port}"\n'
-            if kind == "forwarded":
-                cells += f'[[cell]]\nname = "front"\ntier = "field"\nclient = "127.0.0.1:{port}"\n'
-            Path(folder, "cluster.toml").write_text(cells)
-            subprocess.check_output([PROGRAM, "provision", f"{folder}/cluster.toml", "--out", folder])
-            serve = [PROGRAM, "serve", "--memory", "4GiB", "--threads", str(cores), "--dir"]
-            command = pinned(own, *serve, f"{folder}/home")
-            if kind == "forwarded":
-                stack.enter_context(running(command, home_port))
-                command = pinned(CPUS[cores : 2 * cores], *serve, f"{folder}/front")
-        yield stack.enter_context(running(command, port))
+        with running(command, port):
+            yield port
 
 
 def load(options: argparse.Namespace, port: int, cpus: list[int], row: tuple[str, int], depth: int) -> float:

@@ -11,45 +11,32 @@ import json
 import os
 import socket
 import subprocess
-import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 from bench_serving import CPUS, answers, pinned
-from local_cluster import PROGRAM, free_ports
+from local_cluster import PROGRAM, LocalCluster
 
 CORES = 4
 MIB = 1 << 20
 
 
 class Cell:
-    def __init__(self, folder: Path, port: int, cpus: list[int], memory: str) -> None:
-        self.folder, self.port = folder, port
-        self.command = pinned(cpus, PROGRAM, "serve", "--dir", folder, "--memory", memory, "--log", "error")
-        self.start()
-
-    def start(self) -> None:
-        self.process = subprocess.Popen(self.command)
-
-    def wait_until_serving(self) -> None:
-        while not answers(self.port):
-            if self.process.poll() is not None:
-                raise SystemExit(f"{self.folder} did not start")
-            time.sleep(0.01)
-
-    def kill(self) -> None:
-        self.process.kill()
-        self.process.wait()
+    def __init__(self, cluster: LocalCluster, name: str) -> None:
+        self.cluster, self.name = cluster, name
+        self.folder, self.port = cluster.folder(name), cluster.ports[name]
 
     def crash(self, is_cold: bool) -> float:
         """Kills the cell and starts it again. Returns how many seconds the start took."""
-        self.kill()
+        self.cluster.kill(self.name)
         if is_cold:
             self.empty_page_cache()
         started = time.monotonic()
-        self.start()
-        self.wait_until_serving()
+        self.cluster.start(self.name)
+        while not answers(self.port):
+            self.cluster.check_running(self.name)
+            time.sleep(0.01)
         return time.monotonic() - started
 
     def empty_page_cache(self) -> None:
@@ -65,16 +52,19 @@ class Cell:
             before = now
             time.sleep(8)
 
+    def _process_file(self, name: str) -> str:
+        return Path(f"/proc/{self.cluster.process_id(self.name)}/{name}").read_text()
+
     def written_bytes(self) -> int:
-        lines = Path(f"/proc/{self.process.pid}/io").read_text().splitlines()
+        lines = self._process_file("io").splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith("write_bytes"))
 
     def memory_mib(self, field: str) -> int:
-        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        lines = self._process_file("status").splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith(field)) >> 10
 
     def cpu_seconds(self) -> float:
-        user, system = Path(f"/proc/{self.process.pid}/stat").read_text().split()[13:15]
+        user, system = self._process_file("stat").split()[13:15]
         return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
     def disk_mib(self, part: str = "") -> int:
@@ -84,26 +74,11 @@ class Cell:
 
 @contextlib.contextmanager
 def cluster(count: int, memory: str, has_ship: bool = False) -> Iterator[list[Cell]]:
-    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
-        ports = [free_ports(1)[0] for _ in range(count)]
-        entry = '[[cell]]\nname = "c{}"\ntier = "core"\npeer = "127.0.0.1:{}"\nclient = "127.0.0.1:{}"\n'
-        file = Path(folder, "cluster.toml")
-        text = "".join(entry.format(index, free_ports(1)[0], port) for index, port in enumerate(ports))
-        names = [f"c{index}" for index in range(count)]
-        if has_ship:
-            names, ports = [*names, "ship"], [*ports, *free_ports(1)]
-            text += (
-                f'[[cell]]\nname = "ship"\ntier = "field"\nclient = "127.0.0.1:{ports[-1]}"\nholds = ["16383-16383"]\n'
-            )
-        file.write_text(text)
-        subprocess.check_output([PROGRAM, "provision", file, "--out", folder])
-        cells = []
-        for index, (name, port) in enumerate(zip(names, ports, strict=True)):
-            cells.append(Cell(Path(folder, name), port, CPUS[index * CORES :][:CORES] or CPUS[:CORES], memory))
-            stack.callback(cells[-1].kill)
-        for cell in cells:
-            cell.wait_until_serving()
-        yield cells
+    core, field = [f"c{index}" for index in range(count)], {"ship": ["16383-16383"]} if has_ship else {}
+    names = [*core, *field]
+    launchers = {name: pinned(CPUS[index * CORES :][:CORES] or CPUS[:CORES]) for index, name in enumerate(names)}
+    with LocalCluster(core, field, memory=memory, own_launchers=launchers) as running:
+        yield [Cell(running, name) for name in names]
 
 
 def load(cells: list[Cell], *options: object) -> list[str]:

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::Tier;
+use cellmesh_harness::{Cut, Relay};
 use cellmesh_net::Lane;
-use rig::{Cluster, Event, Relay};
+use rig::{Cluster, Event};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -89,18 +90,18 @@ async fn a_restarted_cell_replaces_its_old_link() {
 async fn a_silent_link_stalls_then_ends_and_is_dialed_again() {
     let cluster = Cluster::new();
     let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
-    let relay = Relay::start(a.address).await;
-    ship.network.set_address(&a.name, relay.address);
+    let relay = Relay::default();
+    ship.network.set_address(&a.name, relay.route("ship", "a", a.address).unwrap());
     let _want = ship.network.want(&a.name);
     let link = ship.network.connect(&a.name).await;
     assert_eq!(ship.next().await, Event::Up(link.id()));
 
-    relay.open.send_replace(false);
+    relay.isolate("ship", Cut::Stall);
     link.send(Lane::Forward, "request");
     assert_eq!([ship.next().await, ship.next().await], [Event::Stalled(true), Event::Down(link.id())]);
     assert!(!link.send(Lane::Forward, "too late"));
 
-    relay.open.send_replace(true);
+    relay.heal();
     ship.network.connect(&a.name).await.send(Lane::Control, "back");
     while a.next_message().await != (Lane::Control, "back".into()) {}
 }
@@ -209,10 +210,12 @@ async fn urgent_lanes_move_to_a_second_connection_in_order_and_then_pass_a_stuck
     // Either end may be the one that sees the loss.
     for is_seen_by_dialer in [true, false] {
         let (mut ship, mut a) = (cluster.start("ship").await, cluster.start("a").await);
-        let relay = Relay::start(a.address).await;
-        ship.network.set_address(&a.name, relay.address);
+        let relay = Relay::default();
+        ship.network.set_address(&a.name, relay.route("ship", "a", a.address).unwrap());
         let _want = ship.network.want(&a.name);
         let (up, down) = (ship.network.connect(&a.name).await, a.network.connect(&ship.name).await);
+        // The second connection takes another route, so that the first can be stalled alone.
+        ship.network.set_address(&a.name, relay.route("second", "a", a.address).unwrap());
         let numbered =
             |number: u32| Bytes::from(number.to_be_bytes().repeat(if number.is_multiple_of(7) { 20_000 } else { 1 }));
         if is_seen_by_dialer { &up } else { &down }.note_lossy();
@@ -231,13 +234,13 @@ async fn urgent_lanes_move_to_a_second_connection_in_order_and_then_pass_a_stuck
         [&up, &down].iter().for_each(|link| assert!(link.send(Lane::SyncBulk, vec![0; 10_000])));
         assert_eq!([a.next_message().await.0, ship.next_message().await.0], [Lane::SyncBulk; 2]);
 
-        relay.first_open.send_replace(false);
+        relay.isolate("ship", Cut::Stall);
         up.send(Lane::Control, "stuck");
         up.send(Lane::Forward, "request");
         assert_eq!(a.next_message().await.1, "request");
         down.send(Lane::Fetch, "key");
         assert_eq!(ship.next_message().await.1, "key");
-        relay.first_open.send_replace(true);
+        relay.heal();
         assert_eq!(a.next_message().await.1, "stuck");
         up.send(Lane::Control, "the copy came before this");
         assert_eq!(a.next_message().await.0, Lane::Control);

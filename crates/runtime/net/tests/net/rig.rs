@@ -1,4 +1,4 @@
-//! Cells that have only a network, and a relay that can fall silent between them.
+//! Cells that have only a network.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use cellmesh_crdt::{CellId, Tier};
 use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
 use cellmesh_settings::{CellEntry, CellFolder, ClusterFile, Credentials, provision};
 use tempfile::TempDir;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{mpsc, watch};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -112,46 +112,5 @@ impl Node {
         };
         let result = tokio::time::timeout(PATIENCE, failed).await;
         assert!(result.is_ok(), "expected `{words}`, but found {:?}", self.network.peers());
-    }
-}
-
-/// Passes bytes on to one address while it is open. While it is shut, connections hang rather than fail.
-pub struct Relay {
-    pub address: SocketAddr,
-    pub open: watch::Sender<bool>,
-    /// The same for the first connection alone.
-    pub first_open: watch::Sender<bool>,
-}
-
-impl Relay {
-    pub async fn start(target: SocketAddr) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let [open, first_open] = [(); 2].map(|()| watch::Sender::new(true));
-        let relay = Self { address: listener.local_addr().unwrap(), open, first_open };
-        let (open, mut first_open) = (relay.open.subscribe(), Some(relay.first_open.subscribe()));
-        tokio::spawn(async move {
-            while let Ok((near, _)) = listener.accept().await {
-                let (near, far) = (near.into_split(), TcpStream::connect(target).await.unwrap().into_split());
-                let own_gate = first_open.take();
-                for (mut from, mut to) in [(near.0, far.1), (far.0, near.1)] {
-                    let (mut open, mut own_gate) = (open.clone(), own_gate.clone());
-                    tokio::spawn(async move {
-                        use tokio::io::{AsyncReadExt, AsyncWriteExt};
-                        let mut buffer = [0; 4096];
-                        loop {
-                            let length = from.read(&mut buffer).await.unwrap_or(0);
-                            if let Some(gate) = &mut own_gate {
-                                _ = gate.wait_for(|&open| open).await;
-                            }
-                            let is_open = open.wait_for(|&open| open).await.is_ok();
-                            if !is_open || length == 0 || to.write_all(&buffer[..length]).await.is_err() {
-                                break;
-                            }
-                        }
-                    });
-                }
-            }
-        });
-        relay
     }
 }
