@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Shape, command, render};
+use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command, render};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use crate::data::{Crates, noise, placement, start_unbalanced};
+use crate::{plan, start};
 
 const ORDER: [&str; 4] = ["MULTI", "DECRBY {crates}:rice 40", "STRLEN {crates}:manifest", "EXEC"];
 
@@ -52,5 +55,61 @@ async fn a_waiting_transaction_never_starts_once_its_client_has_left_or_been_ref
     cluster.relay.shape("field-1", Shape::default());
     cluster.wait_until_caught_up().await?;
     assert_eq!(cluster.run(&cells[0], "GET {crates}:rice").await?, "1000");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_cell_drops_the_write_of_a_client_that_gave_up_and_runs_that_of_one_like_nc() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let address = cluster.address("core-1")?;
+    let (mut impatient, mut brief) = (TcpStream::connect(address).await?, TcpStream::connect(address).await?);
+    cluster.pause("core-1")?;
+    sleep(Duration::from_millis(100)).await;
+    impatient.write_all(b"INCRBY rice 40\r\n").await?;
+    sleep(Duration::from_millis(500)).await;
+    impatient.shutdown().await?;
+    brief.write_all(b"INCRBY rice 1\r\n").await?;
+    brief.shutdown().await?;
+    cluster.resume("core-1")?;
+    let mut replies = String::new();
+    impatient.read_to_string(&mut replies).await?;
+    brief.read_to_string(&mut replies).await?;
+    assert_eq!(replies, ":1\r\n");
+    assert_eq!(cluster.run("core-1", "GET rice").await?, "1");
+    Ok(())
+}
+
+/// Makes syncs hang for as long as a file exists.
+const STALLING_DISK: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    while (!access(getenv("STALL"), F_OK)) usleep(10000);
+    return ((typeof(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(file);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_whose_disk_hangs_says_so_and_keeps_no_client_waiting() -> Result<()> {
+    let (cluster, scratch) = (Cluster::provision(plan(1, 0)).await?, tempfile::tempdir()?);
+    let [source, library, stall] = ["disk.c", "disk.so", "stall"].map(|name| scratch.path().join(name));
+    std::fs::write(&source, STALLING_DISK)?;
+    ensure!(
+        std::process::Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status()?.success()
+    );
+    let mut command = std::process::Command::new(crate::PROGRAM);
+    command.env("LD_PRELOAD", library).env("STALL", &stall);
+    cluster.spawn_through("core-1", command)?;
+    cluster.wait_for_reply("core-1", "SET beans 7", "OK").await?;
+
+    std::fs::write(&stall, "")?;
+    let mut client = cluster.connect("core-1").await?;
+    let replies = client.pipeline(&["INCRBY rice 40", "GET rice", "GET beans"].map(Command::from)).await?;
+    let replies = replies.iter().map(|reply| reply.error_code().map_or_else(|| render(reply), str::to_owned));
+    assert_eq!(Vec::from_iter(replies), ["UNCERTAIN", "BEHIND", "7"]);
+    std::fs::remove_file(&stall)?;
+    assert_eq!(client.show("GET rice").await?, "40");
     Ok(())
 }

@@ -5,8 +5,7 @@ use std::time::Duration;
 /// Every duration of this crate. None of them decides what an answer shows.
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
-    /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s. A
-    /// home then gets one `ask_interval` more, to say that it has not run a write.
+    /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s.
     pub wait_max: Duration,
     /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
     /// also what writes under way between two homes get to arrive, before they count as out of reach.

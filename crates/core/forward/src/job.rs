@@ -35,12 +35,8 @@ pub enum Ticket {
     Reply(u64, usize),
     /// A step of a task, and one of that step's jobs.
     Task(u64, usize),
-}
-
-impl Ticket {
-    pub(crate) fn reply(self) -> Option<u64> {
-        if let Self::Reply(number, _) = self { Some(number) } else { None }
-    }
+    /// Nothing waits for its outcome.
+    Nobody,
 }
 
 /// Work, with what the router needs to know of it.

@@ -31,4 +31,5 @@ mod wire;
 pub use error::NetError;
 pub use link::{Handler, Lane, Link, LinkId};
 pub use network::{Network, PeerStatus, PendingListener, Want};
+pub use tcp_info::quiet_time_before_close;
 pub use tls::crypto_provider;

@@ -1,6 +1,7 @@
 //! What the kernel knows of a connection.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use tokio::net::TcpStream;
@@ -39,4 +40,10 @@ impl TcpInfo {
             since_last_packet: Duration::from_millis(words[14].into()),
         })
     }
+}
+
+/// For a peer that has just closed its side: the time between its last data and its last packet.
+pub fn quiet_time_before_close(socket: &impl AsFd) -> io::Result<Duration> {
+    let words = nix::sys::socket::getsockopt(socket, option::TcpInfo)?;
+    Ok(Duration::from_millis(words[13].saturating_sub(words[14]).into()))
 }

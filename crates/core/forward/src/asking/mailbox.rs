@@ -14,13 +14,10 @@ use crate::{Job, Login, Outcome, SessionId, Ticket};
 pub enum Letter<W> {
     /// It has jobs.
     Jobs(Submission<W>),
-    /// The session's next reply is overdue. It fails, and the session's other jobs wait no longer.
-    Expire {
-        /// The session.
-        session: SessionId,
-        /// The number of that reply, unless it is a task's.
-        head: Option<u64>,
-    },
+    /// The session's jobs wait no longer. Each is run at once, or refused.
+    StopWaiting(SessionId),
+    /// The connection has answered for the session's jobs by itself. None is to start, or to hold up a later one.
+    GiveUp(SessionId),
     /// The session's client has given up, so none of its jobs that waits may start.
     Withdraw(SessionId),
     /// The same, and the session is over.
@@ -51,6 +48,13 @@ pub struct Mailbox {
 }
 
 impl Mailbox {
+    /// A mailbox that wakes `waker` for its first outcome.
+    pub fn new(waker: &Waker) -> Self {
+        let mailbox = Self::default();
+        mailbox.collect(waker);
+        mailbox
+    }
+
     /// Takes the outcomes that have come. `waker` is woken for the next, and when the session is ended.
     pub fn collect(&self, waker: &Waker) -> Vec<(Ticket, Outcome)> {
         self.outcomes.collect(waker)

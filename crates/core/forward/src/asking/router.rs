@@ -39,8 +39,6 @@ pub(super) struct Router<W> {
     waiting: BTreeSet<SessionId>,
     /// Requests for a named cell whose link is being dialed.
     direct: Vec<Request<W>>,
-    /// Until when some request that is in flight may be overdue.
-    overdue_until: Option<Duration>,
     /// Where this cell's own replica has shown something that is lost.
     lost_here: BTreeSet<Stretch>,
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
@@ -64,7 +62,6 @@ impl<W: Work> Router<W> {
             touched,
             waiting,
             direct,
-            overdue_until: None,
             lost_here: BTreeSet::new(),
             has_news,
             next_look,
@@ -274,7 +271,7 @@ impl<W: Work> Router<W> {
             }
             Answer::Failed(reason) => session.fail(&request, Failure::Refused(reason)),
             _ if matches!(request.job.goal, Goal::Ask(_)) => session.fail(&request, Failure::Loading),
-            _ if request.gives_up_at.is_some() => session.fail(&request, Failure::Behind),
+            _ if request.is_overdue => session.fail(&request, Failure::Behind),
             Answer::NotServed | Answer::SentBack => session.put_back(request),
         }
         Ok(None)
@@ -321,7 +318,7 @@ impl<W: Work> Router<W> {
                 order,
                 made_at,
                 may_wait,
-                gives_up_at: None,
+                is_overdue: false,
                 is_spared: false,
                 is_usual: false,
             };
@@ -337,43 +334,29 @@ impl<W: Work> Router<W> {
         }
     }
 
-    /// Fails the parts of a session's next reply, and what it sent as long ago. The rest waits no longer.
-    fn expire(&mut self, id: SessionId, head: Option<u64>, now: Duration) {
+    /// Has a session's requests run at once, or refused.
+    fn stop_waiting(&mut self, id: SessionId, now: Duration) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let is_head = |request: &Request<W>| request.session == id && request.ticket.reply() == head;
         let made_by = now.saturating_sub(self.peers.config.wait_max / 2);
-        let is_due = |request: &Request<W>| is_head(request) || (request.session == id && request.made_at <= made_by);
         session.withdraw(&mut self.peers);
-        let gives_up_at = now + self.peers.config.ask_interval;
         for (peer, link) in self.peers.links() {
             for request in link.requests().filter(|request| request.session == id) {
-                request.may_wait = false;
                 // This cell's own replica gets one more try, since a pause of the whole cell may be all that was wrong.
-                if is_due(request) && peer != HERE {
-                    request.gives_up_at = Some(if request.job.is_write { gives_up_at } else { now });
-                }
+                (request.may_wait, request.is_overdue) = (false, request.made_at <= made_by && peer != HERE);
             }
         }
-        (self.overdue_until, self.has_news) = (Some(gives_up_at), true);
-        self.direct.extract_if(.., |it| is_head(it)).for_each(|request| session.fail(&request, Failure::NoReplica));
-        let is_here = |at: &_| self.routes.list[self.routes.at(*at)].server == Some(HERE);
-        for request in std::mem::take(&mut session.queue) {
-            match is_head(&request) && !request.job.positions.iter().all(is_here) {
-                true => session.fail(&request, session.obstacle.clone()),
-                false => session.queue.push_back(Request { may_wait: false, ..request }),
-            }
-        }
+        session.queue.iter_mut().for_each(|request| request.may_wait = false);
         self.touched.push(id);
     }
 
-    /// Expects no answer to the overdue requests that have not been sent back.
-    fn abandon_overdue(&mut self, now: Duration) {
-        let is_late = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.gives_up_at.is_some_and(|at| at <= now));
-        for request in Vec::from_iter(self.peers.links().flat_map(|(_, link)| link.abandon(is_late))) {
-            let failure = if request.job.is_write { Failure::Uncertain } else { Failure::Behind };
-            self.land(&request).into_iter().for_each(|session| session.fail(&request, failure.clone()));
-        }
-        self.overdue_until.take_if(|until| *until <= now);
+    /// Forgets a session's requests, but for its questions to named cells, which hold up nothing.
+    fn forget_requests(&mut self, id: SessionId) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        session.withdraw(&mut self.peers);
+        session.queue.clear();
+        let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == id && !matches!(it.job.goal, Goal::Ask(_)));
+        self.peers.links().flat_map(|(_, link)| link.abandon(is_its)).for_each(|request| session.land(&request));
+        self.touched.push(id);
     }
 
     fn withdraw(&mut self, id: SessionId) {
@@ -431,9 +414,6 @@ impl<W: Work> Router<W> {
 
     /// Takes the surveys and the waiting requests as far as they can go now.
     fn look(&mut self, now: Duration) {
-        if self.overdue_until.is_some() {
-            self.abandon_overdue(now);
-        }
         let mut has_moved = false;
         for index in self.routes.surveyed.clone() {
             let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
@@ -478,10 +458,7 @@ impl<W: Work> Router<W> {
     }
 
     fn is_waiting(&self) -> bool {
-        !(self.routes.surveyed.is_empty()
-            && self.waiting.is_empty()
-            && self.direct.is_empty()
-            && self.overdue_until.is_none())
+        !(self.routes.surveyed.is_empty() && self.waiting.is_empty() && self.direct.is_empty())
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
@@ -489,7 +466,8 @@ impl<W: Work> Router<W> {
         for letter in letters {
             match letter {
                 Letter::Jobs(submission) => self.submit(submission, now.uptime),
-                Letter::Expire { session, head } => self.expire(session, head, now.uptime),
+                Letter::StopWaiting(session) => self.stop_waiting(session, now.uptime),
+                Letter::GiveUp(session) => self.forget_requests(session),
                 Letter::Withdraw(session) => self.withdraw(session),
                 Letter::Close(session) => {
                     self.withdraw(session);

@@ -32,8 +32,8 @@ pub(super) struct Request<W> {
     pub order: u64,
     pub made_at: Duration,
     pub may_wait: bool,
-    /// When a write that has been withdrawn for its deadline stops waiting to be sent back.
-    pub gives_up_at: Option<Duration>,
+    /// Whether it has had its wait, so that it is refused if it is sent back.
+    pub is_overdue: bool,
     /// Whether it is to run whatever the need, unless it reads.
     pub is_spared: bool,
     /// Whether it was sent to the server of its routes.
@@ -67,8 +67,6 @@ pub(super) struct Session<W> {
     pub has_given_up: bool,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
-    /// Why the first request in the queue has not left.
-    pub obstacle: Failure,
     flight: Flight,
     last_flight_id: u32,
     /// Whether a request was turned back for being bound to another cell. The later ones must not run before it.
@@ -83,7 +81,6 @@ fn sector(position: Position) -> usize {
 impl<W: Work> Session<W> {
     pub fn new(id: SessionId, user: Arc<dyn Login>, mailbox: Arc<Mailbox>) -> Self {
         let (queue, outcomes, lost, flight, has_given_up, has_asked_by_name, is_turned_back) = Default::default();
-        let (obstacle, stamps) = (Failure::Behind, Box::new([0; _]));
         Self {
             id,
             user,
@@ -93,11 +90,10 @@ impl<W: Work> Session<W> {
             lost,
             has_given_up,
             has_asked_by_name,
-            obstacle,
             flight,
             last_flight_id: 0,
             is_turned_back,
-            stamps,
+            stamps: Box::new([0; _]),
         }
     }
 
@@ -133,10 +129,7 @@ impl<W: Work> Session<W> {
         let (peer, is_usual) = match routes.way(&request.job.positions, &indexes, peers, now) {
             Way::Usual(peer) => (peer, true),
             Way::Detour(peer) => (peer, false),
-            Way::Awaited(obstacle) if request.may_wait => {
-                self.obstacle = obstacle;
-                return Some(request);
-            }
+            Way::Awaited(_) if request.may_wait => return Some(request),
             Way::Awaited(failure) | Way::None(failure) => {
                 self.fail(&request, failure);
                 return None;
@@ -164,7 +157,6 @@ impl<W: Work> Session<W> {
             let has_same_servers = || indexes.iter().all(|index| routes.list[*index].left_at < flight.since);
             let keeps_order = flight.peers[..] == [peer] || (is_usual && !flight.has_detour && has_same_servers());
             if flight.is_closed || !keeps_order || stream.is_some_and(|stream| stream != flight.stream) {
-                self.obstacle = Failure::Behind;
                 return Some(request);
             }
         }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::task::Waker;
 
-use cellmesh_crdt::Position;
+use cellmesh_crdt::{Now, Position};
 use cellmesh_replica::Loading;
-use cellmesh_resp::RequestParser;
+use cellmesh_resp::{Reply, RequestParser};
 use cellmesh_types::Command;
 
 use super::Session;
+use super::unsaved::SLOW_DISK;
 use crate::work::wanted;
 
 /// How many commands of a pipeline have their keys read at once.
@@ -48,5 +49,26 @@ impl Cold {
     /// The turn has used this much of its input.
     pub fn end_turn(&mut self, used: usize) {
         self.seen_bytes = self.seen_bytes.saturating_sub(used);
+    }
+}
+
+impl Session {
+    /// Takes a command that waits for the disk, if the deadline has run out. One that needs its keys is refused.
+    pub(super) fn run_without_disk(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
+        if !self.deadline.has_given_up(now.uptime) {
+            return false;
+        }
+        let needs_keys = match (&self.transaction, args.first(), args.last()) {
+            _ if !self.once_batch.is_empty() => false,
+            (None, Some(name), _) => Command::find(name).is_some(),
+            (Some(_), Some(name), Some(last)) => Command::find(name).is_none() && last.eq_ignore_ascii_case(b"exec"),
+            _ => false,
+        };
+        if !needs_keys {
+            return self.run(args, waker, now);
+        }
+        self.transaction = None;
+        self.replies.push(&Reply::error(SLOW_DISK), self.protocol);
+        true
     }
 }

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::split::{Copied, Join, Split};
+use super::unsaved::Basis;
 use super::{Ending, Next, Session};
 use crate::commands::NOT_AUTHENTICATED;
 use crate::forward::{Failure, Goal, Job, Outcome};
@@ -51,16 +52,17 @@ impl Session {
                     self.is_diverted = true;
                 }
                 Ok(executed) => {
+                    let mut lsn = executed.lsn;
                     if let Some(dot) = executed.dot {
-                        self.replies.depend_on(executor.answered.note(&executor.cell, dot, &positions, &self.table));
+                        lsn = lsn.max(executor.answered.note(&executor.cell, dot, &positions, &self.table));
                         self.streak.note_write(positions[0]);
+                        self.deadline.note_write();
                     }
-                    self.replies.depend_on(executed.lsn);
+                    self.replies.base_on(Basis { lsn, is_write: executed.dot.is_some() });
                     return executed.value.into();
                 }
-                // A core cell's writes also wait for its peers. A field cell's wait only for its disk, and are never refused.
                 Err(Refusal::Busy) => {
-                    if !executor.is_field() && self.must_stop_waiting(now) {
+                    if self.must_stop_waiting(now) {
                         return Reply::from(Failure::Busy).into();
                     }
                     self.wake_at = Some(now.uptime + self.service.config.tick);

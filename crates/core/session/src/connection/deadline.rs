@@ -1,71 +1,180 @@
-//! How long a connection may keep its client waiting for other cells.
+//! The one clock that says how long a connection may keep its client waiting.
 //!
-//! Stock clients give up on a silent connection and send their whole pipeline again, writes included. So a connection
-//! has one clock, which runs while it owes a reply and starts again with each reply that it gives.
+//! Stock clients give up on a silent connection and send their whole pipeline again, writes included. So the clock runs
+//! while a reply is owed, whatever that waits for, and rings twice:
+//!
+//! | after | alarm | what the connection does |
+//! | --- | --- | --- |
+//! | `wait_max` | [`Alarm::StopWaiting`] | has all that is held back refused, which says that it has not run |
+//! | [`GRACE`] more | [`Alarm::GiveUp`] | answers for the rest by itself, and needs no other thread or cell for that |
+//!
+//! Each reply starts the clock again, so a bulk transfer goes at its link's pace. But go-redis gives a whole pipeline the
+//! time of one command. So a pipeline that has a write, and is too small to fill any link, has one run of the clock.
 
 use std::time::Duration;
 
-/// A client that closes its side right after its request, as `nc` does, never waited for the reply. One that hangs up
-/// on a reply this late has given up on it.
-const GIVEN_UP_AFTER: Duration = Duration::from_millis(100);
+/// The time for refusals to come back. With `wait_max` it stays under the 3 s of go-redis.
+const GRACE: Duration = Duration::from_millis(250);
+/// What a client sends without such a pause it has sent at once: the parts of a pipeline, or a request and, as `nc` does,
+/// the end of its input.
+pub(super) const PAUSE: Duration = Duration::from_millis(100);
+/// The slowest link that cells are built for carries this in half of `wait_max`.
+const SMALL_PIPELINE_BYTES: usize = 64 << 10;
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Alarm {
+    StopWaiting,
+    GiveUp,
+}
+
+/// What a connection's output has come to.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Output {
+    /// When the clock began for the oldest reply that waits for the log.
+    pub unsaved_since: Option<Duration>,
+    /// The bytes of all the replies that have been put in order.
+    pub reply_bytes: u64,
+}
+
+#[derive(Debug, Default)]
 pub(crate) struct Deadline {
     wait_max: Duration,
-    /// Since when the connection has owed a reply and given none.
+    /// Since when some request has been unanswered, and no reply has been made.
     since: Option<Duration>,
-    /// How many replies it had given by then.
-    reply_count: u64,
-    /// How many bytes of input have run, and how many had come when a wait last ran out.
+    reply_bytes: u64,
+    pipeline: Option<Pipeline>,
+    run_out: Option<RunOut>,
+    /// How many bytes of input have come, how many have run, and how many had come when a wait last ran out.
+    received_bytes: u64,
     used_bytes: u64,
     impatient_bytes: u64,
-    has_hung_up: bool,
+}
+
+/// Requests that came at once.
+#[derive(Debug)]
+struct Pipeline {
+    began_at: Duration,
+    /// Of its requests and its replies.
+    bytes: usize,
+    has_write: bool,
+}
+
+/// A run of the clock that has passed `wait_max`.
+#[derive(Clone, Copy, Debug)]
+struct RunOut {
+    began_at: Duration,
+    gives_up_at: Duration,
+    has_given_up: bool,
 }
 
 impl Deadline {
     pub fn new(wait_max: Duration) -> Self {
-        Self { wait_max, since: None, reply_count: 0, used_bytes: 0, impatient_bytes: 0, has_hung_up: false }
+        Self { wait_max, ..Self::default() }
     }
 
-    /// The uptime by which the next reply is due, given how many there have been.
-    pub fn due_at(&self, reply_count: u64, now: Duration) -> Duration {
-        self.since.filter(|_| reply_count == self.reply_count).unwrap_or(now) + self.wait_max
+    /// Takes more input, which may be the rest of a request.
+    pub(super) fn note_input(&mut self, bytes: usize, is_rest: bool, now: Duration) {
+        self.received_bytes += bytes as u64;
+        // A client that sends more while it waits does not time its requests together.
+        self.pipeline.take_if(|pipeline| now >= pipeline.began_at + PAUSE);
+        if self.since.is_none() && !is_rest {
+            self.pipeline = Some(Pipeline { began_at: now, bytes: 0, has_write: false });
+        }
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += bytes);
     }
 
-    /// Whether the command that starts this far into the turn's input may wait for a replica to catch up. The rest of
-    /// a pipeline may not once a wait has run out, since go-redis gives a whole pipeline the time of one command.
-    pub fn may_wait(&self, offset: usize) -> bool {
-        self.used_bytes + offset as u64 >= self.impatient_bytes
-    }
-
-    /// A wait has run out, while this much of the turn's input had come.
-    pub fn note_run_out(&mut self, input_bytes: usize) {
-        self.impatient_bytes = self.used_bytes + input_bytes as u64;
+    #[inline]
+    pub(super) fn note_write(&mut self) {
+        self.pipeline.iter_mut().for_each(|pipeline| pipeline.has_write = true);
     }
 
     /// Starts the clock again without a reply.
-    pub fn renew(&mut self, now: Duration) {
-        self.since = Some(now);
+    pub(super) fn renew(&mut self, now: Duration) {
+        (self.since, self.pipeline) = (Some(now), None);
     }
 
-    pub fn note_hang_up(&mut self) {
-        self.has_hung_up = true;
+    /// Since when a reply has been owed and none made.
+    pub(super) fn silent_since(&self) -> Option<Duration> {
+        self.since
     }
 
-    pub fn has_hung_up(&self) -> bool {
-        self.has_hung_up
+    /// When the present run of the clock began, or would if it began now.
+    fn began_at(&self, now: Duration) -> Duration {
+        let whole = self.pipeline.as_ref().filter(|it| it.has_write && it.bytes <= SMALL_PIPELINE_BYTES);
+        whole.map_or(self.since.unwrap_or(now), |pipeline| pipeline.began_at)
     }
 
-    /// When the client counts as having given up on the reply that it is owed, if it has hung up.
-    pub fn given_up_at(&self) -> Option<Duration> {
-        self.since.filter(|_| self.has_hung_up).map(|since| since + GIVEN_UP_AFTER)
+    /// The uptime at which waits end.
+    pub(super) fn due_at(&self, now: Duration) -> Duration {
+        self.began_at(now) + self.wait_max
     }
 
-    /// Ends a turn that ran `used` bytes of input.
+    /// Whether the command that starts this far into the turn's input may wait for a replica. Once a wait has run out,
+    /// no command may that had come by then.
+    pub(super) fn may_wait(&self, offset: usize, now: Duration) -> bool {
+        self.used_bytes + offset as u64 >= self.impatient_bytes && self.present_run_out(now).is_none()
+    }
+
+    /// Whether the present run has rung twice, so that no time is left for a round trip or the disk.
+    pub(super) fn has_given_up(&self, now: Duration) -> bool {
+        self.present_run_out(now).is_some_and(|run_out| run_out.has_given_up)
+    }
+
+    fn present_run_out(&self, now: Duration) -> Option<RunOut> {
+        self.run_out.filter(|run_out| run_out.began_at == self.began_at(now))
+    }
+
+    /// Returns since when the client has waited for the replies of this turn.
     #[inline]
-    pub fn end_turn(&mut self, used: usize, reply_count: u64, owes_reply: bool, now: Duration) {
+    pub(super) fn begin_turn(&mut self, now: Duration) -> Duration {
+        // The clock has stood since, as it does for `WAIT`.
+        self.pipeline.take_if(|pipeline| self.since.is_none() && now >= pipeline.began_at + PAUSE);
+        self.began_at(now)
+    }
+
+    /// Takes in the replies that have been made.
+    #[inline]
+    fn note_replies(&mut self, reply_bytes: u64, now: Duration) {
+        let made = reply_bytes - std::mem::replace(&mut self.reply_bytes, reply_bytes);
+        if made > 0 {
+            self.since = self.since.map(|_| now);
+            self.pipeline.iter_mut().for_each(|pipeline| pipeline.bytes += made as usize);
+        }
+    }
+
+    /// The alarm that is due, if any.
+    #[inline]
+    pub(super) fn ring(&mut self, output: Output, now: Duration) -> Option<Alarm> {
+        self.note_replies(output.reply_bytes, now);
+        let (began_at, _) = self.next_alarm(output, now).filter(|(_, at)| *at <= now)?;
+        self.impatient_bytes = self.received_bytes;
+        let has_given_up = self.run_out.is_some_and(|run_out| run_out.began_at == began_at);
+        // A cell that was paused past both alarms still gives refusals their time.
+        let gives_up_at = Some(began_at + self.wait_max + GRACE).filter(|at| *at > now).unwrap_or(now + GRACE);
+        self.run_out = Some(RunOut { began_at, gives_up_at, has_given_up });
+        Some(if has_given_up { Alarm::GiveUp } else { Alarm::StopWaiting })
+    }
+
+    /// Ends a turn that ran `used` bytes of input. Whenever anything is owed, it returns a time for the next.
+    #[inline]
+    pub(super) fn end_turn(
+        &mut self,
+        used: usize,
+        has_unanswered: bool,
+        output: Output,
+        now: Duration,
+    ) -> Option<Duration> {
         self.used_bytes += used as u64;
-        self.since = owes_reply.then(|| self.due_at(reply_count, now) - self.wait_max);
-        self.reply_count = reply_count;
+        self.note_replies(output.reply_bytes, now);
+        self.since = has_unanswered.then(|| self.since.unwrap_or(now));
+        self.next_alarm(output, now).map(|(_, at)| at.max(now))
+    }
+
+    /// When the oldest run of the clock began, and when it rings next.
+    #[inline]
+    fn next_alarm(&self, output: Output, now: Duration) -> Option<(Duration, Duration)> {
+        let began_at = self.since.map(|_| self.began_at(now)).into_iter().chain(output.unsaved_since).min()?;
+        let run_out = self.run_out.filter(|run_out| run_out.began_at == began_at);
+        Some((began_at, run_out.map_or(began_at + self.wait_max, |run_out| run_out.gives_up_at)))
     }
 }

@@ -11,6 +11,8 @@ mod session;
 mod split;
 mod streak;
 mod task;
+mod timekeeping;
+mod unsaved;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -81,7 +83,10 @@ impl Connection {
     ///
     /// Call it again when `waker` is woken, when the returned uptime has come, and when [`Self::sent`] says so.
     pub fn poll(&mut self, bytes: &[u8], waker: &Waker, now: Now) -> Option<Duration> {
-        self.session.begin_turn(self.input.len() - self.input_start + bytes.len(), waker, now);
+        if !bytes.is_empty() {
+            self.session.deadline.note_input(bytes.len(), self.input.len() > self.input_start, now.uptime);
+        }
+        self.session.begin_turn(waker, now);
         // A turn with no bytes shows that the socket is empty only if there was room to read.
         let is_dry = self.session.has_ended && bytes.is_empty() && (self.has_ended || self.wants_input());
         self.farewell.take_if(|_| !self.session.has_ended);
@@ -137,9 +142,17 @@ impl Connection {
             }
             self.parser.limits = self.session.request_limits();
             self.session.ahead.move_to(used);
-            self.session.command_offset = used;
-            match self.parser.parse(&input[used..]) {
-                Ok(Some(_)) if is_disk_bound && self.cold.must_wait(&self.session, input, used, waker) => break,
+            let parsed = self.parser.parse(&input[used..]);
+            if matches!(parsed, Ok(Some(_))) {
+                self.session.command_offset = used;
+            }
+            match parsed {
+                Ok(Some(request)) if is_disk_bound && self.cold.must_wait(&self.session, input, used, waker) => {
+                    if !self.session.run_without_disk(&request.args, waker, now) {
+                        break;
+                    }
+                    used += request.length;
+                }
                 Ok(Some(request)) if self.session.run(&request.args, waker, now) => used += request.length,
                 Ok(Some(_)) => break,
                 Ok(None) => {
@@ -159,14 +172,15 @@ impl Connection {
         if self.session.is_closing() { input.len() } else { used }
     }
 
-    /// The client has closed its side, perhaps with bytes still to be read. What it sent runs only if it need not wait.
-    pub fn handle_hang_up(&mut self) {
-        self.session.deadline.note_hang_up();
+    /// The client has closed its side, this long after it last sent anything, and perhaps with bytes still to be read.
+    /// No write that has had to wait will start.
+    pub fn handle_hang_up(&mut self, quiet_time: Duration) {
+        self.session.handle_hang_up(quiet_time);
     }
 
     /// The client's last byte has been read.
     pub fn handle_end(&mut self) {
-        self.handle_hang_up();
+        self.handle_hang_up(Duration::ZERO);
         self.has_ended = true;
     }
 
@@ -192,7 +206,8 @@ impl Connection {
         if self.is_dropped {
             return &[];
         }
-        self.session.replies.sendable(self.session.service.executor.replica.synced())
+        self.session.replies.release(self.session.service.executor.replica.synced());
+        self.session.replies.sendable()
     }
 
     /// The first `count` bytes of the output have gone. Returns whether that calls for a [`Self::poll`].

@@ -1,6 +1,7 @@
 //! A connection's output: replies in the order of their requests, each held until the log that it shows is synced.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use cellmesh_crdt::Blob;
 use cellmesh_replica::Lsn;
@@ -9,6 +10,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::IDLE_BUFFER_BYTES_MAX;
 use super::split::Join;
+use super::unsaved::{Basis, Unsaved};
 use crate::forward::Failure;
 
 const FIRST_READ_WINDOW: usize = 4;
@@ -23,15 +25,18 @@ pub(crate) struct Replies {
     /// `bytes[..sent]` has gone, and `bytes[..released]` may go.
     sent: usize,
     released: usize,
-    /// Offsets in `bytes`, each with the place in the log that all before it waits for.
-    gates: VecDeque<(usize, Lsn)>,
+    gates: VecDeque<Gate>,
+    /// The replies in `bytes` that show what may not be synced.
+    unsaved: Unsaved,
+    /// What the next reply shows.
+    next_basis: Basis,
     /// The furthest place in the log that any reply so far depends on.
     lsn: Lsn,
     /// Replies that other cells still owe, from number `first_awaited` on.
     awaited: VecDeque<Awaited>,
     first_awaited: u64,
-    /// How many replies have been put in order, ready to go.
-    count: u64,
+    /// How many bytes have been removed from the start of `bytes`.
+    removed_bytes: u64,
     /// The bytes inside `awaited`.
     held_bytes: usize,
     /// How many replies may be awaited when a read is forwarded. A reply cannot be refused once it is asked for, so this
@@ -39,19 +44,29 @@ pub(crate) struct Replies {
     read_window: usize,
 }
 
+/// Holds back the bytes before `end` until the log is synced up to `lsn`.
+struct Gate {
+    end: usize,
+    lsn: Lsn,
+    /// Since when the client has waited for the first of them.
+    since: Duration,
+}
+
 struct Awaited {
+    basis: Basis,
     parts: SmallVec<[Option<Part>; 1]>,
     missing_count: usize,
     join: Join,
     protocol: Protocol,
     /// The later replies that are ready, up to the next one that is not.
     following: Vec<u8>,
+    unsaved: Unsaved,
     held_bytes: usize,
 }
 
 impl Replies {
     pub fn new(bytes_max: usize) -> Self {
-        let (bytes, gates, lsn, awaited) = Default::default();
+        let (bytes, gates, unsaved, next_basis, lsn, awaited) = Default::default();
         Self {
             bytes_max,
             bytes,
@@ -59,10 +74,12 @@ impl Replies {
             sent: 0,
             released: 0,
             gates,
+            unsaved,
+            next_basis,
             lsn,
             awaited,
             first_awaited: 0,
-            count: 0,
+            removed_bytes: 0,
             held_bytes: 0,
             read_window: FIRST_READ_WINDOW,
         }
@@ -70,7 +87,14 @@ impl Replies {
 
     /// Holds back all replies from the next one on, until the log is synced up to here.
     pub fn depend_on(&mut self, lsn: Lsn) {
-        self.lsn = self.lsn.max(lsn);
+        self.base_on(Basis { lsn, is_write: false });
+    }
+
+    /// The same for a reply that may be that of a write.
+    #[inline]
+    pub fn base_on(&mut self, basis: Basis) {
+        self.lsn = self.lsn.max(basis.lsn);
+        self.next_basis = basis;
     }
 
     #[inline]
@@ -80,12 +104,15 @@ impl Replies {
 
     #[inline]
     pub fn append(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        let basis = std::mem::take(&mut self.next_basis);
         let Some(last) = self.awaited.back_mut() else {
-            self.count += 1;
-            return write(self.buffer());
+            let before = self.bytes.len();
+            write(self.buffer());
+            return self.unsaved.note(before..self.bytes.len(), basis);
         };
         let before = last.following.len();
         write(&mut last.following);
+        last.unsaved.note(before..last.following.len(), basis);
         last.held_bytes += last.following.len() - before;
         self.held_bytes += last.following.len() - before;
     }
@@ -99,24 +126,34 @@ impl Replies {
     }
 
     /// Keeps a place for a reply that is made of `part_count` parts, whose requests take `request_bytes`.
-    pub fn reserve(&mut self, part_count: usize, request_bytes: usize, join: Join, protocol: Protocol) -> u64 {
-        let (parts, following) = (smallvec![None; part_count], Vec::new());
+    pub fn reserve(
+        &mut self,
+        (part_count, request_bytes): (usize, usize),
+        is_write: bool,
+        join: Join,
+        protocol: Protocol,
+    ) -> u64 {
         self.awaited.push_back(Awaited {
-            parts,
+            basis: Basis { lsn: Lsn::default(), is_write },
+            parts: smallvec![None; part_count],
             missing_count: part_count,
             join,
             protocol,
-            following,
+            following: Vec::new(),
+            unsaved: Unsaved::default(),
             held_bytes: request_bytes,
         });
         self.held_bytes += request_bytes;
         self.first_awaited + self.awaited.len() as u64 - 1
     }
 
-    pub fn fill(&mut self, number: u64, index: usize, part: Part) {
+    /// Takes a part that may leave once the log is synced up to `lsn`, unless its reply has been given up.
+    pub fn fill(&mut self, number: u64, index: usize, part: Part, lsn: Lsn) {
+        let Some(place) = number.checked_sub(self.first_awaited) else { return };
         // A reply that has to wait must not keep the whole message that it came in.
-        let part = if number == self.first_awaited { part } else { part.map(|reply| reply.to_detached()) };
-        let awaited = &mut self.awaited[(number - self.first_awaited) as usize];
+        let part = if place == 0 { part } else { part.map(|reply| reply.to_detached()) };
+        let awaited = &mut self.awaited[place as usize];
+        (self.lsn, awaited.basis.lsn) = (self.lsn.max(lsn), awaited.basis.lsn.max(lsn));
         let part_bytes = part.as_ref().map_or(0, |reply| reply.len());
         self.read_window = (self.read_window + FIRST_READ_WINDOW - 1).min(self.bytes_max * 4 / (part_bytes + 1)).max(1);
         awaited.parts[index] = Some(part);
@@ -124,28 +161,54 @@ impl Replies {
         awaited.held_bytes += part_bytes;
         self.held_bytes += part_bytes;
         while let Some(ready) = self.awaited.pop_front_if(|first| first.missing_count == 0) {
-            self.first_awaited += 1;
-            self.count += 1;
-            self.held_bytes -= ready.held_bytes;
-            ready.join.write(ready.parts.into_iter().flatten(), ready.protocol, self.buffer());
-            self.bytes.extend_from_slice(&ready.following);
+            self.put_in_order(ready);
         }
     }
 
-    /// Makes the replies since the last call wait for one sync together.
-    pub fn end_batch(&mut self) {
+    /// Makes the first awaited reply, from what has come of it.
+    #[inline]
+    fn put_in_order(&mut self, Awaited { basis, parts, join, protocol, following, unsaved, held_bytes, .. }: Awaited) {
+        self.first_awaited += 1;
+        self.held_bytes -= held_bytes;
+        let before = self.bytes.len();
+        let parts = parts.into_iter().map(|part| part.unwrap_or_else(|| Err(unanswered(basis.is_write))));
+        join.write(parts, protocol, self.buffer());
+        self.unsaved.note(before..self.bytes.len(), basis);
+        self.unsaved.append(unsaved, self.bytes.len());
+        self.bytes.extend_from_slice(&following);
+    }
+
+    /// Lets every reply go now. One that waits for a job or for the log becomes an error.
+    pub fn give_up(&mut self, synced: Lsn, protocol: Protocol) {
+        while let Some(first) = self.awaited.pop_front() {
+            self.put_in_order(first);
+        }
+        let made_bytes = self.made_bytes();
+        std::mem::take(&mut self.unsaved).replace_with_errors(&mut self.bytes, synced, protocol);
+        self.removed_bytes = self.removed_bytes.max(made_bytes.saturating_sub(self.bytes.len() as u64));
+        (self.released, self.lsn) = (self.bytes.len(), Lsn::default());
+        self.gates.clear();
+    }
+
+    /// Makes the replies since the last call wait for one sync together. The client has waited for them since then.
+    pub fn end_batch(&mut self, since: Duration) {
         match self.gates.back_mut() {
-            Some((end, lsn)) if *lsn == self.lsn => *end = self.bytes.len(),
-            Some((end, _)) if *end == self.bytes.len() => {}
+            Some(gate) if gate.lsn == self.lsn => gate.end = self.bytes.len(),
+            Some(gate) if gate.end == self.bytes.len() => {}
             None if self.released == self.bytes.len() => {}
-            _ => self.gates.push_back((self.bytes.len(), self.lsn)),
+            _ => self.gates.push_back(Gate { end: self.bytes.len(), lsn: self.lsn, since }),
         }
     }
 
-    pub fn sendable(&mut self, synced: Lsn) -> &[u8] {
-        while let Some((end, _)) = self.gates.pop_front_if(|(_, lsn)| *lsn <= synced) {
-            self.released = end;
+    #[inline]
+    pub fn release(&mut self, synced: Lsn) {
+        while let Some(gate) = self.gates.pop_front_if(|gate| gate.lsn <= synced) {
+            self.released = gate.end;
         }
+        self.unsaved.forget_before(self.released);
+    }
+
+    pub fn sendable(&self) -> &[u8] {
         &self.bytes[self.sent..self.released]
     }
 
@@ -157,7 +220,9 @@ impl Replies {
         }
         self.freed_bytes = self.bytes.len();
         self.bytes.drain(..self.sent);
-        self.gates.iter_mut().for_each(|(end, _)| *end -= self.sent);
+        self.removed_bytes += self.sent as u64;
+        self.gates.iter_mut().for_each(|gate| gate.end -= self.sent);
+        self.unsaved.move_back(self.sent);
         (self.released, self.sent) = (self.released - self.sent, 0);
         if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BUFFER_BYTES_MAX {
             self.bytes = Vec::new();
@@ -165,20 +230,21 @@ impl Replies {
     }
 
     pub fn awaited_lsn(&self) -> Option<Lsn> {
-        self.gates.front().map(|(_, lsn)| *lsn)
+        self.gates.front().map(|gate| gate.lsn)
+    }
+
+    /// Since when the client has waited for a reply that waits for the log.
+    pub fn unsaved_since(&self) -> Option<Duration> {
+        self.gates.front().map(|gate| gate.since)
     }
 
     pub fn has_room_for_read(&self) -> bool {
         self.awaited.len() < self.read_window
     }
 
-    pub fn count(&self) -> u64 {
-        self.count
-    }
-
-    /// The number of the next reply, if other cells owe it.
-    pub fn first_awaited(&self) -> Option<u64> {
-        (!self.awaited.is_empty()).then_some(self.first_awaited)
+    /// The bytes of all the replies that have been put in order.
+    pub fn made_bytes(&self) -> u64 {
+        self.removed_bytes + self.bytes.len() as u64
     }
 
     pub fn awaited_count(&self) -> usize {
@@ -201,4 +267,9 @@ impl Replies {
     pub fn is_empty(&self) -> bool {
         self.sent == self.bytes.len() && self.awaited.is_empty()
     }
+}
+
+/// What a job counts as when its outcome is no longer waited for.
+pub(super) fn unanswered(is_write: bool) -> Failure {
+    if is_write { Failure::Uncertain } else { Failure::Behind }
 }

@@ -9,6 +9,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Now, probe};
+use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
 
@@ -18,6 +19,8 @@ use super::replies::Replies;
 use super::split::Join;
 use super::streak::Streak;
 use super::task::{Ending, Port, Progress, Task};
+use super::timekeeping::Presence;
+use super::unsaved::Basis;
 use crate::Service;
 use crate::access::User;
 use crate::commands::{self, Batch, Subscriptions, Transaction};
@@ -62,15 +65,15 @@ pub(crate) struct Session {
     pub(super) is_diverted: bool,
     pub(super) streak: Streak,
     pub(super) deadline: Deadline,
-    /// How long the turn's input is, and where in it the command at hand starts.
-    pub(super) input_bytes: usize,
+    /// Where the command at hand starts in the turn's input.
     pub(super) command_offset: usize,
-    /// Whether the present task's time is up, so that it gets nothing more from other cells.
-    is_task_overdue: bool,
-    /// Whether the client has given up on a reply, so that no write may start any more.
-    is_abandoned: bool,
+    /// Since when the client has waited for the replies of this turn.
+    pub(super) waited_since: Duration,
+    /// Whether the last turn left a command waiting for this cell's replica.
+    pub(super) is_waiting_here: bool,
+    pub(super) presence: Presence,
     pub(super) wake_at: Option<Duration>,
-    task: Option<Task>,
+    pub(super) task: Option<Task>,
     /// Counts the steps of tasks, so that an outcome that a task gave up on is not taken for a later one.
     task_step: u64,
     /// Jobs for the router, which gets them together at the end of the turn.
@@ -79,8 +82,7 @@ pub(crate) struct Session {
     pub(super) has_ended: bool,
     /// It exists once the router knows the session.
     mailbox: Option<Arc<Mailbox>>,
-    outstanding_count: usize,
-    is_closing: bool,
+    pub(super) is_closing: bool,
 }
 
 impl Session {
@@ -103,17 +105,16 @@ impl Session {
             is_diverted: false,
             streak: Streak::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
-            input_bytes: 0,
             command_offset: 0,
-            is_task_overdue: false,
-            is_abandoned: false,
+            waited_since: Duration::ZERO,
+            is_waiting_here: false,
+            presence: Presence::There,
             wake_at: None,
             task: None,
             task_step: 0,
             outbox: Vec::new(),
             has_ended: false,
             mailbox: None,
-            outstanding_count: 0,
             is_closing: false,
             service,
         }
@@ -124,6 +125,7 @@ impl Session {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
+        (fresh.presence, fresh.waited_since) = (self.presence, self.waited_since);
         *self = fresh;
     }
 
@@ -140,7 +142,7 @@ impl Session {
     pub fn close_with(&mut self, reply: &Reply) {
         self.close();
         self.replies.push(reply, self.protocol);
-        self.replies.end_batch();
+        self.replies.end_batch(self.waited_since);
     }
 
     pub fn is_closing(&self) -> bool {
@@ -151,9 +153,10 @@ impl Session {
         self.task.is_some()
     }
 
-    /// Whether every earlier command has ended.
+    /// Whether every earlier command has ended. A job that nobody waits for does not count, nor do the questions of a
+    /// command that may wait for ever.
     pub fn is_settled(&self) -> bool {
-        self.outstanding_count == 0
+        self.replies.awaited_count() == 0 && !self.task.as_ref().is_some_and(|it| it.has_deadline() && it.awaits_jobs())
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -170,62 +173,15 @@ impl Session {
         !(self.is_closing || self.task.is_some() || self.is_table_stale || follows_diverted || is_full)
     }
 
-    fn due_at(&self, now: Now) -> Duration {
-        self.deadline.due_at(self.replies.count(), now.uptime)
-    }
-
-    /// Whether the command at hand, which cannot run yet, is to be refused.
-    pub(super) fn must_stop_waiting(&mut self, now: Now) -> bool {
-        let has_run_out = self.replies.first_awaited().is_none() && now.uptime >= self.due_at(now);
-        if has_run_out {
-            self.deadline.note_run_out(self.input_bytes);
-        }
-        has_run_out || !self.deadline.may_wait(self.command_offset)
-    }
-
-    /// Has the router end the jobs that the next reply waits for, if that is overdue.
-    fn expire(&mut self, now: Now) {
-        let head = self.replies.first_awaited();
-        let has_deadline = |task: &Task| task.has_deadline() || self.deadline.has_hung_up();
-        let is_waiting = head.is_some() || self.task.as_ref().map_or(!self.is_settled(), has_deadline);
-        if now.uptime < self.due_at(now) || !is_waiting {
-            return;
-        }
-        self.deadline.renew(now.uptime);
-        self.deadline.note_run_out(self.input_bytes);
-        self.is_task_overdue = head.is_none() && self.task.as_ref().is_some_and(Task::has_deadline);
-        self.task.take_if(|task| head.is_none() && !task.has_deadline());
-        self.service.forwarder.post(Letter::Expire { session: self.id, head });
-    }
-
-    /// The client has given up and may send everything again elsewhere, so what has not started never does.
-    fn abandon(&mut self) {
-        (self.is_abandoned, self.is_closing) = (true, true);
-        self.service.forwarder.post(Letter::Withdraw(self.id));
-    }
-
-    /// Runs the connection's clock at the end of a turn, and returns when it needs the next.
-    pub(super) fn keep_time(&mut self, used: usize, has_input: bool, now: Now) -> Option<Duration> {
-        let is_at_work = !self.is_settled() || self.has_task();
-        let owes_reply = is_at_work || (has_input && !self.replies.is_full());
-        self.deadline.end_turn(used, self.replies.count(), owes_reply, now.uptime);
-        let given_up_at = self.deadline.given_up_at().filter(|_| !self.is_abandoned);
-        let due_at = owes_reply.then(|| self.due_at(now)).filter(|at| *at > now.uptime);
-        due_at.into_iter().chain(given_up_at).min()
-    }
-
-    pub(super) fn begin_turn(&mut self, input_bytes: usize, waker: &Waker, now: Now) {
-        (self.wake_at, self.input_bytes, self.command_offset) = (None, input_bytes, 0);
-        if !self.is_abandoned && self.deadline.given_up_at().is_some_and(|at| now.uptime >= at) {
-            self.abandon();
-        }
+    pub(super) fn begin_turn(&mut self, waker: &Waker, now: Now) {
+        (self.wake_at, self.command_offset, self.is_waiting_here) = Default::default();
+        self.check_presence(now);
         self.ahead.begin_turn(self.service.executor.ahead.is_active(), waker);
-        if let Some(mailbox) = self.mailbox.as_ref().filter(|_| !self.is_settled()) {
-            let outcomes = mailbox.collect(waker);
-            self.outstanding_count -= outcomes.len();
-            outcomes.into_iter().for_each(|(ticket, outcome)| self.deliver(ticket, outcome));
+        self.waited_since = self.deadline.begin_turn(now.uptime);
+        for (ticket, outcome) in self.mailbox.as_ref().map(|mailbox| mailbox.collect(waker)).unwrap_or_default() {
+            self.deliver(ticket, outcome);
         }
-        self.expire(now);
+        self.check_deadline(now);
         let latest = self.service.executor.table.load();
         self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
         self.has_ended = self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
@@ -249,18 +205,14 @@ impl Session {
             self.service.forwarder.handle_late_answers(&self.table, now);
         }
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
-            let mailbox = self.mailbox.get_or_insert_default();
-            if self.outstanding_count == self.outbox.len() {
-                // Nothing can have come yet. This only leaves the waker.
-                mailbox.collect(waker);
-            }
+            let mailbox = self.mailbox.get_or_insert_with(|| Arc::new(Mailbox::new(waker)));
             self.service.counts.forwarded.fetch_add(self.outbox.len() as u64, Ordering::Relaxed);
             let jobs = std::mem::take(&mut self.outbox);
             let (session, user, protocol, mailbox) = (self.id, user.clone(), self.protocol, mailbox.clone());
             let submission = Submission { session, user, protocol, mailbox, jobs, made_at: now.uptime };
             self.service.forwarder.post(Letter::Jobs(submission));
         }
-        self.replies.end_batch();
+        self.replies.end_batch(self.waited_since);
         self.wake_at
     }
 
@@ -309,13 +261,15 @@ impl Session {
     }
 
     fn poll_task(&mut self, waker: &Waker, now: Now) {
-        let may_wait = !self.is_task_overdue && self.deadline.may_wait(self.command_offset);
-        let deadline = if may_wait { self.due_at(now) } else { now.uptime };
+        if self.task.is_none() {
+            return;
+        }
+        let deadline = if self.may_wait(now) { self.deadline.due_at(now.uptime) } else { now.uptime };
         let Some(task) = &mut self.task else { return };
         let progress = task.poll(deadline, waker, now);
         if task.take_renewal() {
             self.deadline.renew(now.uptime);
-            self.is_task_overdue = false;
+            self.waited_since = now.uptime;
         }
         let ending = match progress {
             Progress::Ended(ending) => ending,
@@ -331,16 +285,17 @@ impl Session {
                     .for_each(|(index, job)| self.start(Ticket::Task(self.task_step, index), job, now));
             }
         };
+        let basis = task.basis;
         self.task = None;
         self.task_step += 1;
-        if !self.is_settled() && self.replies.first_awaited().is_none() {
-            // The task has left questions unanswered, and later commands must not wait for those.
-            self.service.forwarder.post(Letter::Expire { session: self.id, head: None });
-        }
         match ending {
-            Ending::Reply(reply) => self.replies.push(&reply, self.protocol),
+            Ending::Reply(reply) => {
+                self.replies.base_on(basis);
+                self.replies.push(&reply, self.protocol);
+            }
             Ending::Encoded(reply, lsn) => {
-                self.replies.depend_on(lsn);
+                // Only the repeat of a write names a place in the log by itself.
+                self.replies.base_on(Basis { lsn: lsn.max(basis.lsn), is_write: basis.is_write || lsn > basis.lsn });
                 self.replies.append(|out| out.extend_from_slice(&reply));
             }
             Ending::Change(change) => {
@@ -349,19 +304,20 @@ impl Session {
             }
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
         }
-        self.is_task_overdue = false;
     }
 
     /// Starts the jobs that make up one reply.
     pub(super) fn queue(&mut self, jobs: impl IntoIterator<Item = Job> + AsRef<[Job]>, join: Join, now: Now) {
         let request_bytes = jobs.as_ref().iter().map(|job| job.work.request_bytes()).sum();
-        let number = self.replies.reserve(jobs.as_ref().len(), request_bytes, join, self.protocol);
+        let is_write = jobs.as_ref().iter().any(|job| job.is_write);
+        let number = self.replies.reserve((jobs.as_ref().len(), request_bytes), is_write, join, self.protocol);
         (0..).zip(jobs).for_each(|(index, job)| self.start(Ticket::Reply(number, index), job, now));
     }
 
-    /// Answers the command with the outcome of a job that has run here.
+    /// Answers the command with the outcome of a write that has run here.
     pub fn reply_with(&mut self, outcome: Outcome) -> Next {
-        let number = self.replies.reserve(1, 0, Join::Single, self.protocol);
+        self.deadline.note_write();
+        let number = self.replies.reserve((1, 0), true, Join::Single, self.protocol);
         self.deliver(Ticket::Reply(number, 0), outcome);
         Next::Queued
     }
@@ -371,8 +327,14 @@ impl Session {
         let is_local = self.is_local(&job.positions);
         let is_remote = !is_local || matches!(job.goal, Goal::Ask(_));
         self.ahead.is_seen = true;
+        if job.is_write {
+            self.deadline.note_write();
+            self.task.iter_mut().for_each(|task| task.basis.is_write = true);
+        }
+        let is_too_late = (job.is_write && self.presence == Presence::HasGivenUp)
+            || (is_remote && self.deadline.has_given_up(now.uptime));
         match &job.goal {
-            _ if (self.is_abandoned && job.is_write) || (self.is_task_overdue && is_remote) => {
+            _ if is_too_late => {
                 return self.deliver(ticket, Outcome::Failed(Failure::Behind));
             }
             Goal::Choose if is_local => return self.deliver(ticket, Outcome::Chosen(executor.cell.clone())),
@@ -388,25 +350,27 @@ impl Session {
             _ => {}
         }
         if let Some(join) = self.service.joins.for_job(&job, executor, now) {
-            // No step of a task has this number, so nothing waits for the outcome.
-            self.outstanding_count += 1;
-            self.outbox.push((Ticket::Task(u64::MAX, 0), join, true));
+            self.outbox.push((Ticket::Nobody, join, true));
         }
-        self.outstanding_count += 1;
-        self.outbox.push((ticket, job, self.deadline.may_wait(self.command_offset)));
+        self.outbox.push((ticket, job, self.may_wait(now)));
     }
 
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
-        if let Outcome::Done { lsn, written, .. } = &outcome {
-            self.replies.depend_on(*lsn);
-            if let Some(Written { writer, dot, positions }) = written {
-                self.replies.depend_on(self.service.executor.answered.note(writer, *dot, positions, &self.table));
+        let mut needed = Lsn::default();
+        match &outcome {
+            Outcome::Done { lsn, written, .. } => {
+                let note = |Written { writer, dot, positions }: &_| {
+                    self.service.executor.answered.note(writer, *dot, positions, &self.table)
+                };
+                needed = written.as_ref().map_or(*lsn, |written| note(written).max(*lsn));
             }
+            Outcome::Failed(_) => self.note_obstacle(),
+            Outcome::Chosen(_) => {}
         }
-        match (ticket, &self.task) {
-            (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply()),
-            (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome),
-            (Ticket::Task(..), _) => {}
+        match (ticket, &mut self.task) {
+            (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply(), needed),
+            (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome, needed),
+            (Ticket::Task(..) | Ticket::Nobody, _) => {}
         }
     }
 }

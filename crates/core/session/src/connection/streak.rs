@@ -9,6 +9,7 @@ use cellmesh_types::Command;
 use smallvec::SmallVec;
 
 use super::Session;
+use super::unsaved::Basis;
 
 /// Others wait for the key meanwhile.
 const COMMANDS_MAX: usize = 32;
@@ -64,11 +65,11 @@ impl Session {
         // After a refusal, the commands meet it again one by one.
         let executed = executor.ahead.execute_plain(&[key], Access::Write, now, run_all).ok()?;
         let (count, (.., used)) = (executed.value.len(), calls.get(executed.value.len().checked_sub(1)?)?);
-        if let Some(dot) = executed.dot {
-            self.replies.depend_on(executor.answered.note(&executor.cell, dot, &[position], &self.table));
-        }
-        self.replies.depend_on(executed.lsn);
+        let noted = executed.dot.map(|dot| executor.answered.note(&executor.cell, dot, &[position], &self.table));
+        let basis = Basis { lsn: executed.lsn.max(noted.unwrap_or_default()), is_write: true };
+        self.deadline.note_write();
         for reply in executed.value {
+            self.replies.base_on(basis);
             let is_oversized = reply.wire_bytes() > executor.config.reply_bytes_max;
             self.replies.push(&if is_oversized { executor.oversized(true) } else { reply }, self.protocol);
         }

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::Session;
+use super::replies::unanswered;
 use super::split::Join;
+use super::unsaved::{Basis, SLOW_DISK};
 use crate::forward::{Failure, Job, Outcome};
 use crate::{Pending, Service};
 
@@ -50,14 +52,19 @@ struct Exchange {
     deadline: Duration,
     is_renewed: bool,
     is_lifted: bool,
+    has_given_up: bool,
     wake_at: Option<Duration>,
     jobs: Vec<Job>,
     outcomes: Vec<Option<Outcome>>,
+    /// Whether each job of the present step is a write.
+    writes: Vec<bool>,
 }
 
 pub(crate) struct Task {
     future: Pending<Result<Ending, Failure>>,
     exchange: Arc<Mutex<Exchange>>,
+    /// What its reply rests on.
+    pub(super) basis: Basis,
 }
 
 /// What a task wants after being polled.
@@ -72,7 +79,8 @@ impl Task {
         F: Future<Output = Result<Ending, Failure>> + Send + 'static,
     {
         let exchange = Arc::default();
-        Self { future: Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) })), exchange }
+        let future = Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) }));
+        Self { future, exchange, basis: Basis::default() }
     }
 
     pub(super) fn poll(&mut self, deadline: Duration, waker: &Waker, now: Now) -> Progress {
@@ -96,9 +104,23 @@ impl Task {
         std::mem::take(&mut self.exchange.lock().is_renewed)
     }
 
-    pub(super) fn deliver(&self, index: usize, outcome: Outcome) {
-        if let Some(place) = self.exchange.lock().outcomes.get_mut(index) {
-            *place = Some(outcome);
+    /// Whether it waits for the outcome of a job.
+    pub(super) fn awaits_jobs(&self) -> bool {
+        self.exchange.lock().outcomes.iter().any(Option::is_none)
+    }
+
+    pub(super) fn deliver(&mut self, index: usize, outcome: Outcome, lsn: Lsn) {
+        if let Some(place) = self.exchange.lock().outcomes.get_mut(index).filter(|place| place.is_none()) {
+            (*place, self.basis.lsn) = (Some(outcome), self.basis.lsn.max(lsn));
+        }
+    }
+
+    /// Fails the jobs that it waits for.
+    pub(super) fn give_up(&self) {
+        let Exchange { outcomes, writes, has_given_up, .. } = &mut *self.exchange.lock();
+        *has_given_up = true;
+        for (place, is_write) in outcomes.iter_mut().zip(writes) {
+            place.get_or_insert_with(|| Outcome::Failed(unanswered(*is_write)));
         }
     }
 }
@@ -116,7 +138,7 @@ impl Port {
     /// Starts the wait again, for a task that is long only because it has much to do.
     pub fn renew_deadline(&self) {
         let mut exchange = self.exchange.lock();
-        (exchange.is_renewed, exchange.is_lifted) = (true, false);
+        (exchange.is_renewed, exchange.is_lifted, exchange.has_given_up) = (true, false, false);
     }
 
     /// Lets the task wait for as long as it likes, while its client is there.
@@ -133,6 +155,7 @@ impl Port {
     pub async fn run_within(&self, jobs: Vec<Job>, time_max: Option<Duration>) -> Vec<Option<Outcome>> {
         let until = {
             let mut exchange = self.exchange.lock();
+            exchange.writes = jobs.iter().map(|job| job.is_write).collect();
             (exchange.outcomes, exchange.jobs) = (vec![None; jobs.len()], jobs);
             time_max.map(|time_max| exchange.now.uptime + time_max)
         };
@@ -175,6 +198,9 @@ impl Port {
         let replica = &self.service.executor.replica;
         while replica.synced() < lsn {
             replica.health()?;
+            if self.exchange.lock().has_given_up {
+                return Err(Failure::Refused(SLOW_DISK.into()));
+            }
             self.sleep(self.service.config.tick / 4).await;
         }
         Ok(())

@@ -46,8 +46,8 @@ pub struct Home {
     stock: Fetches,
     /// The user of a field cell's requests that have no login.
     anonymous: Option<Arc<User>>,
-    /// Each with the number of the ask that waits for it, if one does.
-    changes: Vec<(Option<u64>, Pending<Reply>)>,
+    /// Each with the number of its ask.
+    changes: Vec<(u64, Pending<Reply>)>,
     /// Whether some held request waits for something that wakes nobody.
     must_look_again: bool,
 }
@@ -106,10 +106,8 @@ impl Home {
         let has_more = batch.is_full() && self.inbox.upcoming().len() > 0;
         self.changes.retain_mut(|(number, change)| match change.as_mut().poll(&mut Context::from_waker(waker)) {
             Poll::Ready(reply) => {
-                if let Some(number) = *number {
-                    let answer = batch.reply(None, |message| reply.write(Protocol::Resp2, message));
-                    batch.answers.push((number, answer));
-                }
+                let answer = batch.reply(None, |message| reply.write(Protocol::Resp2, message));
+                batch.answers.push((*number, answer));
                 false
             }
             Poll::Pending => true,
@@ -162,8 +160,7 @@ impl Home {
         let answer = match result {
             Ok(None) => return,
             Ok(Some(answer)) => answer,
-            // A field cell's own clients wait for its disk without limit.
-            Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
+            Err(Stop::Busy) if run.may_wait => {
                 self.must_look_again = true;
                 return self.hold(asked);
             }
@@ -227,13 +224,11 @@ impl Home {
                 let MapCommand::Change(change) = command else {
                     return Err("ERR MESH SPLIT needs a position".to_owned().into());
                 };
-                return self.propose(Some(run.number), change).map(|()| None);
+                return self.propose(run.number, change);
             }
-            // It is answered at once. The map may have no majority, and the session's later commands wait for this answer.
             Work::Join(key) if !executor.is_field() => {
                 executor.permit(caller, None, |user| user.check_key(key, false, false))?;
-                self.propose(None, Change::Join(Position::of(key)))?;
-                return Ok(Some(batch.reply(None, |message| Reply::OK.write(protocol, message))));
+                return self.propose(run.number, Change::Join(Position::of(key)));
             }
             // A transaction cannot be tried and taken back.
             Work::Script(_) if self.stock.poll(run, reader, executor, waker, now) == Supply::Coming => {
@@ -253,12 +248,12 @@ impl Home {
         Ok(Some(answer))
     }
 
-    fn propose(&mut self, number: Option<u64>, change: Change) -> Result<(), Stop> {
+    fn propose(&mut self, number: u64, change: Change) -> Result<Option<Answer>, Stop> {
         if self.changes.len() >= CHANGES_MAX {
             return Err("BEHIND too many changes to the map are waiting".to_owned().into());
         }
         self.changes.push((number, Box::pin(propose(self.service.executor.host.clone(), change))));
-        Ok(())
+        Ok(None)
     }
 }
 

@@ -101,7 +101,7 @@ fn a_held_range_stays_open_when_the_map_forgets_a_border() {
 }
 
 #[test]
-fn a_transaction_outwaits_a_disk_that_is_behind() {
+fn a_transaction_waits_for_a_disk_that_is_behind_and_is_refused_at_the_deadline() {
     let mut world = World::new();
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
     let request = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
@@ -110,7 +110,10 @@ fn a_transaction_outwaits_a_disk_that_is_behind() {
         world.send_bytes(filler, request.as_bytes());
     }
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
-    world.pass(world.config.forward.wait_max * 3);
+    world.pass(world.config.forward.wait_max + crate::world::STEP * 10);
+    assert_eq!(world.take(writer), "OK; QUEUED; -BEHIND; -BEHIND");
+    world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
+    world.pass(world.config.forward.wait_max - crate::world::STEP * 10);
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
     assert_eq!(world.receive(writer, 4), "OK; QUEUED; [1]; 2");
 }

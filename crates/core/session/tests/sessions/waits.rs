@@ -1,11 +1,16 @@
-//! How long a pipeline waits for a range that no replica is current for.
+//! How long a pipeline waits, whatever it waits for.
 
+use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_map::Change;
+use cellmesh_session::Connection;
 use itertools::Itertools;
 
 use crate::world::{Client, FIELD, STEP, World};
+
+/// What go-redis gives a whole pipeline.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A session whose cell has begun to hold `{new}k`, and lacks the session's own write to it.
 fn session_ahead_of_its_cell(world: &mut World) -> Client {
@@ -87,4 +92,99 @@ fn a_question_that_wait_has_left_unanswered_holds_up_no_later_command() {
     world.send(client, "MESH ONCE t INCR k");
     world.pass(STEP * 20);
     assert_eq!(world.take(client), "1");
+}
+
+/// Gives the connection only the turns that it asks for, while the rest of its cell stands still, until it has output.
+fn first_output(world: &mut World, connection: &mut Connection, mut turn_at: Option<Duration>) -> String {
+    while connection.output().is_empty() {
+        world.now.uptime = turn_at.expect("a reply is owed, and no alarm is set");
+        // It wakes itself between the steps of a command.
+        (0..8).for_each(|_| turn_at = connection.poll(&[], Waker::noop(), world.now));
+    }
+    let output = String::from_utf8_lossy(connection.output()).into_owned();
+    connection.sent(output.len());
+    output.lines().map(|line| line.split(' ').next().unwrap()).join(" ")
+}
+
+#[test]
+fn a_connection_answers_in_time_though_no_other_thread_runs() {
+    let mut world = World::new();
+    let (mut connection, sent_at) = (world.connection(FIELD), world.now.uptime);
+    let turn_at = connection.poll(b"INCR k\nGET j\nPING\nMESH ONCE t INCR k\nDBSIZE\n", Waker::noop(), world.now);
+    assert_eq!(first_output(&mut world, &mut connection, turn_at), "-UNCERTAIN -BEHIND +PONG -BEHIND -BEHIND");
+    assert!(world.now.uptime < sent_at + CLIENT_TIMEOUT);
+    // What comes late is taken for no other reply.
+    connection.poll(b"INCR other\n", Waker::noop(), world.now);
+    world.pass(STEP * 20);
+    connection.poll(&[], Waker::noop(), world.now);
+    world.step();
+    assert_eq!(connection.output(), b":1\r\n");
+}
+
+#[test]
+fn a_write_that_is_forwarded_only_as_its_wait_ends_still_has_a_deadline() {
+    let mut world = World::new();
+    let _hold = world.cells[FIELD].replica.hold_writes();
+    let (mut connection, sent_at) = (world.connection(FIELD), world.now.uptime);
+    connection.poll(b"INCR {own}k\n", Waker::noop(), world.now);
+    world.now.uptime += world.config.forward.wait_max;
+    world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
+    world.tell_map(FIELD);
+    let turn_at = connection.poll(&[], Waker::noop(), world.now);
+    assert_eq!(first_output(&mut world, &mut connection, turn_at), "-UNCERTAIN");
+    assert!(world.now.uptime < sent_at + CLIENT_TIMEOUT);
+}
+
+/// Sends a pipeline whose first wait ends after two seconds and whose second never does. Returns the replies in time.
+fn wait_twice(first: &str) -> String {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));
+    world.send(client, &format!("{first}; GET {{new}}k; GET k"));
+    world.muted.extend(crate::world::CORES);
+    world.pass(Duration::from_secs(2));
+    world.replicate(home, FIELD);
+    world.pass(CLIENT_TIMEOUT - Duration::from_secs(2) - STEP);
+    world.take(client)
+}
+
+#[test]
+fn the_waits_of_a_pipeline_add_up_only_if_sending_it_again_does_no_harm() {
+    assert_eq!(wait_twice("INCR {own}k"), "1; 1; -BEHIND");
+    assert_eq!(wait_twice("GET {own}k"), "nil; 1");
+}
+
+#[test]
+fn a_stalled_disk_costs_only_the_replies_that_rest_on_it() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    assert_eq!(world.run(client, "SET {own}j saved; SET j far"), "OK; OK");
+    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
+    world.send(client, "INCR {own}k; GET j; MULTI; INCR {own}k; EXEC; GET {own}k; GET {own}j; MESH ONCE t INCR far");
+    world.pass(CLIENT_TIMEOUT - STEP);
+    assert_eq!(world.take(client), "-UNCERTAIN; far; OK; QUEUED; -UNCERTAIN; -BEHIND; saved; -BEHIND");
+    assert_eq!(world.run(client, "GET {own}j"), "saved");
+    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
+    assert_eq!(world.run(client, "GET {own}k; GET far"), "2; nil");
+}
+
+#[test]
+fn a_waiting_write_never_starts_however_soon_its_client_hangs_up() {
+    for cell in [None, Some(FIELD)] {
+        let mut world = World::new();
+        let [home, _] = world.homes("k");
+        let (mut connection, hold) = (world.connection(cell.unwrap_or(home)), world.cells[home].replica.hold_writes());
+        connection.poll(b"INCR k\nMESH ONCE t INCR k\n", Waker::noop(), world.now);
+        let mut pass = |world: &mut World, hangs_up: bool| {
+            hangs_up.then(|| connection.handle_end());
+            for _ in 0..6 {
+                world.step();
+                connection.poll(&[], Waker::noop(), world.now);
+            }
+        };
+        pass(&mut world, false);
+        pass(&mut world, true);
+        drop(hold);
+        pass(&mut world, false);
+        assert_eq!(world.run_at(home, "GET k"), "nil");
+    }
 }

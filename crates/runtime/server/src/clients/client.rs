@@ -24,6 +24,7 @@ pub(super) struct Client {
     is_writable: bool,
     /// Once the client has closed its side, only a read that returns nothing shows that all has come.
     has_hung_up: bool,
+    has_just_hung_up: bool,
     wake_at: Option<Duration>,
     /// Set once the last reply has gone.
     closes_at: Option<Duration>,
@@ -35,7 +36,8 @@ impl Duty for Client {
     }
 
     fn handle_event(&mut self, event: &Event) {
-        self.has_hung_up |= event.is_read_closed() || event.is_error();
+        self.has_just_hung_up |= !self.has_hung_up && (event.is_read_closed() || event.is_error());
+        self.has_hung_up |= self.has_just_hung_up;
         self.is_readable |= event.is_readable() || self.has_hung_up;
         self.is_writable |= event.is_writable() || event.is_error();
     }
@@ -43,8 +45,9 @@ impl Duty for Client {
     /// Reads once, and runs what has come.
     fn take_turn(&mut self, buffer: &mut [u8], waker: &Waker, now: Now) -> io::Result<()> {
         let mut count = 0;
-        if self.has_hung_up {
-            self.connection.handle_hang_up();
+        if std::mem::take(&mut self.has_just_hung_up) {
+            // The kernel has the times, also if the cell was paused and only now finds both the request and the end.
+            self.connection.handle_hang_up(cellmesh_net::quiet_time_before_close(&self.socket.stream)?);
         }
         if self.is_readable && self.connection.wants_input() {
             let bytes_max = buffer.len().min(self.connection.read_bytes_max());
@@ -57,7 +60,9 @@ impl Duty for Client {
                 }
             }
         }
-        self.wake_at = self.connection.poll(&buffer[..count], waker, now);
+        // The deadline moves later with each request, and an early turn costs less than moving the timer each time.
+        let pending = self.wake_at.filter(|at| *at > now.uptime);
+        self.wake_at = self.connection.poll(&buffer[..count], waker, now).into_iter().chain(pending).min();
         Ok(())
     }
 
@@ -79,8 +84,8 @@ impl Drop for Client {
 
 impl Client {
     pub fn new(socket: Socket, connection: Connection) -> Self {
-        let (is_readable, is_writable, has_hung_up, wake_at, closes_at) = Default::default();
-        Self { socket, connection, is_readable, is_writable, has_hung_up, wake_at, closes_at }
+        let (is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at) = Default::default();
+        Self { socket, connection, is_readable, is_writable, has_hung_up, has_just_hung_up, wake_at, closes_at }
     }
 
     /// Ends a finished connection. Returns whether its socket can be closed.

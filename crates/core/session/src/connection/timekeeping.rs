@@ -1,0 +1,112 @@
+//! What a session does when its [`Deadline`](super::deadline::Deadline) rings, or its client hangs up.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Now, probe};
+
+use super::Session;
+use super::deadline::{Alarm, Output, PAUSE};
+use super::task::Task;
+use crate::forward::Letter;
+
+/// What a client's socket says of the client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Presence {
+    #[default]
+    There,
+    /// It has closed its side right after its requests, as `nc` does. They run only if they need not wait.
+    HasClosed,
+    /// It may send everything again on another connection, so what has not started never does.
+    HasGivenUp,
+}
+
+impl Session {
+    /// Whether the command at hand may wait for a replica.
+    pub(super) fn may_wait(&self, now: Now) -> bool {
+        self.presence == Presence::There && self.deadline.may_wait(self.command_offset, now.uptime)
+    }
+
+    /// Whether the command at hand, which cannot run yet, is to be refused.
+    pub(super) fn must_stop_waiting(&mut self, now: Now) -> bool {
+        self.note_obstacle();
+        self.is_waiting_here = self.may_wait(now);
+        !self.is_waiting_here
+    }
+
+    /// The commands behind one that cannot run at once have been waiting too.
+    pub(super) fn note_obstacle(&mut self) {
+        if self.presence == Presence::HasClosed {
+            self.abandon();
+        }
+    }
+
+    /// The client has closed its side, this long after its last request.
+    pub(super) fn handle_hang_up(&mut self, quiet_time: Duration) {
+        if self.presence != Presence::There {
+            return;
+        }
+        self.presence = Presence::HasClosed;
+        if self.has_task() && self.deadline.silent_since().is_none() {
+            // A command may wait for ever only while its client is there.
+            self.deadline.renew(self.waited_since);
+        }
+        if quiet_time >= PAUSE || self.is_waiting_here {
+            self.abandon();
+        } else if !self.is_settled() {
+            self.service.forwarder.post(Letter::StopWaiting(self.id));
+        }
+    }
+
+    fn abandon(&mut self) {
+        (self.presence, self.is_closing) = (Presence::HasGivenUp, true);
+        self.service.forwarder.post(Letter::Withdraw(self.id));
+    }
+
+    /// When a client that has closed its side counts as having given up.
+    fn gives_up_at(&self) -> Option<Duration> {
+        self.deadline.silent_since().filter(|_| self.presence == Presence::HasClosed).map(|since| since + PAUSE)
+    }
+
+    #[inline]
+    fn output(&mut self) -> Output {
+        self.replies.release(self.service.executor.replica.synced());
+        Output { unsaved_since: self.replies.unsaved_since(), reply_bytes: self.replies.made_bytes() }
+    }
+
+    /// Gives up on a client that has closed its side and been kept waiting. Call it before anything more can start.
+    pub(super) fn check_presence(&mut self, now: Now) {
+        if self.gives_up_at().is_some_and(|at| now.uptime >= at) {
+            self.abandon();
+        }
+    }
+
+    /// Acts on an alarm that is due. The outcomes that have come must have been taken.
+    #[inline]
+    pub(super) fn check_deadline(&mut self, now: Now) {
+        let output = self.output();
+        match self.deadline.ring(output, now.uptime) {
+            None => {}
+            Some(Alarm::StopWaiting) => {
+                self.task.take_if(|task| self.presence != Presence::There && !task.has_deadline());
+                self.service.forwarder.post(Letter::StopWaiting(self.id));
+            }
+            Some(Alarm::GiveUp) => {
+                probe!("session: a connection answers for what has not come");
+                self.replies.give_up(self.service.executor.replica.synced(), self.protocol);
+                self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
+                self.service.forwarder.post(Letter::GiveUp(self.id));
+            }
+        }
+    }
+
+    /// Ends a turn that ran `used` bytes of input, and returns when the clock needs the next.
+    #[inline]
+    pub(super) fn keep_time(&mut self, used: usize, has_input: bool, now: Now) -> Option<Duration> {
+        let has_deadline = |task: &Task| task.has_deadline() || self.presence != Presence::There;
+        let has_unanswered = self.replies.awaited_count() > 0
+            || self.task.as_ref().map_or(has_input && !self.replies.is_full(), has_deadline);
+        let output = self.output();
+        let alarm_at = self.deadline.end_turn(used, has_unanswered, output, now.uptime);
+        alarm_at.into_iter().chain(self.gives_up_at()).min()
+    }
+}

@@ -1,0 +1,67 @@
+//! Which of a connection's replies show something that may not be on disk, so that errors can stand in for them if the
+//! disk stalls.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use cellmesh_replica::Lsn;
+use cellmesh_resp::{Protocol, Reply, parse_reply};
+
+const UNSAVED_WRITE: &str = "UNCERTAIN the write has run, but the cell's disk has not saved it in time";
+pub(super) const SLOW_DISK: &str = "BEHIND the cell's disk has not answered in time";
+
+/// What a reply rests on.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Basis {
+    /// It may leave once the log is synced up to here.
+    pub lsn: Lsn,
+    pub is_write: bool,
+}
+
+/// Runs of replies in one buffer, in order.
+#[derive(Debug, Default)]
+pub(super) struct Unsaved(VecDeque<(Range<usize>, Basis)>);
+
+impl Unsaved {
+    #[inline]
+    pub fn note(&mut self, replies: Range<usize>, basis: Basis) {
+        if basis.lsn != Lsn::default() {
+            self.0.push_back((replies, basis));
+        }
+    }
+
+    /// Adds those of a buffer that has been copied to this offset.
+    #[inline]
+    pub fn append(&mut self, other: Self, offset: usize) {
+        self.0
+            .extend(other.0.into_iter().map(|(replies, basis)| (replies.start + offset..replies.end + offset, basis)));
+    }
+
+    #[inline]
+    pub fn forget_before(&mut self, offset: usize) {
+        while self.0.pop_front_if(|(replies, _)| replies.end <= offset).is_some() {}
+        if self.0.is_empty() {
+            self.0.shrink_to(64);
+        }
+    }
+
+    /// This much has been removed from the start of the buffer.
+    pub fn move_back(&mut self, count: usize) {
+        self.0.iter_mut().for_each(|(replies, _)| *replies = replies.start - count..replies.end - count);
+    }
+
+    /// Puts an error in the place of each reply that needs more of the log than is synced.
+    pub fn replace_with_errors(self, buffer: &mut Vec<u8>, synced: Lsn, protocol: Protocol) {
+        let (old, mut copied) = (std::mem::take(buffer), 0);
+        for (replies, basis) in self.0.into_iter().filter(|(_, basis)| basis.lsn > synced) {
+            buffer.extend_from_slice(&old[copied..replies.start]);
+            copied = replies.start;
+            while copied < replies.end {
+                Reply::error(if basis.is_write { UNSAVED_WRITE } else { SLOW_DISK }).write(protocol, buffer);
+                let reply = parse_reply(&old[copied..replies.end]).ok().flatten();
+                copied = reply.map_or(replies.end, |(_, length)| copied + length);
+            }
+        }
+        buffer.extend_from_slice(&old[copied..]);
+    }
+}
