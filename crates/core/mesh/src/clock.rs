@@ -1,7 +1,8 @@
 //! Corrects a wall clock that is far off, so that expiry means the same at every cell.
 //!
 //! Core cells take the median of their own clocks, so one wrong clock drags nobody along. A field cell takes the time
-//! that its core cells have agreed on. A clock that is nearly right is left alone.
+//! that its core cells have agreed on. Two that disagree keep the time that they last agreed on. A clock that is nearly right
+//! is left alone.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,9 @@ use crate::message::Message;
 
 /// A clock that is off by less is trusted. An answer that took longer is asked for again, so it errs by half at most.
 const TOLERANCE_MS: u64 = 4000;
+
+/// The start of 2026. A clock that shows an earlier time has lost its battery.
+const EARLIEST_UNIX_MS: Origin = 1_767_225_600_000;
 
 /// A clock's reading less this cell's uptime. It stays the same while both run on.
 type Origin = i64;
@@ -43,6 +47,8 @@ pub(crate) struct Clocks {
     pub corrected: Option<Origin>,
     /// Each linked core cell's own clock, or for a field cell the one that it has agreed on.
     heard: BTreeMap<CellId, Origin>,
+    /// For a core cell, the clock that each of those has agreed on.
+    agreed_by: BTreeMap<CellId, Origin>,
     /// What the peers were last told: this cell's own clock and the agreed one.
     told: (Origin, Option<Origin>),
 }
@@ -69,6 +75,16 @@ impl Clocks {
 
     pub fn forget(&mut self, cell: &CellId) {
         self.heard.remove(cell);
+        self.agreed_by.remove(cell);
+    }
+
+    /// Of two clocks that disagree, the one that still shows the time that was last agreed on, or else the only one that
+    /// can be right.
+    fn steady_one(&self, clocks: [Origin; 2]) -> Option<Origin> {
+        let earlier = self.told.1.iter().chain(self.agreed_by.values()).collect_vec();
+        let is_steady = |clock: &Origin| earlier.iter().any(|earlier| is_near(**earlier, *clock));
+        let possible = || clocks.into_iter().filter(|clock| *clock >= EARLIEST_UNIX_MS).exactly_one().ok();
+        clocks.into_iter().filter(is_steady).exactly_one().ok().or_else(possible)
     }
 }
 
@@ -102,12 +118,13 @@ impl Mesh {
         if round_trip > Duration::from_millis(TOLERANCE_MS) {
             return self.ask_time(from);
         }
-        let unix_ms = if self.is_core() { Some(reading.own_ms) } else { reading.agreed_ms };
-        match unix_ms {
-            Some(unix_ms) => {
-                self.clocks.heard.insert(from.clone(), origin(unix_ms, self.now.uptime - round_trip / 2));
-            }
-            None => self.clocks.forget(from),
+        let origin = |unix_ms| (from.clone(), origin(unix_ms, self.now.uptime - round_trip / 2));
+        self.clocks.forget(from);
+        if self.is_core() {
+            self.clocks.heard.extend([origin(reading.own_ms)]);
+            self.clocks.agreed_by.extend(reading.agreed_ms.map(origin));
+        } else {
+            self.clocks.heard.extend(reading.agreed_ms.map(origin));
         }
     }
 
@@ -119,7 +136,7 @@ impl Mesh {
         let is_alone = self.map()?.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none();
         let is_enough = match clocks[..] {
             [_] => !self.is_core() || is_alone,
-            [first, second] => is_near(first, second),
+            [first, second] if !is_near(first, second) => return self.clocks.steady_one([first, second]),
             _ => true,
         };
         middles.iter().copied().min_by_key(|middle| middle.abs_diff(own)).filter(|_| is_enough)
