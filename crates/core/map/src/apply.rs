@@ -7,7 +7,7 @@ use cellmesh_crdt::{CellId, HASH_SLOTS, Tier};
 use crate::{Cell, Change, Map, Refusal, Step, Version};
 
 /// How many tokens the map remembers. A proposal is retried for seconds, and these take minutes to make.
-const TOKENS_MAX: usize = 1024;
+pub(crate) const TOKENS_MAX: usize = 1024;
 
 impl Map {
     /// Applies the change, and returns the version from which the map has it.
@@ -101,7 +101,7 @@ impl Map {
     }
 
     fn once(&mut self, token: u64, change: &Change) -> Result<(), Refusal> {
-        if self.tokens.iter().all(|(seen, _)| *seen != token) {
+        if !self.has_token(token) {
             self.edit(change)?;
             self.remember_token(token, self.version);
         }

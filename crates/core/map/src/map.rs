@@ -18,6 +18,11 @@ const GENERATION_SHIFT: u32 = 32;
 /// Versions that differ above this bit may come from different histories, so no diff leads from one to the other.
 pub(crate) const BRANCH_SHIFT: u32 = 20;
 
+/// The [generation](Map::generation) of the map with this version.
+pub fn generation_of(version: Version) -> u64 {
+    version >> GENERATION_SHIFT
+}
+
 /// Names a slot. The lower half of a split keeps the name.
 pub type SlotId = u32;
 
@@ -83,7 +88,7 @@ impl Map {
 
     /// How often the voters were restored after the loss of their majority.
     pub fn generation(&self) -> u64 {
-        self.version >> GENERATION_SHIFT
+        generation_of(self.version)
     }
 
     /// Starts the next generation with these voters. Its versions beat all that the lost majority may have made.

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Knowledge, Position, Span, Spans, Tier, probe};
-use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
+use cellmesh_map::{Cell, Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
 use crate::Mesh;
 use crate::handover::are_apart;
 use crate::message::{Bundle, Message, Question};
+use crate::peers::Peer;
 
 #[derive(Default)]
 pub(crate) struct CatchUp {
@@ -127,6 +128,19 @@ impl Mesh {
         self.peers.values().any(|peer| peer.tier == Tier::Core)
     }
 
+    /// Whether a core cell has linked, and what it knows of this disk, or its later map, is still on its way.
+    fn is_meeting_core(&self) -> bool {
+        let is_new = |peer: &Peer| peer.disk.is_none() || peer.first_version > self.notebook.version();
+        self.peers.values().any(|peer| peer.tier == Tier::Core && is_new(peer))
+    }
+
+    /// Whether no core cell has linked yet, though one may still answer its first dial. Its map may name other homes.
+    fn may_yet_meet_core(&mut self) -> bool {
+        let is_core = |cell: &&CellId| self.map().and_then(|map| map.cell(cell)).is_some_and(Cell::is_core);
+        let dialed = self.dials.cells().filter(is_core).cloned().collect_vec();
+        !self.reaches_core() && dialed.iter().any(|cell| self.may_yet_answer(cell))
+    }
+
     fn may_serve(&self, range: &Range) -> bool {
         self.is_filled(range) && encloses(&self.catch_up.checked, range)
     }
@@ -158,7 +172,8 @@ impl Mesh {
                     Advice { asked_at: self.now.uptime, goal: None }
                 });
             }
-            if encloses(&unverified, range) && inquiry.advisers.is_empty() && !question.needs_vouch {
+            let is_alone = inquiry.advisers.is_empty() && !self.is_meeting_core();
+            if encloses(&unverified, range) && is_alone && !question.needs_vouch {
                 self.catch_up.checked.insert(range.span());
                 self.catch_up.unverified.insert(range.span());
             } else if self.has_caught_up(range, own, &inquiry, &known) {
@@ -231,24 +246,43 @@ impl Mesh {
         let must_cover =
             inquiry.question.needs_vouch || is_old_home || (self.is_suspect() && !inquiry.advisers.is_empty());
         let must_cover_all = inquiry.question.needs_vouch && range.active_homes().next().is_none();
+        // Only its answer shows whether the disk lacks what a home knows that it had.
+        let is_core = |cell: &CellId| self.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core);
+        let awaits_answer =
+            inquiry.advisers.keys().any(is_core) && inquiry.advisers.values().all(|advice| advice.goal.is_none());
         (!must_cover || !covered.is_empty())
+            && !awaits_answer
             && (!must_cover_all || open.is_empty())
             && open.iter().all(|advice| self.has_passed(advice.asked_at + patience))
             && !self.may_yet_reach_adviser(range, own, inquiry)
     }
 
-    /// Whether a replica that should be asked may still answer its first dial.
-    fn may_yet_reach_adviser(&mut self, range: &Range, own: &Member, inquiry: &Inquiry) -> bool {
+    /// How long a dial may take, and how long all may go unanswered over a link that works as it last did.
+    fn dial_times(&self) -> (Duration, Duration) {
         // A copy is likely to be old, so it leaves room for a satellite link to lose a packet.
         let dials = if self.is_copy() { 2 } else { 1 };
         let patience = self.config.reach_patience * dials;
-        let silence = self.round_trips.dial_time(dials).map_or(patience, |time| time.min(patience));
+        (patience, self.round_trips.dial_time(dials).map_or(patience, |time| time.min(patience)))
+    }
+
+    /// Whether this cell, which is not linked, may still answer its first dial.
+    fn may_yet_answer(&mut self, cell: &CellId) -> bool {
+        let (patience, silence) = self.dial_times();
         // Once a core cell has answered, the link works, and the homes may take a new map and more dials to find.
         let is_answered = self.reaches_core() || (self.catch_up.has_heard_bytes && self.peers.is_empty());
         let gives_up_at = self.started_at + if is_answered { patience * 2 } else { silence };
+        self.is_worth_waiting_for(cell, patience) && !self.has_passed(gives_up_at)
+    }
+
+    /// Whether a replica that should be asked may still be reached.
+    fn may_yet_reach_adviser(&mut self, range: &Range, own: &Member, inquiry: &Inquiry) -> bool {
+        let (patience, silence) = self.dial_times();
         let has_home = range.active_homes().any(|home| inquiry.advisers.contains_key(home));
         if has_home && !own.home {
             return false;
+        }
+        if !has_home && (self.is_meeting_core() || self.may_yet_meet_core()) {
+            return true;
         }
         let neighbors = if has_home { Vec::new() } else { self.identity.spec.neighbors.clone() };
         let neighbors = neighbors.iter().filter(|cell| range.member(cell).is_some());
@@ -256,7 +290,7 @@ impl Mesh {
         for cell in unasked.filter(|cell| **cell != own.cell && !inquiry.advisers.contains_key(*cell)) {
             let is_awaited = match self.peers.get(cell) {
                 Some(peer) => !self.has_passed(peer.linked_at + patience),
-                None => self.is_worth_waiting_for(cell, patience) && !self.has_passed(gives_up_at),
+                None => self.may_yet_answer(cell),
             };
             if is_awaited {
                 return true;

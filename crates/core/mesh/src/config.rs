@@ -24,8 +24,6 @@ pub struct Config {
     pub core_catch_up: Duration,
     /// The same for a field cell, whose backlog may take hours and whose clients have no other cell.
     pub field_catch_up: Duration,
-    /// How long a starting core cell takes a later map from field cells too, in case its disk is old.
-    pub map_search: Duration,
     /// The least time between two marks of a disk's progress.
     pub mark_period: Duration,
     /// The least time between two map diffs to the field cells, for each cell of the cluster.
@@ -68,7 +66,6 @@ impl Default for Config {
             return_delay: Duration::from_secs(5),
             core_catch_up: Duration::from_secs(10),
             field_catch_up: Duration::from_secs(2),
-            map_search: Duration::from_secs(10),
             mark_period: Duration::from_secs(1),
             push_gap_per_cell: Duration::from_millis(2),
             push_gap_max: Duration::from_secs(2),

@@ -1,14 +1,14 @@
 //! Passes the map on. Each end of a link knows the other's version, and sends a diff when it is ahead.
 //!
 //! A field cell can be stolen, so a map is taken from one only under the core's seal. A core cell asks one only when
-//! its disk may be empty or old, since the field cells may then have the last maps that are left.
+//! its disk is empty, or the map is of a later group of voters than its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Tier, probe};
-use cellmesh_map::{Diff, DiffError, DiskId, Map, Status, Version};
+use cellmesh_map::{Diff, DiffError, DiskId, Map, Status, Version, generation_of};
 
 use crate::lineage::Stamp;
 use crate::marks::Mark;
@@ -26,8 +26,6 @@ const REQUESTS_MAX: usize = 1 << 17;
 #[derive(Default)]
 pub(crate) struct Gossip {
     next_push_at: Duration,
-    /// Whether an operator has asked this cell for a change, which taking a field cell's map could undo.
-    pub has_operator_spoken: bool,
     /// A version that a core cell has told of and that has not come, and since when.
     missing: Option<(Version, Duration)>,
     /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
@@ -41,15 +39,44 @@ impl Mesh {
             let stamp = Stamp::of(&map);
             self.lineage.committed = Some(stamp);
             if self.notebook.stamp.is_none_or(|known| known.cluster == stamp.cluster && known.version < stamp.version) {
-                self.adopt(map, stamp);
+                self.adopt(map, stamp, None);
             }
         }
     }
 
-    fn adopt(&mut self, map: Arc<Map>, stamp: Stamp) {
-        (self.notebook.map, self.notebook.stamp) = (Some(map), Some(stamp));
+    fn adopt(&mut self, map: Arc<Map>, stamp: Stamp, seal: Option<Seal>) {
+        self.lost_maps.review(&map, &self.replica);
+        self.notebook.stamp = Some(stamp);
+        let earlier_seal = std::mem::replace(&mut self.notebook.seal, seal);
+        if let Some(earlier) = self.notebook.map.replace(map).filter(|_| self.is_core() || earlier_seal.is_some())
+            && self.offer_lost_map(&earlier, earlier_seal.as_ref())
+        {
+            probe!("mesh: its map had decisions that the voters had lost");
+            Vec::from_iter(self.peers.keys().cloned()).iter().for_each(|cell| self.show_lost_maps(cell));
+        }
         self.gossip.diffs.clear();
         self.review_listings();
+    }
+
+    fn offer_lost_map(&mut self, lost: &Map, seal: Option<&Seal>) -> bool {
+        let present = self.notebook.map.as_deref().filter(|present| present.cluster() == lost.cluster());
+        present.is_some_and(|present| self.lost_maps.offer(lost, seal, present, &self.replica))
+    }
+
+    pub(crate) fn show_lost_maps(&mut self, to: &CellId) {
+        if self.peers[to].tier == Tier::Core {
+            self.lost_maps.messages().iter().for_each(|message| self.send(to, message));
+        }
+    }
+
+    pub(crate) fn on_lost_map(&mut self, from: &CellId, whole: &Diff, seal: Option<&Seal>) {
+        let is_sealed = |map: &Map| seal.is_some_and(|seal| self.identity.proof.is_genuine(map, seal, None));
+        match whole.apply_to(None) {
+            Ok(map) if self.is_core() && (self.peers[from].tier == Tier::Core || is_sealed(&map)) => {
+                self.offer_lost_map(&map, None);
+            }
+            _ => self.close(from, "it sent a malformed or forged map".into()),
+        }
     }
 
     /// Finds this cell's ranges in a new map, and forgets what the map no longer bears out.
@@ -79,6 +106,8 @@ impl Mesh {
     }
 
     pub(crate) fn send_hello(&mut self, to: &CellId) {
+        // A cell that knows this one as retired may listen no further than the hello.
+        self.show_lost_maps(to);
         let hello =
             Message::Hello { disk: self.notebook.state.disk, map: self.notebook.stamp, your_mark: self.mark_of(to) };
         self.send(to, &hello);
@@ -89,6 +118,7 @@ impl Mesh {
         (peer.disk, peer.map) = (Some(disk), map);
         peer.first_version = peer.version();
         self.check_mark(from, your_mark);
+        self.offer_marks(from);
         if !self.is_stranger(from) {
             self.push_map_to(from, true);
         }
@@ -117,8 +147,7 @@ impl Mesh {
                 if self.hearing().contains(from) {
                     probe!("mesh: took a map from a cell that it knew as retired");
                 }
-                self.notebook.seal = seal.filter(|_| !self.is_core());
-                self.adopt(Arc::new(map), stamp);
+                self.adopt(Arc::new(map), stamp, seal.filter(|_| !self.is_core()));
             }
             Err(error @ DiffError::OtherCluster) => self.close(from, error.to_string()),
             _ if diff.is_whole() => self.close(from, "it sent a malformed or forged map".into()),
@@ -134,19 +163,20 @@ impl Mesh {
     }
 
     pub(crate) fn takes_maps_from(&self, cell: &CellId) -> bool {
-        self.peers[cell].tier == Tier::Core || self.notebook.seal.is_some() || self.may_have_lost_map()
+        let peer = &self.peers[cell];
+        peer.tier == Tier::Core || self.notebook.seal.is_some() || self.needs_map_of(peer)
     }
 
-    fn may_have_lost_map(&self) -> bool {
-        let is_starting =
-            self.now.uptime < self.started_at + self.config.map_search && !self.gossip.has_operator_spoken;
-        self.is_core() && (is_starting || self.own_map().is_none())
+    /// No voter can outlive a later group's versions.
+    fn needs_map_of(&self, peer: &Peer) -> bool {
+        let is_of_later_group = generation_of(peer.version()) > generation_of(self.notebook.version());
+        self.is_core() && (is_of_later_group || self.own_map().is_none())
     }
 
-    /// A core cell that may have lost its map asks for the latest in reach. A field cell whose map has no seal asks for that.
+    /// A core cell that has lost its map asks for the latest in reach. A field cell whose map has no seal asks for that.
     pub(crate) fn ask_for_lost_map(&mut self) {
         let lacks_seal = !self.is_core() && self.map().is_some() && self.notebook.seal.is_none();
-        if !lacks_seal && !self.may_have_lost_map() {
+        if !lacks_seal && !self.peers.values().any(|peer| self.needs_map_of(peer)) {
             return;
         }
         // A field cell that names a version and does not show it must not keep the others from being asked.

@@ -13,6 +13,7 @@ mod gossip;
 mod handover;
 mod homecoming;
 mod lineage;
+mod lost_maps;
 mod marks;
 mod mesh;
 mod message;

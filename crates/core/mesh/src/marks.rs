@@ -1,14 +1,14 @@
 //! Finds out that a disk is an old copy.
 //!
-//! A disk counts its progress, and the cells that it syncs with remember the count. A peer that remembers a higher
+//! A disk counts its progress, and the homes of its ranges and the cells that it syncs with remember the count. A peer that remembers a higher
 //! one from another run has had more from this cell, or more confirmed by it, than the disk shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Span, Tier, probe};
-use cellmesh_map::{DiskId, Version};
+use cellmesh_map::{DiskId, Range, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ use crate::{Mesh, Proof, fleet};
 
 /// An old disk's count leaps by this much, past all that any peer may remember of its lost future.
 const LEAP: u64 = 1 << 32;
+
+/// Behind a backlog, homes hear of a field cell's writes this many times for each mark.
+const TELLINGS_PER_MARK: u32 = 10;
 
 /// How far one disk had come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +56,9 @@ pub(crate) struct Marks {
     confirmed: BTreeMap<CellId, (DiskId, Knowledge)>,
     next_at: Duration,
     is_pending: bool,
+    /// The knowledge when the homes were last told of this cell's writes, and when they may be told early.
+    told: Arc<Knowledge>,
+    tell_at: Duration,
 }
 
 impl Marks {
@@ -71,6 +77,8 @@ impl Marks {
             confirmed: BTreeMap::new(),
             next_at: Duration::ZERO,
             is_pending: false,
+            told: replica.published().knowledge,
+            tell_at: Duration::ZERO,
         }
     }
 
@@ -79,8 +87,9 @@ impl Marks {
         self.is_pending
     }
 
-    pub fn hear(&mut self, from: &CellId, mark: Mark) {
-        self.heard.insert(from.clone(), mark);
+    fn hear(&mut self, cell: CellId, mark: Mark) {
+        let mark = later(self.heard.get(&cell).copied(), mark);
+        self.heard.insert(cell, mark);
     }
 }
 
@@ -113,6 +122,47 @@ impl Mesh {
         }
     }
 
+    pub(crate) fn on_mark(&mut self, from: &CellId, mark: Mark) {
+        self.marks.hear(from.clone(), mark);
+        if self.is_core() && self.peers[from].tier == Tier::Field {
+            let cores = self.peers.values_mut().filter(|peer| peer.tier == Tier::Core);
+            cores.for_each(|peer| _ = peer.marks_due.insert(from.clone()));
+        }
+    }
+
+    /// A core cell that has just linked may have missed any mark.
+    pub(crate) fn offer_marks(&mut self, to: &CellId) {
+        if self.is_core() && self.peers[to].tier == Tier::Core {
+            let known = self.notebook.state.marks.keys().chain(self.marks.heard.keys());
+            self.peer_mut(to).marks_due = known.cloned().collect();
+        }
+    }
+
+    pub(crate) fn on_marks_of_others(&mut self, from: &CellId, marks: Vec<(CellId, Mark)>) {
+        let Some(map) = self.map().cloned().filter(|_| self.peers[from].tier == Tier::Core) else { return };
+        // A late mark of a disk that is gone must not replace that of the present one.
+        let is_present = |(cell, mark): &(CellId, Mark)| map.cell(cell).is_some_and(|it| it.disk == Some(mark.disk));
+        marks.into_iter().filter(is_present).for_each(|(cell, mark)| self.marks.hear(cell, mark));
+    }
+
+    /// A field cell talks to one home, and may come back at another.
+    fn pass_marks_on(&mut self) {
+        let Some(map) = self.map().cloned() else { return };
+        let mut homes_of = BTreeMap::new();
+        for home in Vec::from_iter(self.peers.keys().cloned()) {
+            let mut cells = std::mem::take(&mut self.peer_mut(&home).marks_due);
+            cells.retain(|cell| {
+                let homes = || map.ranges_of(cell).flat_map(|(range, _)| range.active_homes()).cloned().collect();
+                map.cell(cell).is_some_and(|cell| !cell.is_core())
+                    && BTreeSet::contains(homes_of.entry(cell.clone()).or_insert_with(homes), &home)
+            });
+            let marks = Vec::from_iter(cells.into_iter().filter_map(|cell| Some((cell.clone(), self.mark_of(&cell)?))));
+            if !marks.is_empty() {
+                self.send(&home, &Message::MarksOfOthers(marks));
+            }
+        }
+    }
+
     pub(crate) fn mark_of(&self, cell: &CellId) -> Option<Mark> {
         let known = self.notebook.state.marks.get(cell).copied();
         self.marks.heard.get(cell).map(|heard| later(known, *heard)).or(known)
@@ -132,11 +182,13 @@ impl Mesh {
         }
     }
 
-    /// Marks lag the data by up to a period. A peer that has more of the last run's own writes is exact evidence.
+    /// Marks lag the data by up to a period, and writes may come by way of neighbours or couriers. A peer that has more
+    /// of this cell's own writes, from any run but this one, is exact evidence.
     pub(crate) fn check_own_dots(&mut self, theirs: &Knowledge) {
         let own_dots = theirs.iter().map(|(span, vector)| {
-            let dots = self.marks.earlier_actors.iter().map(|&actor| Dot { actor, sequence: vector.get(actor) });
-            (span.clone(), dots.collect())
+            let is_own = |dot: &Dot| dot.actor.is_of(self.name()) || self.marks.earlier_actors.contains(&dot.actor);
+            let is_past = |dot: &Dot| !self.notebook.state.actors.contains(&dot.actor);
+            (span.clone(), vector.dots().filter(is_own).filter(is_past).collect())
         });
         if !self.replica.published().knowledge.covers_all(&own_dots.collect::<Vec<_>>().into()) {
             probe!("mesh: a dot showed an old disk");
@@ -160,12 +212,20 @@ impl Mesh {
         let knowledge = self.replica.published().knowledge;
         let has_new_map = self.marks.version != self.notebook.version();
         let has_advanced = has_new_map || knowledge != self.marks.knowledge;
-        let is_due = has_advanced || !self.marks.heard.is_empty();
+        let has_heard = !self.marks.heard.is_empty() || self.peers.values().any(|peer| !peer.marks_due.is_empty());
+        let is_due = has_advanced || has_heard;
         self.marks.is_pending = is_due && !self.has_passed(self.marks.next_at);
+        // A home sees a backlog's size at once, and the link may end before the next mark.
+        if self.marks.is_pending && has_advanced && !self.is_core() && self.has_passed(self.marks.tell_at) {
+            self.marks.tell_at = self.now.uptime + self.config.mark_period / TELLINGS_PER_MARK;
+            self.wake_by(self.marks.tell_at);
+            self.tree.has_backlog.then(|| self.tell_saved(&knowledge));
+        }
         if !is_due || self.marks.is_pending {
             return;
         }
         self.marks.next_at = self.now.uptime + self.config.mark_period;
+        self.pass_marks_on();
         let state = &mut self.notebook.state;
         for (cell, heard) in std::mem::take(&mut self.marks.heard) {
             let mark = later(state.marks.get(&cell).copied(), heard);
@@ -175,20 +235,23 @@ impl Mesh {
             state.progress = state.progress.saturating_add(1);
             // Only links that carried something hear of it, so an idle link to a busy cell stays idle.
             let changed = self.marks.knowledge.lacks(&knowledge);
-            let tells_of_map = has_new_map && self.is_core();
-            for peer in self.peers.values_mut() {
-                peer.is_mark_due |=
-                    (tells_of_map && peer.tier == Tier::Core) || peer.synced.intersection(&changed).next().is_some();
+            let (is_core, map) = (self.identity.spec.tier == Tier::Core, self.notebook.map.as_deref());
+            // Homes that both sync with a third do not sync with each other, yet either may be the only one in reach.
+            let homes: BTreeSet<_> =
+                map.iter().flat_map(|map| map.ranges_over(&changed)).flat_map(Range::active_homes).collect();
+            for (cell, peer) in &mut self.peers {
+                let is_concerned = is_core && peer.tier == Tier::Core && (has_new_map || homes.contains(cell));
+                peer.is_mark_due |= is_concerned || peer.synced.intersection(&changed).next().is_some();
             }
             self.tell_saved(&knowledge);
             (self.marks.knowledge, self.marks.version) = (knowledge, self.notebook.version());
         }
     }
 
-    /// Tells the homes how far this cell's own writes have come since the last count. Frames may take far longer.
-    fn tell_saved(&mut self, knowledge: &Knowledge) {
-        let actors = &self.notebook.state.actors;
-        let own = self.marks.knowledge.gains(knowledge).map(|(span, before, now)| {
+    /// Tells the homes how far this cell's own writes have come. Frames may take far longer.
+    fn tell_saved(&mut self, knowledge: &Arc<Knowledge>) {
+        let (actors, told) = (&self.notebook.state.actors, std::mem::replace(&mut self.marks.told, knowledge.clone()));
+        let own = told.gains(knowledge).map(|(span, before, now)| {
             let dots = actors.iter().map(|&actor| Dot { actor, sequence: now.get(actor) });
             (span, dots.filter(|dot| !before.has(*dot)).collect())
         });

@@ -17,6 +17,7 @@ use crate::fleet::Roster;
 use crate::gossip::Gossip;
 use crate::handover::Handovers;
 use crate::lineage::Lineage;
+use crate::lost_maps::LostMaps;
 use crate::marks::Marks;
 use crate::message::Message;
 use crate::notebook::Notebook;
@@ -88,6 +89,7 @@ pub struct Mesh {
     pub(crate) clocks: Clocks,
     pub(crate) gossip: Gossip,
     pub(crate) lineage: Lineage,
+    pub(crate) lost_maps: LostMaps,
     pub(crate) retired: Retired,
     pub(crate) roster: Roster,
     pub(crate) round_trips: RoundTrips,
@@ -108,6 +110,7 @@ impl Mesh {
             view: Arc::new(View::empty(identity.spec.name.clone())),
             collection: Collection::open(&replica)?,
             stock: Stock::open(&replica)?,
+            lost_maps: LostMaps::open(&replica)?,
             roster: Roster::open(&replica)?,
             round_trips: RoundTrips::open(&replica)?,
             clocks: Clocks::start(notebook.state.correction, now),
@@ -117,7 +120,7 @@ impl Mesh {
             notebook,
             peers: BTreeMap::new(),
             dials: Dials::default(),
-            tree: Tree::default(),
+            tree: Tree { cut_off_at: Some(now.uptime), ..Tree::default() },
             catch_up: CatchUp::default(),
             handovers: Handovers::default(),
             balancing: Balancing::default(),
@@ -195,7 +198,9 @@ impl Mesh {
             Ok(Message::Follow(follows)) => self.peer_mut(from).follows = follows,
             Ok(Message::Resend) => self.on_resend(from),
             Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
-            Ok(Message::Mark(mark)) => self.marks.hear(from, mark),
+            Ok(Message::LostMap(whole, seal)) => self.on_lost_map(from, &whole, seal.as_ref()),
+            Ok(Message::Mark(mark)) => self.on_mark(from, mark),
+            Ok(Message::MarksOfOthers(marks)) => self.on_marks_of_others(from, marks),
             Ok(Message::AskTime(asked_at)) => self.on_ask_time(from, asked_at),
             Ok(Message::Time(asked_at, reading)) => self.on_time(from, asked_at, reading),
             Ok(Message::TimeChanged) => self.ask_time(from),

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Packed, Spans, Tier};
+use cellmesh_crdt::{CellId, Knowledge, Packed, Spans, Tier};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ const FIELD_MESSAGE_BYTES_MAX: u64 = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// The first message on a link.
+    /// The first message on a link, but for lost maps.
     Hello {
         disk: DiskId,
         map: Option<Stamp>,
@@ -42,6 +42,8 @@ pub(crate) enum Message {
     Have(Stamp),
     /// The sender now has this map, which the diff leads to. Between core cells it needs no seal.
     Diff(Stamp, Diff, Option<Seal>),
+    /// A whole map from a lost history, with decisions that the sender's present one lacks.
+    LostMap(Diff, Option<Seal>),
     /// Whether the sender wants diffs, as at first, or only to be told of each version.
     Follow(bool),
     /// The sender needs the whole map, as when the last diff did not lead there.
@@ -54,6 +56,8 @@ pub(crate) enum Message {
     },
     /// The sender's disk has come this far.
     Mark(Mark),
+    /// The disks of these field cells have come this far.
+    MarksOfOthers(Vec<(CellId, Mark)>),
     /// What time is it? The sender asks at this uptime of its own.
     AskTime(Duration),
     /// The answer to the question that was asked at that uptime.

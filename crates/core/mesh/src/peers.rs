@@ -43,6 +43,8 @@ pub(crate) struct Peer {
     pub synced: Spans,
     /// Whether it should hear how far this disk has come.
     pub is_mark_due: bool,
+    /// The field cells whose marks it should hear of, as a home that they may turn to.
+    pub marks_due: BTreeSet<CellId>,
     /// Its questions that wait for an answer, by the first position of their range.
     pub questions: BTreeMap<Position, Question>,
     /// What it waits for this cell to cover, by the first position of each range.
@@ -71,6 +73,7 @@ impl Peer {
             attached_out: Default::default(),
             synced: Spans::new(),
             is_mark_due: true,
+            marks_due: BTreeSet::new(),
             questions: BTreeMap::new(),
             covers: BTreeMap::new(),
             trials: Trials::default(),
@@ -108,6 +111,10 @@ impl Dials {
             self.wanted.entry(cell.clone()).or_insert(Dial { since: uptime, has_failed: false });
         }
         !is_same
+    }
+
+    pub fn cells(&self) -> impl Iterator<Item = &CellId> {
+        self.wanted.keys()
     }
 
     pub fn wants(&self, cell: &CellId) -> bool {

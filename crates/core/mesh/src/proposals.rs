@@ -95,7 +95,6 @@ impl Mesh {
     /// version, this cell's map has reached it.
     pub fn propose(&mut self, change: Change, now: Now) -> Ticket {
         self.set_time(now);
-        self.gossip.has_operator_spoken = true;
         let change = Change::Once { token: self.random(), change: Box::new(change) };
         self.open_proposal(change, Origin::Caller)
     }
@@ -225,10 +224,8 @@ impl Mesh {
         if self.next_proposer(0).is_none() || self.proposals.has_open(&Origin::Duty) {
             return;
         }
-        let Some(change) = self.lineage_change(&map).or_else(|| self.own_change(&map)).or_else(|| self.pin_change())
-        else {
-            return;
-        };
+        let change = self.lineage_change(&map).or_else(|| self.lost_maps.change(&map).filter(|_| self.is_core()));
+        let Some(change) = change.or_else(|| self.own_change(&map)).or_else(|| self.pin_change()) else { return };
         let pause = match self.proposals.last_own.clone().filter(|(last, ..)| *last == change) {
             Some((_, again_at, _)) if !self.has_passed(again_at) => return,
             Some((.., pause)) => (pause * 2).min(self.config.retry_pause_max),

@@ -36,7 +36,10 @@ impl Mesh {
         for cell in map.cells().filter(|cell| cell.is_retired()) {
             let name = cell.name();
             if let Some(peer) = self.peers.get(name) {
-                let has_nothing_new = peer.disk.is_some() && peer.version() <= map.version();
+                // An earlier map may be of a lost history, which its cell finds out only by taking this one.
+                let may_be_lost =
+                    self.is_core() && cell.is_core() && peer.map.is_some_and(|it| Some(it) != self.notebook.stamp);
+                let has_nothing_new = peer.disk.is_some() && peer.version() <= map.version() && !may_be_lost;
                 let deadline = peer.linked_at + period;
                 if heard.contains(name) && !has_nothing_new && !self.has_passed(deadline) {
                     self.retired.hearing.insert(name.clone());

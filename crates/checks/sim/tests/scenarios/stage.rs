@@ -89,8 +89,6 @@ fn limits(horizon: Duration) -> Limits {
             step_pause: PASS_PAUSE,
             survey_step_pause: at_once,
         },
-        // Scripts hand maps to field cells themselves, with no seal.
-        map_search: Duration::ZERO,
         ..Config::default()
     };
     let replica = cellmesh_replica::Config { shards: 1, segment_bytes_min: 8192, ..Default::default() };

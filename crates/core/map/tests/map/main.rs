@@ -5,6 +5,7 @@
 mod balance;
 mod changes;
 mod diffs;
+mod recall;
 
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, Status, first_voters};

@@ -95,6 +95,38 @@ fn a_copy_that_no_mark_and_no_dot_gives_away_catches_up_before_it_answers() {
 }
 
 #[test]
+fn a_snapshot_is_known_as_old_by_a_home_that_it_never_synced_with() {
+    let homes = ["c0", "c1", "c2"];
+    for cell in ["ship", "c0", "c1", "c2"] {
+        let mut world = cluster();
+        let partners = world.partners(cell, KEY).into_iter().map(str::to_owned).collect_vec();
+        if homes.iter().all(|home| *home == cell || partners.contains(&home.to_string())) {
+            continue;
+        }
+        let backup = world.backup(cell);
+        world.write(&partners[0], KEY);
+        world.run_for(Duration::from_secs(5));
+        partners.iter().for_each(|partner| world.kill(partner));
+        waits_for_the_writes(&mut world, cell, backup);
+    }
+}
+
+#[test]
+fn a_copy_of_a_slots_only_home_does_not_answer_before_it_has_heard_the_map() {
+    let mut world = World::new(2, 1, &[]);
+    let home = world.homes(KEY).remove(0);
+    let backup = world.backup(&home);
+    world.move_all(KEY);
+    world.settle();
+    world.cell(&home).place += 1;
+    world.start_on(&home, backup);
+    for _ in 0..100 {
+        world.tick();
+        assert!(!world.serves(&home, KEY));
+    }
+}
+
+#[test]
 fn a_copy_serves_in_the_dark_and_still_catches_up_first_when_a_home_answers() {
     let mut world = cluster();
     world.dark.insert("ship".into());
@@ -284,6 +316,68 @@ fn a_restored_voter_gets_a_lost_hold_back_from_the_field_cell_and_the_writes_mad
     world.start_on("c0", backup);
     world.settle();
     assert!(world.known_writes("c0", KEY) == 1 && world.serves("ship", KEY));
+}
+
+#[test]
+fn restored_voters_recall_a_lost_hold_and_retirement_from_a_field_cell_that_returns_late() {
+    // The restored voter ends before, at or past the version that the field cell has.
+    for later_changes in 0..=6 {
+        let mut world = World::new(1, 1, &[field("ship", &[]), field("stolen", &["{west}"])]);
+        let (backup, map) = (world.backup("c0"), world.map.clone());
+        world.propose("c0", Change::Hold("ship".into(), "{east}".parse().unwrap())).unwrap();
+        world.propose("c0", Change::RetireByForce("stolen".into())).unwrap();
+        world.dark.insert("stolen".into());
+        world.settle();
+        world.kill("stolen");
+        world.dark.insert("ship".into());
+        assert!(world.write("ship", KEY));
+        world.map = map;
+        world.start_on("c0", backup);
+        world.run_for(A_WHILE);
+        for count in 0..later_changes {
+            world.propose("c0", Change::Split { slot: 0, at: Position(700 - count) }).unwrap();
+        }
+        world.dark.clear();
+        world.run_until(|world| world.known_writes("c0", KEY) == 1);
+        world.settle();
+        assert!(world.serves("ship", KEY) && world.map.cell(&"stolen".into()).unwrap().is_retired());
+    }
+}
+
+#[test]
+fn restored_voters_take_the_map_of_a_later_group_from_a_field_cell() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    let (backup, map) = (world.backup("c0"), world.map.clone());
+    world.map.refound(vec!["c0".into()]);
+    world.settle();
+    world.dark.insert("ship".into());
+    world.map = map;
+    world.start_on("c0", backup);
+    world.run_for(A_WHILE);
+    world.dark.clear();
+    world.settle();
+}
+
+#[test]
+fn a_restored_only_voter_recalls_that_it_admitted_the_other_core_cell() {
+    for later_changes in 0..=6 {
+        let mut world = World::new(2, 2, &[]);
+        world.propose("c0", Change::RetireByForce("c1".into())).unwrap();
+        world.run_for(Duration::from_secs(2));
+        let (backup, map) = (world.backup("c0"), world.map.clone());
+        world.propose("c0", Change::Admit("c1".into())).unwrap();
+        world.settle();
+        world.dark.insert("c1".into());
+        assert!(world.write("c1", KEY));
+        world.map = map;
+        world.start_on("c0", backup);
+        for count in 0..later_changes {
+            world.propose("c0", Change::Split { slot: 0, at: Position(700 - count) }).unwrap();
+        }
+        world.dark.clear();
+        world.run_until(|world| world.known_writes("c0", KEY) == 1);
+        world.settle();
+    }
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! Makes again what operators decided in a history that the voters have lost.
+//!
+//! Each operator's change leaves a token in the map. So a map with tokens that the present one lacks has decisions that
+//! were lost, however long ago. Where slots lie is not recalled, since the restored disks have them where they were.
+
+use cellmesh_crdt::Spans;
+
+use crate::apply::TOKENS_MAX;
+use crate::{Cell, Change, DiskId, Map, Standing, Status, Stretch, Version};
+
+/// Two maps with a common past, and the version at which operators first changed each of them since.
+struct Fork<'a> {
+    present: &'a Map,
+    lost: &'a Map,
+    present_from: Option<Version>,
+    lost_from: Version,
+}
+
+impl Map {
+    /// Whether operators made changes to the other map that this one has never had.
+    pub fn lacks_decisions_of(&self, other: &Self) -> bool {
+        self.tokens_lacking(other).next().is_some()
+    }
+
+    /// The change that gives this map the operators' decisions in the lost one, if it lacks any.
+    pub fn recall(&self, lost: &Self) -> Option<Change> {
+        let tokens = Vec::from_iter(self.tokens_lacking(lost));
+        let ((last, _), earlier) = tokens.split_first()?;
+        let present_from = self.tokens.iter().find(|(token, _)| !lost.has_token(*token)).map(|(_, version)| *version);
+        let fork = Fork { present: self, lost, present_from, lost_from: tokens.last()?.1 };
+        let mut changes: Vec<_> = lost.cells().flat_map(|cell| fork.changes_to(cell)).chain(fork.policy()).collect();
+        // An earlier map of that history must not undo these.
+        let remember = |(token, _): &(u64, _)| Change::Once { token: *token, change: Change::Each(Vec::new()).into() };
+        changes.extend(earlier.iter().rev().map(remember));
+        Some(Change::Once { token: *last, change: Change::Each(changes).into() })
+    }
+
+    pub(crate) fn has_token(&self, token: u64) -> bool {
+        self.tokens.iter().rev().any(|(seen, _)| *seen == token)
+    }
+
+    /// The other map's tokens after the last that both have, latest first. If they share none, and this map has had to
+    /// forget some, the other may only be very old.
+    fn tokens_lacking(&self, other: &Self) -> impl Iterator<Item = (u64, Version)> {
+        let can_tell = self.tokens.len() < TOKENS_MAX || other.tokens.iter().rev().any(|it| self.has_token(it.0));
+        other.tokens.iter().rev().copied().take_while(move |(token, _)| can_tell && !self.has_token(*token))
+    }
+}
+
+impl Fork<'_> {
+    /// Where both histories have decided, a retirement wins, and otherwise the present one.
+    fn changes_to(&self, lost: &Cell) -> Vec<Change> {
+        let (name, present) = (lost.name().clone(), self.present.cell(lost.name()));
+        let mut changes = Vec::new();
+        // A core cell that is in service announces itself, and would be given slots meanwhile.
+        if present.is_none() && (lost.is_retired() || !lost.is_core()) {
+            let (spec, disk) = (lost.spec.clone(), lost.disk.unwrap_or(DiskId(0)));
+            changes.push(Change::Announce { spec, disk, replaces: 0 });
+        }
+        if lost.is_retired() {
+            changes.extend((lost.changed >= self.lost_from).then_some(Change::RetireByForce(name)));
+            return changes;
+        }
+        let is_undecided = |cell: &&Cell| self.present_from.is_none_or(|from| cell.changed < from);
+        if present.filter(is_undecided).is_some_and(|present| present.standing != lost.standing) {
+            changes.push(Change::Admit(name.clone()));
+            changes.extend((lost.standing == Standing::Drained).then_some(Change::Drain(name)));
+        }
+        if !lost.is_core() {
+            changes.extend(self.holds(lost, present));
+        }
+        changes
+    }
+
+    /// What the cell was granted and has released is held for a moment, so that it can hand over its writes there.
+    fn holds(&self, lost: &Cell, present: Option<&Cell>) -> Vec<Change> {
+        let name = lost.name();
+        let held_since = |map: &Map, from: Option<Version>| -> Spans {
+            let is_new = |since| from.is_some_and(|from| since >= from);
+            let held = map.ranges_of(name).filter(|(_, own)| own.status != Status::Leaving && is_new(own.since));
+            held.map(|(range, _)| range.span()).collect()
+        };
+        let mut held = lost.granted.clone();
+        present.iter().flat_map(|cell| cell.granted.iter()).for_each(|span| held.remove(span.clone()));
+        held = &held | &held_since(self.lost, Some(self.lost_from));
+        let mut released = &held | &self.present.held_by(name);
+        let kept = &self.lost.held_by(name) | &held_since(self.present, self.present_from);
+        kept.iter().for_each(|span| released.remove(span.clone()));
+        let holds = held.iter().filter_map(Stretch::around).map(|stretch| Change::Hold(name.clone(), stretch));
+        let releases =
+            released.iter().filter_map(Stretch::around).map(|stretch| Change::Release(name.clone(), stretch));
+        holds.chain(releases).collect()
+    }
+
+    /// The priorities and the balancer's switch, unless operators have been at work since.
+    fn policy(&self) -> Vec<Change> {
+        if self.present_from.is_some() {
+            return Vec::new();
+        }
+        let priorities = self.lost.priorities();
+        let priorities =
+            priorities.filter_map(|(span, priority)| Some(Change::Priority(Stretch::around(span)?, priority)));
+        let first = [Change::Balance(self.lost.is_balancing()), Change::Priority(Stretch::RING, 0)];
+        first.into_iter().chain(priorities).collect()
+    }
+}

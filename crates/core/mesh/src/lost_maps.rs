@@ -1,0 +1,59 @@
+//! Keeps maps from a lost history until the voters have recalled the operators' decisions in them.
+//!
+//! A cell finds that its map is one when the next that it takes lacks some of its decisions. It then shows that map to
+//! every core cell that it links to. A field cell can be stolen, so its map counts only under the core's seal.
+
+use cellmesh_map::{Change, Diff, Map};
+use cellmesh_replica::Replica;
+
+use crate::NotebookError;
+use crate::message::Message;
+use crate::notebook::{read, write};
+use crate::seal::Seal;
+
+const NOTE: &str = "mesh/lost-maps";
+
+/// The latest known map of each lost history.
+pub(crate) struct LostMaps(Vec<(Map, Option<Seal>)>);
+
+impl LostMaps {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        let saved: Vec<(Diff, Option<Seal>)> = read(replica, NOTE)?.unwrap_or_default();
+        let maps = saved.into_iter().map(|(whole, seal)| Ok((whole.apply_to(None)?, seal)));
+        maps.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Keeps the map if it has decisions that neither the present one nor any kept one has, and says whether it did.
+    pub fn offer(&mut self, lost: &Map, seal: Option<&Seal>, present: &Map, replica: &Replica) -> bool {
+        let is_news = self.0.iter().map(|(kept, _)| kept).chain([present]).all(|map| map.lacks_decisions_of(lost));
+        if is_news {
+            self.0.retain(|(kept, _)| lost.lacks_decisions_of(kept));
+            self.0.push((lost.clone(), seal.cloned()));
+            self.save(replica);
+        }
+        is_news
+    }
+
+    /// Forgets those whose decisions the present map has.
+    pub fn review(&mut self, present: &Map, replica: &Replica) {
+        let count = self.0.len();
+        self.0.retain(|(kept, _)| present.lacks_decisions_of(kept));
+        if self.0.len() < count {
+            self.save(replica);
+        }
+    }
+
+    /// A log that refuses this refuses the map that follows it too, so a restart finds the lost one again.
+    fn save(&self, replica: &Replica) {
+        write(replica, NOTE, &Vec::from_iter(self.0.iter().map(|(map, seal)| (map.diff_since(0), seal)))).ok();
+    }
+
+    /// What a core cell is to be shown.
+    pub fn messages(&self) -> Vec<Message> {
+        self.0.iter().map(|(map, seal)| Message::LostMap(map.diff_since(0), seal.clone())).collect()
+    }
+
+    pub fn change(&self, present: &Map) -> Option<Change> {
+        self.0.iter().find_map(|(lost, _)| present.recall(lost))
+    }
+}
