@@ -1,10 +1,11 @@
 //! Stock on real cells: nothing is issued twice, and what is in reach can be issued.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut};
+use cellmesh_harness::{Cluster, Command, Cut, Tier};
 use cellmesh_resp::Reply;
 use futures_util::future::join_all;
 use tokio::time::sleep;
@@ -71,6 +72,115 @@ async fn a_request_for_stock_that_arrives_too_late_issues_and_loses_none() -> Re
     cluster.wait_until_caught_up().await?;
     cluster.wait_for_reply("field-1", "STOCK.TAKE blankets 10", "0").await?;
     cluster.wait_for_reply_everywhere("STOCK.GET blankets", "[0, 0]").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ships_request_that_arrives_after_its_short_issues_and_loses_none() -> Result<()> {
+    let cluster = &start(1, 1).await?;
+    cluster.run("core-1", "STOCK.ADD blankets 10").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 10]").await?;
+    cluster.relay.isolate("field-1", Cut::Stall);
+    assert!(is_short(cluster, "field-1", "STOCK.TAKE blankets 3").await?);
+    cluster.relay.heal();
+    cluster.wait_until_caught_up().await?;
+    assert!(cluster.run("field-1", "STOCK.GET blankets").await?.starts_with("[10, "));
+    cluster.wait_for_reply("core-1", "STOCK.TAKE blankets 10", "0").await?;
+    cluster.wait_for_reply_everywhere("STOCK.GET blankets", "[0, 0]").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_for_stock_goes_around_a_link_that_is_dead_and_has_not_ended_yet() -> Result<()> {
+    let cluster = &start(1, 2).await?;
+    cluster.run("field-1", "STOCK.ADD tents 9").await?;
+    cluster.run("field-2", "STOCK.ADD tents 5").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 9, field-2, 5]").await?;
+    cluster.wait_until_caught_up().await?;
+    // It has the most, so it is asked first.
+    cluster.relay.isolate("field-1", Cut::BlackHole);
+    assert_eq!(cluster.run("core-1", "STOCK.TAKE tents 4").await?, "0");
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("STOCK.SHARES tents", "[*, 0, field-1, 9, field-2, 1]").await
+}
+
+/// A home of `rice` adds 100, and issues 60 that only the ship hears of. The ship then goes dark.
+async fn issue_to_the_ship_alone(cluster: &Cluster) -> Result<(String, String, PathBuf)> {
+    cluster.wait_until_caught_up().await?;
+    let homes = cluster.names_in(Tier::Core);
+    let (home, other) = (homes[2].clone(), homes[0].clone());
+    cluster.run(&home, "STOCK.ADD rice 100").await?;
+    cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 100]").await?;
+    let backup = cluster.back_up(&home).await?;
+    cluster.wait_until_caught_up().await?;
+    for core in &homes[..2] {
+        [&home, "field-1"].into_iter().for_each(|cell| cluster.relay.separate(cell, core, Cut::Reset));
+    }
+    cluster.wait_for_reply(&home, "STOCK.TAKE rice 60", "40").await?;
+    cluster.wait_for_reply("field-1", "STOCK.GET rice", "[40, 0]").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    Ok((home, other, backup))
+}
+
+async fn wait_until_held_back(cluster: &Cluster, cell: &str, amount: u32) -> Result<()> {
+    let is_held_back = || async {
+        let reply = reply(cluster, cell, "STOCK.TAKE rice 50").await?;
+        assert!(reply.parse::<i64>().is_err(), "{cell} issued stock that was gone");
+        ensure!(reply.starts_with(&format!("SHORT {amount} are held back, because core-3")), "{reply}");
+        Ok(())
+    };
+    cluster.wait_for("the refusal", is_held_back).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_lost_home_issued_to_a_dark_ship_is_not_issued_again_and_the_rest_is_once_that_is_back() -> Result<()> {
+    for is_wiped in [true, false] {
+        let cluster = &start(3, 1).await?;
+        let (home, other, backup) = issue_to_the_ship_alone(cluster).await?;
+        if is_wiped {
+            cluster.kill(&home).await?;
+            cluster.wipe(&home)?;
+            cluster.serve(&home).await?;
+        } else {
+            cluster.restore(&home, &backup).await?;
+        }
+        ["core-1", "core-2"].into_iter().for_each(|core| cluster.relay.reunite(&home, core));
+        for cell in [&other, &home] {
+            wait_until_held_back(cluster, cell, 100).await?;
+        }
+        // New stock is not affected, at that home either.
+        assert_eq!(cluster.run(&other, "STOCK.ADD rice 7").await?, "107");
+        cluster.wait_for_reply(&home, "STOCK.TAKE rice 7", "100").await?;
+
+        cluster.relay.heal();
+        cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 40]").await?;
+        cluster.wait_for_reply(&home, "STOCK.TAKE rice 40", "0").await?;
+        assert_eq!(cluster.run(&home, "MESH CONFLICTS rice").await?, "[]");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed_or_that_home_is_back() -> Result<()> {
+    let cluster = &start(3, 1).await?;
+    cluster.wait_until_caught_up().await?;
+    for key in ["rice", "oil"] {
+        cluster.run("core-3", format!("STOCK.ADD {key} 100")).await?;
+        cluster.wait_for_reply_everywhere(format!("STOCK.SHARES {key}"), "[*, 100]").await?;
+    }
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("core-3", Cut::Reset);
+    assert!(reply(cluster, "core-1", "STOCK.RECLAIM oil core-3").await?.contains("retire it first"));
+    cluster.wait_for_reply("core-1", "MESH RETIRE core-3", "OK").await?;
+    assert_eq!(cluster.run("core-3", "STOCK.TAKE rice 60").await?, "40");
+    wait_until_held_back(cluster, "core-1", 100).await?;
+    assert_eq!(cluster.run("core-1", "STOCK.RECLAIM oil core-3").await?, "100");
+    assert_eq!(cluster.run("core-1", "STOCK.RECLAIM oil core-3").await?, "0");
+    cluster.wait_for_reply("field-1", "STOCK.TAKE oil 100", "0").await?;
+    wait_until_held_back(cluster, "field-1", 100).await?;
+
+    cluster.change_map("core-1", "MESH ADMIT core-3").await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply("core-1", "STOCK.GET rice", "[40, 40]").await?;
+    cluster.wait_for_reply("core-1", "STOCK.TAKE rice 40", "0").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

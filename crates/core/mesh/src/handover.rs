@@ -116,7 +116,11 @@ impl Mesh {
 
     /// The leavings that every home has confirmed, and that the map has yet to remove.
     pub(crate) fn handed_over(&self, map: &Map) -> Vec<Claim> {
-        self.leaving(map).into_iter().filter(|range| self.is_handed(range)).map(claim_on).collect()
+        self.leaving(map)
+            .into_iter()
+            .filter(|range| self.is_handed(range) && !self.stock.must_relist(range))
+            .map(claim_on)
+            .collect()
     }
 
     /// The ranges that may have data here but do not list this cell: its disk is old, or it was retired.

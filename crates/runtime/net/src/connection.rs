@@ -282,7 +282,7 @@ impl Connection {
         while self.output.len() < batch_bytes
             && let Some(lane) = state.outbox.pop_piece(self.carrier, bulk_bytes(self.output.len()), &mut self.output)
         {
-            urgent |= lane == Lane::Forward;
+            urgent |= lane == Lane::Forward || (lane == Lane::Control && std::mem::take(&mut state.is_awaited));
         }
         let ready =
             Lane::ALL.map(|lane| was_full[lane as usize] && state.outbox.queued_bytes(lane) <= Link::READY_BYTES);

@@ -106,6 +106,8 @@ pub(crate) struct LinkState {
     pub(crate) close_reason: Option<String>,
     /// For each [`Carrier`].
     pub(crate) stalled: [bool; 2],
+    /// Whether a client waits for the next `Control` message.
+    pub(crate) is_awaited: bool,
     pub(crate) heard_at: Instant,
     pub(crate) is_lossy: bool,
     pub(crate) orders: [Order; Lane::ALL.len()],
@@ -128,6 +130,7 @@ impl Link {
             outbox: Outbox::default(),
             close_reason: None,
             stalled: [false; 2],
+            is_awaited: false,
             heard_at: Instant::now(),
             is_lossy: false,
             orders: Default::default(),
@@ -192,6 +195,11 @@ impl Link {
     /// It may be paused or only busy, so the link stays up for some seconds more, but new work should go elsewhere.
     pub fn is_stalled(&self) -> bool {
         self.state().stalled.contains(&true)
+    }
+
+    /// Has silence after the next `Control` message count as a stall too.
+    pub fn expect_answer(&self) {
+        self.state().is_awaited = true;
     }
 
     /// The time since any byte came from the peer. On an idle link that is up to four seconds and a round trip.

@@ -46,6 +46,7 @@ type Outcome = Result<Version, ProposalError>;
 enum Input {
     LinkUp(Link),
     LinkDown(Link),
+    StallChanged(Link),
     DialFailed(CellId),
     Message(Link, Bytes, OwnedSemaphorePermit),
     Committed(Arc<Map>),
@@ -258,6 +259,10 @@ impl Handler for Listener {
         self.inputs.send(Input::LinkDown(link.clone())).ok();
     }
 
+    fn stall_changed(&self, link: &Link) {
+        self.inputs.send(Input::StallChanged(link.clone())).ok();
+    }
+
     fn dial_failed(&self, cell: &CellId) {
         self.inputs.send(Input::DialFailed(cell.clone())).ok();
     }
@@ -335,7 +340,10 @@ impl Driver {
                 Input::Message(link, message, _room) if self.is_current(&link) => {
                     self.mesh.handle_message(link.peer(), &message, now);
                 }
-                Input::LinkDown(_) | Input::Message(..) => {}
+                Input::StallChanged(link) if self.is_current(&link) => {
+                    self.mesh.handle_link_stall(link.peer(), link.is_stalled())
+                }
+                Input::LinkDown(_) | Input::Message(..) | Input::StallChanged(_) => {}
                 Input::DialFailed(cell) => self.mesh.handle_dial_failed(&cell),
                 Input::Committed(map) => self.mesh.handle_committed(map),
                 Input::Propose(change, caller) => drop(self.callers.insert(self.mesh.propose(change, now), caller)),
@@ -361,6 +369,7 @@ impl Driver {
             self.set_admission();
         }
         log_lost_disks(&self.view.borrow().lost_disks, &self.mesh.view().lost_disks);
+        self.mesh.take_awaited_cells().iter().filter_map(|cell| self.links.get(cell)).for_each(Link::expect_answer);
         effects.into_iter().for_each(|effect| self.perform(effect));
         for (id, grants) in self.mesh.ended_shortages() {
             self.shortages.remove(&id).map(|caller| caller.send(grants));

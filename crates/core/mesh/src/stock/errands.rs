@@ -3,8 +3,11 @@
 //! An *errand* walks the key's linked replicas depth first, and each notes what it could spare. Once that is enough,
 //! the errand goes back the way it came, and each hands its part over. So an errand that fails moves nothing. Only the
 //! writes that hand stock over change any purse, so an errand may be lost at any point.
+//!
+//! A link can be dead for seconds before it ends. So each cell keeps the errands that it has passed on, and sends one
+//! another way if that link stalls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, Border, CellId, Dot, Key, Position, Span, Vector, probe};
@@ -43,8 +46,17 @@ pub(crate) struct Errand {
 enum Stage {
     /// It is to be looked at again at this uptime.
     Due(Duration),
-    /// Its errand has left for this cell.
-    Out(CellId),
+    /// Its errand has left.
+    Out,
+}
+
+/// An errand as it left this cell, until it is back.
+struct Passed {
+    errand: Errand,
+    to: CellId,
+    has_link_ended: bool,
+    /// The uptime after which no client can be waiting for it.
+    until: Duration,
 }
 
 #[derive(Default)]
@@ -54,6 +66,10 @@ pub(super) struct Shortages {
     pub ended: Vec<(u64, Option<Vector>)>,
     /// Grants that a client waits for and that this cell cannot send on yet, each with the uptime at which that ends.
     pub urgent: Vec<(Span, Vector, Duration)>,
+    passed: Vec<Passed>,
+    stalled: BTreeSet<CellId>,
+    /// The cells that errands have just been sent to.
+    pub awaited: BTreeSet<CellId>,
 }
 
 impl Shortages {
@@ -64,8 +80,16 @@ impl Shortages {
     }
 
     pub fn forget(&mut self, cell: &CellId) {
-        let lost = self.open.values_mut().filter(|(_, stage)| matches!(stage, Stage::Out(first) if first == cell));
-        lost.for_each(|(_, stage)| *stage = Stage::Due(Duration::ZERO));
+        self.stalled.remove(cell);
+        self.passed.iter_mut().filter(|passed| passed.to == *cell).for_each(|passed| passed.has_link_ended = true);
+    }
+
+    pub fn note_stall(&mut self, cell: &CellId, is_stalled: bool) {
+        _ = if is_stalled { self.stalled.insert(cell.clone()) } else { self.stalled.remove(cell) };
+    }
+
+    pub fn note_return(&mut self, errand: &Errand) {
+        self.passed.retain(|passed| (passed.errand.id, &passed.errand.recipient) != (errand.id, &errand.recipient));
     }
 
     fn end(&mut self, id: u64, grants: Option<Vector>) {
@@ -76,6 +100,11 @@ impl Shortages {
 impl Errand {
     fn has_been_at(&self, cell: &CellId) -> bool {
         self.way.iter().any(|(visited, _)| visited == cell)
+    }
+
+    /// Where it was before it first came to this cell.
+    fn came_from(&self, cell: &CellId) -> Option<&CellId> {
+        self.way.iter().map(|(visited, _)| visited).take_while(|visited| *visited != cell).last()
     }
 
     fn lacking(&self) -> u64 {
@@ -94,6 +123,9 @@ impl Mesh {
     }
 
     pub(super) fn tend_shortages(&mut self, map: &Map) {
+        for passed in std::mem::take(&mut self.stock.shortages.passed) {
+            self.watch_errand(map, passed);
+        }
         for id in Vec::from_iter(self.stock.shortages.open.keys().copied()) {
             let (shortage, stage) = &self.stock.shortages.open[&id];
             let Shortage { key, need, until } = shortage.clone();
@@ -105,6 +137,25 @@ impl Mesh {
             if self.stock.shortages.open.contains_key(&id) && self.has_passed(until) {
                 self.stock.shortages.end(id, None);
             }
+        }
+    }
+
+    /// Sends an errand another way if its link has failed. With no other way, a stalled link may still deliver it.
+    fn watch_errand(&mut self, map: &Map, passed: Passed) {
+        let is_first = passed.errand.came_from(self.name()).is_none();
+        if passed.until <= self.now.uptime || (is_first && self.own_shortage(&passed.errand).is_none()) {
+            return;
+        }
+        let standing = || self.standing(&passed.errand.key, Need::Amount(0));
+        let has_way = || !is_first || self.next_stop(map, &passed.errand, &standing()).is_some();
+        if passed.has_link_ended && is_first {
+            self.own_shortage(&passed.errand).into_iter().for_each(|(_, stage)| *stage = Stage::Due(Duration::ZERO));
+        } else if passed.has_link_ended || (self.stock.shortages.stalled.contains(&passed.to) && has_way()) {
+            probe!("stock: an errand went around a link");
+            let standing = standing();
+            self.pass_on(map, passed.errand, &standing);
+        } else {
+            self.stock.shortages.passed.push(passed);
         }
     }
 
@@ -132,21 +183,28 @@ impl Mesh {
 
     /// Adds this cell's offer, and sends the errand on.
     pub(super) fn seek(&mut self, map: &Map, mut errand: Errand) {
-        let (range, name) = (map.range_at(Position::of(&errand.key)), self.name().clone());
-        let standing = self.standing(&errand.key, Need::Amount(0));
+        let (name, standing) = (self.name().clone(), self.standing(&errand.key, Need::Amount(0)));
         let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
         errand.way.push((name.clone(), if is_new { standing.spendable.min(errand.lacking()) } else { 0 }));
-        if errand.lacking() == 0 {
-            return self.bring_back(errand);
-        }
-        let came_from = errand.way.iter().map(|(cell, _)| cell).take_while(|cell| **cell != name).last();
+        if errand.lacking() == 0 { self.bring_back(errand) } else { self.pass_on(map, errand, &standing) }
+    }
+
+    /// Sends the errand to the next stop, or else back.
+    fn pass_on(&mut self, map: &Map, errand: Errand, standing: &Standing) {
+        let (range, onward) = (map.range_at(Position::of(&errand.key)), self.next_stop(map, &errand, standing));
+        let next = onward.as_ref().or(errand.came_from(self.name())).cloned();
         // A walk passes each link twice at most, so a longer one is malformed.
-        let next = self.next_stop(map, range, &errand, &standing).or(came_from.cloned());
         match next.filter(|cell| self.peers.contains_key(cell) && errand.way.len() <= 2 * range.members().len()) {
             Some(next) => {
-                if let Some((_, stage)) = self.own_shortage(&errand) {
-                    *stage = Stage::Out(next.clone());
-                }
+                self.own_shortage(&errand).into_iter().for_each(|(_, stage)| *stage = Stage::Out);
+                let (shortages, until) = (&mut self.stock.shortages, self.now.uptime + self.config.reach_patience);
+                shortages.awaited.extend(onward.clone());
+                shortages.passed.extend(onward.map(|to| Passed {
+                    errand: errand.clone(),
+                    to,
+                    has_link_ended: false,
+                    until,
+                }));
                 self.send_stock(&next, Message::Seek(errand));
             }
             None if self.own_shortage(&errand).is_some() => {
@@ -158,7 +216,8 @@ impl Mesh {
                     None => has_met_home && !matches!(of, Some(Holder::Field(_))),
                 };
                 let in_reach = standing.others.iter().filter(|(of, _)| is_in_reach(of)).map(|(_, amount)| *amount);
-                self.try_later(errand.id, in_reach.fold(0, u64::saturating_add) >= errand.wanted);
+                let may_recover = self.stock.shortages.stalled.iter().any(|cell| range.member(cell).is_some());
+                self.try_later(errand.id, may_recover || in_reach.fold(0, u64::saturating_add) >= errand.wanted);
             }
             None => {}
         }
@@ -170,7 +229,8 @@ impl Mesh {
     }
 
     /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some.
-    fn next_stop(&self, map: &Map, range: &Range, errand: &Errand, standing: &Standing) -> Option<CellId> {
+    fn next_stop(&self, map: &Map, errand: &Errand, standing: &Standing) -> Option<CellId> {
+        let range = map.range_at(Position::of(&errand.key));
         let mut amounts = BTreeMap::<&CellId, u64>::new();
         for (of, amount) in standing.others.iter().filter(|(_, amount)| *amount > 0) {
             let is_estate = !matches!(of, Some(Holder::Field(_)));
@@ -183,6 +243,7 @@ impl Mesh {
         };
         let stops = range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && self.is_trusted(map, &it.cell));
         let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
+        let stops = stops.filter(|it| !self.stock.shortages.stalled.contains(&it.cell));
         let best = stops.max_by_key(|it| (amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
         best.map(|member| member.cell.clone())
     }

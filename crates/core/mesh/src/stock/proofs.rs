@@ -3,12 +3,15 @@
 //! A cell that wrote them itself has them, unless its disk is a copy or new. An heir did not write them. Both ask each
 //! replica that may have some what it knows, and wait until they know as much. That is stricter than serving a range,
 //! for which one replica's word is enough.
+//!
+//! A home cannot wait for field cells, which may be dark for days. So a restored one begins a new listing, and with it a
+//! new purse. The map notes the old one as [lost](LostHome), and nobody takes from that until they have all been heard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellmesh_crdt::{CellId, Knowledge, Position, RING, Spans, probe};
-use cellmesh_map::{Claim, Map, Member, Range, Version};
+use cellmesh_crdt::{Border, CellId, Knowledge, Position, RING, Spans, probe};
+use cellmesh_map::{Claim, LostHome, Map, Member, Range, Status, Version};
 use cellmesh_replica::{Note, Replica};
 use cellmesh_types::stock::Holder;
 
@@ -30,11 +33,12 @@ pub struct Proofs {
     pub(super) inherited: BTreeMap<Position, Homes>,
 }
 
-/// A range's homes under one map. The heir has every withdrawal of all earlier ones.
+/// A range's homes under one map. The heir has every withdrawal of all earlier ones, but for the lost.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Homes {
     pub version: Version,
     pub homes: Vec<Holder>,
+    pub lost: Vec<LostHome>,
 }
 
 enum Answer {
@@ -54,6 +58,8 @@ pub(super) struct Prover {
     was_in_doubt: bool,
     /// By the first position of their range.
     inquiries: BTreeMap<Position, Inquiry>,
+    /// The same for the listings that this home must replace, each with its version.
+    ending: BTreeMap<Position, Version>,
 }
 
 impl Prover {
@@ -61,7 +67,26 @@ impl Prover {
         let saved: Spans =
             replica.note(UNPROVEN.as_bytes())?.map(|note| decode(&note, UNPROVEN)).transpose()?.unwrap_or_default();
         let proofs = Arc::new(Proofs { unproven: saved.clone(), ..Proofs::default() });
-        Ok(Self { proofs, saved, was_in_doubt: false, inquiries: BTreeMap::new() })
+        Ok(Self { proofs, saved, was_in_doubt: false, inquiries: BTreeMap::new(), ending: BTreeMap::new() })
+    }
+
+    pub fn is_unproven(&self, range: &Range) -> bool {
+        self.proofs.unproven.overlaps(&range.span())
+    }
+
+    pub fn listings_to_end(&self, map: &Map, own: &CellId) -> Vec<Claim> {
+        let claims =
+            self.ending.iter().map(|(start, since)| Claim { stretch: map.range_at(*start).stretch, version: *since });
+        claims
+            .filter(|claim| map.range_at(claim.stretch.start).member(own).is_some_and(|it| it.since == claim.version))
+            .collect()
+    }
+
+    /// Whether the purse of this listing can have no withdrawals on field cells alone. If it can, it is to be replaced.
+    fn has_new_purse(&mut self, range: &Range, own: &Member) -> bool {
+        !own.home
+            || range.members().iter().all(|member| member.home)
+            || *self.ending.entry(range.stretch.start).or_insert(own.since) != own.since
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -119,13 +144,9 @@ impl Mesh {
             proofs.unproven.insert(span);
             proofs.inherited.clear();
             prover.inquiries.clear();
+            prover.ending.clear();
         }
         prover.save(&self.replica);
-    }
-
-    /// The core cells that this one must reach before it issues again.
-    pub(crate) fn stock_witnesses<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = &'a CellId> {
-        self.stock.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()))
     }
 
     pub(super) fn prove(&mut self, map: &Map) {
@@ -135,6 +156,12 @@ impl Mesh {
         if self.is_suspect() {
             // Its map may be as old as its data.
             proofs.unproven = before.unproven.clone();
+        }
+        for range in map.ranges_over(&before.unproven).filter(|_| !self.is_suspect()).collect::<Vec<_>>() {
+            let leaving = range.member(self.name()).filter(|own| own.status == Status::Leaving);
+            if leaving.is_some_and(|own| !self.stock.prover.has_new_purse(range, own)) {
+                proofs.unproven.insert(range.span());
+            }
         }
         for (range, own) in self.staying(map) {
             proofs.unproven.remove(range.span());
@@ -164,10 +191,14 @@ impl Mesh {
                         true
                     }
                 });
-                if awaited.is_empty() && self.catch_up.serves(range.stretch) {
+                // A lost home may have passed a field cell's withdrawals to these alone.
+                let unheard = range.lost_homes().iter().flat_map(|lost| &lost.awaited);
+                awaited.extend(unheard.filter(|cell| is_unproven && !own.home && range.member(cell).is_some()));
+                let is_current = awaited.is_empty() && self.catch_up.serves(range.stretch);
+                if is_current && (!is_unproven || self.stock.prover.has_new_purse(range, own)) {
                     probe!("stock: a cell made sure of its purses");
                     let homes = range.members().iter().filter(|member| member.home).map(holder).collect();
-                    inherited = is_heir.then_some(Homes { version, homes });
+                    inherited = is_heir.then_some(Homes { version, homes, lost: range.lost_homes().to_vec() });
                 } else {
                     self.stock.prover.inquiries.insert(start, inquiry);
                     if is_unproven {
@@ -178,6 +209,7 @@ impl Mesh {
             }
             proofs.inherited.extend(inherited.map(|homes| (start, homes)));
         }
+        self.stock.prover.ending.retain(|start, _| proofs.unproven.contains(&Border::before(*start)));
         if proofs != *before {
             // The next step dials the cells that are awaited.
             self.wake_by(self.now.uptime);

@@ -1,7 +1,7 @@
 //! Whose purse is whose, by the map.
 
 use cellmesh_crdt::{Border, CellId, Position};
-use cellmesh_map::{Map, Member, Range, Status};
+use cellmesh_map::{LostHome, Map, Member, Range, Status};
 use cellmesh_types::stock::{Holder, Nowhere, Site};
 use itertools::Itertools;
 
@@ -34,7 +34,7 @@ impl Site for View {
         if proofs.unproven.is_empty() || !proofs.unproven.contains(&Border::before(Position::of(key))) {
             return Ok(());
         }
-        let awaited = proofs.awaited.iter().join(", ");
+        let awaited = if proofs.awaited.is_empty() { "the map".into() } else { proofs.awaited.iter().join(", ") };
         Err(format!(
             "SHORT this cell's disk is a copy or new, and issues nothing until it has caught up with: {awaited}"
         ))
@@ -49,6 +49,18 @@ impl Site for View {
         }
     }
 
+    fn lost_takers(&self, key: &[u8], former: &Holder, reclaimed_at: &dyn Fn(&CellId) -> u64) -> Vec<CellId> {
+        let Some((_, range)) = self.range_of(key) else { return Vec::new() };
+        let may_have_taken = |lost: &&LostHome| match former {
+            _ if reclaimed_at(&lost.cell) >= lost.version => false,
+            Holder::Home(cell, since) => *since < lost.version && !lost.others.contains(&(cell.clone(), *since)),
+            Holder::Field(cell) => reclaimed_at(cell) < lost.version,
+        };
+        // The map may have stopped waiting for writes that this cell has yet to get from another home.
+        let unproven = self.stock.inherited.get(&range.stretch.start).into_iter().flat_map(|proven| &proven.lost);
+        range.lost_homes().iter().chain(unproven).filter(may_have_taken).map(|lost| lost.cell.clone()).collect()
+    }
+
     fn recipient(&self, key: &[u8], cell: &CellId) -> Result<Holder, String> {
         let Some((map, range)) = self.range_of(key) else { return Nowhere.holder(key) };
         let staying = |cell: &CellId| range.member(cell).filter(|member| member.status != Status::Leaving);
@@ -57,12 +69,12 @@ impl Site for View {
         staying(cell).or_else(any_home).map(holder).ok_or_else(|| format!("ERR {cell} does not hold this key"))
     }
 
-    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<(), String> {
+    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<u64, String> {
         let Some((map, range)) = self.range_of(key) else { return Nowhere.check_gone(key, cell) };
         map.cell(cell).ok_or_else(|| format!("ERR there is no cell named {cell}"))?;
-        match range.member(cell) {
-            None => Ok(()),
-            Some(_) => Err(format!("ERR {cell} may still be issuing; retire it first if it is lost")),
+        match range.member(cell).is_none() || range.lost_homes().iter().any(|lost| lost.cell == *cell) {
+            true => Ok(map.version()),
+            false => Err(format!("ERR {cell} may still be issuing; retire it first if it is lost")),
         }
     }
 }

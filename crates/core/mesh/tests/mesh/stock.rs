@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, CellId, Position, Vector};
+use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{CellSpec, Change, Range};
 use cellmesh_mesh::Shortage;
 use cellmesh_replica::Access;
@@ -63,29 +63,20 @@ impl World {
         found.value.iter().map(|conflict| format!("{}={}", conflict.path, conflict.value)).collect()
     }
 
-    fn known(&self, cell: &str) -> Vector {
-        self.cells[self.index(cell)].replica.published().knowledge.at(&Border::before(Position::of(KEY.as_bytes())))
-    }
-
     /// Starts a cell on a copy of a disk, which it can tell for one.
     fn restore(&mut self, cell: &str, disk: MemoryDisk) {
         self.cell(cell).place = self.now.as_millis() as u64 + 1;
         self.start_on(cell, disk);
     }
 
-    /// Whether the other homes have all that this one has passed to field cells. Nobody could tell that they had not.
+    /// Whether each range has another home that serves it.
     fn has_backing(&self, core: &str) -> bool {
-        let range = self.map.range_at(Position::of(KEY.as_bytes()));
-        let others = range.active_homes().filter(|home| home.as_str() != core && self.serves(home.as_str(), KEY));
-        let backed = others.map(|home| self.known(home.as_str())).reduce(|all, known| all.join(&known));
         let has_other_copy = |range: &Range| {
             range
                 .active_homes()
                 .any(|home| home.as_str() != core && self.view(home.as_str()).serves(range.stretch.start))
         };
         self.map.ranges().all(has_other_copy)
-            && backed
-                .is_some_and(|backed| FIELDS.iter().all(|it| backed.covers(&self.known(it).meet(&self.known(core)))))
     }
 
     fn heal(&mut self) {
@@ -125,13 +116,23 @@ fn play(world: &mut World, random: &mut StdRng, loses_disks: bool) -> Option<i64
             85..89 => _ = backups.insert(cell, world.backup(cell)),
             89..91 if backups.contains_key(cell) && may_lose(world) => {
                 // The worst case: it has issued all that it had, and then finds all of that again, perhaps in the dark.
+                let is_cut_off = CORES.contains(&cell) && random.random_bool(0.5);
+                world.cut.extend(CORES.iter().filter(|_| is_cut_off).map(|core| (cell.into(), (*core).into())));
                 world.take_all(cell);
                 world.run_for(Duration::from_millis(300));
+                if is_cut_off {
+                    // Only field cells have heard of that, and they go dark.
+                    world.dark.extend(FIELDS.map(CellId::from));
+                    world.cut.clear();
+                }
                 if may_lose(world) {
                     world.dark.extend(random.random_bool(0.5).then(|| cell.into()));
-                    world.restore(cell, backups[cell].copy());
-                    world.run_for(Duration::from_secs(1));
-                    world.take_all(cell);
+                    match random.random_bool(0.7) {
+                        true => world.restore(cell, backups[cell].copy()),
+                        false => world.start_on(cell, MemoryDisk::default()),
+                    }
+                    world.run_for(Duration::from_secs(2));
+                    cells.iter().for_each(|cell| world.take_all(cell));
                 }
                 total = None;
             }

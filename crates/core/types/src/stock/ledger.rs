@@ -1,7 +1,7 @@
 //! The stored form of a stock key, and the moves between its purses.
 //!
-//! Each purse is a number, at a place that names it. A plain part says that the key exists. Another for each field cell
-//! whose share was reclaimed counts how often, so reclaiming moves nothing, and two cells may do it at once.
+//! Each purse is a number, at a place that names it. A plain part says that the key exists. Another for each cell
+//! whose share was reclaimed says how often and under which map, so reclaiming moves nothing, and two cells may do it at once.
 
 use cellmesh_crdt::{Blob, CellId, Closing, Key, Unit, Version};
 use itertools::Itertools;
@@ -45,6 +45,17 @@ impl<'a> Ledger<'a> {
             Holder::Field(cell) => self.unit.versions(&reclaims_part(cell)).iter().filter_map(payload::decode).max(),
         };
         Purse { holder: holder.clone(), reclaims: reclaims.unwrap_or(0) }
+    }
+
+    fn reclaimed_at(self, cell: &CellId) -> u64 {
+        let records = self.unit.versions(&reclaims_part(cell)).iter().filter_map(payload::decode::<(u64, u64)>);
+        records.map(|(_, map_version)| map_version).max().unwrap_or(0)
+    }
+
+    /// The lost homes for whose sake the purse is held back.
+    fn lost_takers(self, purse: &Purse, site: &dyn Site, name: &[u8]) -> Vec<CellId> {
+        let takers = || site.lost_takers(name, &purse.holder, &|cell| self.reclaimed_at(cell));
+        self.is_of_core(purse).then(takers).unwrap_or_default()
     }
 
     fn balance(self, place: &[u8]) -> i128 {
@@ -146,11 +157,31 @@ impl<'t, 'e> Till<'t, 'e> {
         })
     }
 
-    /// The purses that this cell may take from, and the others. Neither has any that is empty.
+    /// What each purse that is held back holds, with the lost homes that may have taken from it.
+    fn held_back(&mut self) -> Balances<Vec<CellId>> {
+        let (site, name) = (self.site, self.name);
+        self.read(|ledger, _, _| {
+            let purses = ledger.purses().map(|(purse, balance)| (ledger.lost_takers(&purse, site, name), balance));
+            purses.filter(|(takers, balance)| !takers.is_empty() && *balance > 0).collect()
+        })
+    }
+
+    fn short(&mut self) -> Failure {
+        let held_back = self.held_back();
+        let Some(cell) = held_back.first().and_then(|(takers, _)| takers.first()) else { return SHORT };
+        let amount: i128 = held_back.iter().map(|(_, balance)| balance).sum();
+        format!(
+            "SHORT {amount} are held back, because {cell} may have issued them before it was lost; see STOCK.RECLAIM"
+        )
+        .into()
+    }
+
+    /// The purses that this cell may take from, and the others. Neither has any that is empty or held back.
     fn divide(&mut self) -> (Balances<Purse>, Balances<Option<Holder>>) {
         let (site, name) = (self.site, self.name);
         self.read(|ledger, own, _| {
-            ledger.purses().partition_map(|(purse, balance)| {
+            let purses = ledger.purses().filter(|(purse, _)| ledger.lost_takers(purse, site, name).is_empty());
+            purses.partition_map(|(purse, balance)| {
                 let is_estate = ledger.is_of_core(&purse) && site.inherits(name, &purse.holder);
                 match purse == *own || is_estate {
                     true => itertools::Either::Left((purse, balance)),
@@ -196,12 +227,12 @@ impl<'t, 'e> Till<'t, 'e> {
         let (amount, share) = (i128::from(amount), self.share());
         let is_field = matches!(self.own.holder, Holder::Field(_));
         if share < amount {
-            return Err(SHORT);
+            return Err(self.short());
         }
         if !is_field && self.read(|ledger, _, place| ledger.balance(place)) < amount {
             let (purses, _) = self.divide();
             if purses.iter().map(|(_, balance)| balance).sum::<i128>() < amount {
-                return Err(SHORT);
+                return Err(self.short());
             }
             for (estate, balance) in purses.into_iter().filter(|(purse, _)| *purse != self.own).collect_vec() {
                 self.change(&payload::encode(&estate), -balance);
@@ -223,20 +254,23 @@ impl<'t, 'e> Till<'t, 'e> {
         Ok(())
     }
 
-    /// Makes a field cell's purse an estate, and returns what it holds.
-    pub(super) fn reclaim(&mut self, cell: &CellId) -> i128 {
-        let found = self.read(|ledger, _, _| {
+    /// Makes a field cell's purse an estate, or ends the wait for a lost home. Returns how much that frees.
+    pub(super) fn reclaim(&mut self, cell: &CellId, map_version: u64) -> i128 {
+        let (balance, reclaims) = self.read(|ledger, _, _| {
             let purse = ledger.purse_of(&Holder::Field(cell.clone()));
-            Some((ledger.balance(&payload::encode(&purse)), purse.reclaims)).filter(|(balance, _)| *balance != 0)
+            (ledger.balance(&payload::encode(&purse)), purse.reclaims)
         });
-        let Some((balance, reclaims)) = found else { return 0 };
-        self.entry.put(UNIT, &reclaims_part(cell), 0, payload::encode(&(reclaims + 1)));
-        balance
+        let held_back = self.held_back().into_iter().filter(|(takers, _)| takers.contains(cell));
+        let freed = held_back.fold(balance, |sum, (_, balance)| sum + balance);
+        if freed != 0 {
+            self.entry.put(UNIT, &reclaims_part(cell), 0, payload::encode(&(reclaims + 1, map_version)));
+        }
+        freed
     }
 
     /// Whether deleting the key would take only what this cell could issue itself.
     pub(super) fn has_everything(&mut self) -> Outcome<bool> {
         self.site.check_memory(self.name)?;
-        Ok(self.divide().1.iter().all(|(_, balance)| *balance < 0))
+        Ok(self.held_back().is_empty() && self.divide().1.iter().all(|(_, balance)| *balance < 0))
     }
 }

@@ -6,7 +6,8 @@
 //!
 //! A field cell has one purse. The core's share is the sum of many: each home has its own for as long as it is listed,
 //! so homes that are cut from each other never issue the same stock. The purses of former homes and the reclaimed ones
-//! of field cells are *estates*, which one home at a time inherits. A [`Site`] says who is who.
+//! of field cells are *estates*, which one home at a time inherits. An estate that a lost home may have taken from
+//! unheard is *held back*. A [`Site`] says who is who.
 
 mod commands;
 mod ledger;
@@ -50,11 +51,17 @@ pub trait Site {
     /// Whether this cell, and no other, may take from the former holder's purse.
     fn inherits(&self, key: &[u8], former: &Holder) -> bool;
 
+    /// The lost homes whose withdrawals from that purse may be yet to arrive. `reclaimed_at` gives the version of the map
+    /// under which a cell's share of the key was last reclaimed, or 0.
+    fn lost_takers(&self, _key: &[u8], _former: &Holder, _reclaimed_at: &dyn Fn(&CellId) -> u64) -> Vec<CellId> {
+        Vec::new()
+    }
+
     /// Who gets what is given to the cell with this name.
     fn recipient(&self, key: &[u8], cell: &CellId) -> Result<Holder, String>;
 
-    /// Refuses a cell that may still be issuing from its share.
-    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<(), String>;
+    /// Refuses a cell that may still be issuing from its share, or else gives the version of the map.
+    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<u64, String>;
 }
 
 /// A cell that knows no map, and so has no part in any stock.
@@ -83,7 +90,7 @@ impl Site for Nowhere {
         Self::refuse()
     }
 
-    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<(), String> {
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<u64, String> {
         Self::refuse()
     }
 }
@@ -104,7 +111,7 @@ pub struct Standing {
     pub spendable: u64,
     /// How much more it needs.
     pub lacking: u64,
-    /// What each other purse holds, if anything. A reclaimed one has no holder.
+    /// What each other purse holds, unless that is nothing or held back. A reclaimed one has no holder.
     pub others: Vec<(Option<Holder>, u64)>,
 }
 

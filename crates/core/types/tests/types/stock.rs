@@ -27,8 +27,8 @@ impl Site for Ship {
         Ok(Holder::Field(cell.clone()))
     }
 
-    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<(), String> {
-        Ok(())
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<u64, String> {
+        Ok(1)
     }
 }
 
