@@ -146,8 +146,8 @@ impl Replica {
     fn admit(&self, access: Access) -> Result<(), Refusal> {
         match access {
             Access::Read | Access::Browse | Access::Relay => self.health.check_readable(),
-            Access::Write if self.holds_writes() => self.health().and(Err(Refusal::Busy)),
-            Access::Write | Access::Upkeep => self.check_writable(),
+            Access::Write => self.check_open_to_clients(),
+            Access::Upkeep => self.check_writable(),
         }
     }
 
@@ -197,6 +197,7 @@ impl Replica {
         if let (Some(dot), Some(unstored_notes)) = (dot, &unstored_notes) {
             self.file_receipts(&mut notes, dot, unstored_notes);
         }
+        tail.count_written(dirtied_bytes.max(body.len()));
         let appended = self.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
             unstored_notes.record(notes, appended.lsn);

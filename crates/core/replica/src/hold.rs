@@ -1,12 +1,12 @@
-//! Holds clients' writes back for a reason outside the replica. Merges and the cell's own upkeep go on.
+//! When clients' writes wait: for a reason outside the replica, or because they outrun the disk. Merges never cause that.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crate::health::Health;
-use crate::{Event, Replica};
+use crate::{Event, Refusal, Replica};
 
-/// While any is alive, clients' writes are refused as [`Refusal::Busy`](crate::Refusal::Busy).
+/// While any is alive, clients' writes are refused as [`Refusal::Busy`].
 #[must_use = "writes are held only while this is"]
 pub struct WriteHold(Arc<Health>);
 
@@ -15,6 +15,14 @@ impl Replica {
     pub fn hold_writes(&self) -> WriteHold {
         self.health.write_holds.fetch_add(1, Ordering::Relaxed);
         WriteHold(self.health.clone())
+    }
+
+    /// Why a client's write would be refused now, if it would.
+    #[inline]
+    pub fn check_open_to_clients(&self) -> Result<(), Refusal> {
+        self.health()?;
+        let outruns_disk = self.busy.load(Ordering::Relaxed) && self.is_reserve_used_up.load(Ordering::Relaxed);
+        if outruns_disk || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
     /// Whether any [`WriteHold`] is alive.

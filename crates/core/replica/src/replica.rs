@@ -65,7 +65,9 @@ pub struct Replica {
     pub(crate) journal_faults: AtomicU64,
     pub(crate) swept_units: Arc<AtomicU64>,
     pub(crate) fresh_names: AtomicU64,
+    /// Whether the disk is behind, and if so, whether this cell's own writes have had their share of that.
     pub(crate) busy: AtomicBool,
+    pub(crate) is_reserve_used_up: AtomicBool,
     pub(crate) damaged: Mutex<Spans>,
     pub(crate) health: Arc<Health>,
 }
@@ -129,6 +131,7 @@ impl Replica {
             swept_units: Arc::default(),
             fresh_names: AtomicU64::new(0),
             busy: AtomicBool::new(false),
+            is_reserve_used_up: AtomicBool::new(false),
             damaged: Mutex::default(),
             health: Arc::default(),
         }
@@ -189,7 +192,7 @@ impl Replica {
         self.health.check_room()
     }
 
-    /// Why a write would be refused now, if it would.
+    /// Why a merge or the cell's own upkeep would be refused now, if it would.
     pub fn check_writable(&self) -> Result<(), Refusal> {
         self.health()?;
         if self.busy.load(Ordering::Relaxed) { Err(Refusal::Busy) } else { Ok(()) }

@@ -72,8 +72,17 @@ pub(crate) struct Tail {
     /// How much changed before the last cut and is not in the store yet.
     pub cut_bytes: usize,
     pub unpublished_bytes: usize,
+    written: Written,
     buffers: Vec<Vec<u8>>,
     taken: Taken,
+}
+
+/// How much this cell's own writes have added since a cut, and between that and the one before.
+#[derive(Default)]
+struct Written {
+    cut: Lsn,
+    bytes: usize,
+    earlier_bytes: usize,
 }
 
 impl Tail {
@@ -86,6 +95,7 @@ impl Tail {
             dirty_bytes: 0,
             cut_bytes: 0,
             unpublished_bytes: 0,
+            written: Written::default(),
             buffers: Vec::new(),
             taken: Taken::default(),
         }
@@ -110,6 +120,15 @@ impl Tail {
         self.last_dot.sequence += 1;
         ranges.for_each(|range| self.rises.note(range, self.last_dot.sequence));
         self.last_dot
+    }
+
+    /// Counts what a write of this cell's own adds, and returns all that such writes have left for the disk to do.
+    pub fn count_written(&mut self, bytes: usize) -> usize {
+        if self.written.cut != self.cut {
+            self.written = Written { cut: self.cut, bytes: 0, earlier_bytes: self.written.bytes };
+        }
+        self.written.bytes += bytes;
+        self.written.bytes + if self.cut_bytes > 0 { self.written.earlier_bytes } else { 0 }
     }
 
     pub fn keep_merged(&mut self, merged: Merged) {
@@ -195,7 +214,7 @@ impl Replica {
         if tail.taken.is_empty() {
             return;
         }
-        let was_cut = tail.is_cut();
+        let (was_cut, unpublished_before) = (tail.is_cut(), tail.unpublished_bytes);
         let Tail { taken, commit, last_dot, rises, unpublished_bytes, .. } = tail;
         let dirtied_bytes = taken.drain(|range, body| {
             last_dot.sequence += 1;
@@ -203,6 +222,7 @@ impl Replica {
             commit.block.push(last_dot.sequence, body);
             *unpublished_bytes += PREFIX_BYTES + body.len();
         });
+        tail.count_written(dirtied_bytes.max(tail.unpublished_bytes - unpublished_before));
         self.count_growth(tail, was_cut, dirtied_bytes)
             .into_iter()
             .flatten()
@@ -216,6 +236,10 @@ impl Replica {
         tail.dirty_bytes += dirtied_bytes;
         if self.is_behind(tail) {
             self.busy.store(true, Ordering::Relaxed);
+            // Merges have stopped, but they overshoot by a frame each. Clients have a reserve, so as not to wait for that.
+            let reserve_bytes = (self.config.unwritten_bytes_max / 4).min(self.config.unpublished_bytes_max);
+            let is_used_up = tail.count_written(0) > reserve_bytes || self.is_log_too_long();
+            self.is_reserve_used_up.store(is_used_up, Ordering::Relaxed);
         }
         [was_cut.then_some(Event::Changed), (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue)]
     }
@@ -255,7 +279,11 @@ impl Replica {
     fn is_behind(&self, tail: &Tail) -> bool {
         tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max
             || tail.unpublished_bytes > self.config.unpublished_bytes_max
-            || self.segments.closed_bytes() / 4 > self.config.log_trim_bytes
+            || self.is_log_too_long()
+    }
+
+    fn is_log_too_long(&self) -> bool {
+        self.segments.closed_bytes() / 4 > self.config.log_trim_bytes
     }
 
     /// Whether the disk is so far behind that a backlog should wait, if commands are to find room and short syncs.

@@ -194,6 +194,17 @@ fn writes_wait_while_the_store_is_behind() {
 }
 
 #[test]
+fn a_merge_that_puts_the_store_behind_holds_up_merges_but_not_a_few_writes() {
+    let (ship, cell) =
+        (Cell::new(2), Cell::open(MemoryDisk::default(), Config { unwritten_bytes_max: 8000, ..tiny() }, 1));
+    ship.put("manifest", "", &"x".repeat(10_000));
+    cell.merge_all(&ship.frames());
+    assert_eq!(cell.check_writable(), Err(Refusal::Busy));
+    let write = |index: usize| cell.try_write(&index.to_string(), |key| key.put(b"", b"", 0, "v".into()));
+    assert!((3..1000).contains(&(0..1000).take_while(|index| write(*index).is_ok()).count()));
+}
+
+#[test]
 fn a_member_of_a_large_set_has_under_sixteen_bytes_of_metadata() {
     let cell = Cell::open(MemoryDisk::default(), Config::default(), u64::MAX);
     (0..1000).for_each(|member| _ = cell.put("set", &format!("{member:04}"), ""));

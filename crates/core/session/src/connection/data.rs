@@ -62,7 +62,7 @@ impl Session {
                     return executed.value.into();
                 }
                 Err(Refusal::Busy) => {
-                    if self.must_stop_waiting(now) {
+                    if self.must_stop_waiting_for_disk(now) {
                         return Reply::from(Failure::Busy).into();
                     }
                     self.wake_at = Some(now.uptime + self.service.config.tick);

@@ -195,7 +195,7 @@ impl Connection {
 
     /// How much the driver should read at once. Requests that would only wait for the disk are left in the socket.
     pub fn read_bytes_max(&self) -> usize {
-        let is_busy = self.session.service.executor.replica.check_writable() == Err(Refusal::Busy);
+        let is_busy = self.session.service.executor.replica.check_open_to_clients() == Err(Refusal::Busy);
         // A long request is read in ever larger steps.
         let begun_bytes = if self.needs_input { self.input.len() - self.input_start } else { 0 };
         if is_busy && !self.session.replies.is_backed_up() { BUSY_READ_BYTES.max(begun_bytes) } else { usize::MAX }

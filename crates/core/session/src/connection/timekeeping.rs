@@ -33,6 +33,14 @@ impl Session {
         !self.is_waiting_here
     }
 
+    /// The same for a write that the replica is too busy for. At a field cell only the disk can be the cause, so the write
+    /// does not pay for an earlier command's wait for a link.
+    pub(super) fn must_stop_waiting_for_disk(&mut self, now: Now) -> bool {
+        let has_time = self.presence == Presence::There && !self.deadline.has_given_up(now.uptime);
+        self.is_waiting_here = !self.must_stop_waiting(now) || (self.service.executor.is_field() && has_time);
+        !self.is_waiting_here
+    }
+
     /// The commands behind one that cannot run at once have been waiting too.
     pub(super) fn note_obstacle(&mut self) {
         if self.presence == Presence::HasClosed {

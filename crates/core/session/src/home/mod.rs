@@ -160,7 +160,8 @@ impl Home {
         let answer = match result {
             Ok(None) => return,
             Ok(Some(answer)) => answer,
-            Err(Stop::Busy) if run.may_wait => {
+            // A write to a held key does not pay for an earlier command's wait for a link.
+            Err(Stop::Busy) if run.may_wait || (self.is_own && self.peer_tier == Tier::Field) => {
                 self.must_look_again = true;
                 return self.hold(asked);
             }

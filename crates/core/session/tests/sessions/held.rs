@@ -110,8 +110,8 @@ fn a_transaction_waits_for_a_disk_that_is_behind_and_is_refused_at_the_deadline(
         world.send_bytes(filler, request.as_bytes());
     }
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
-    world.pass(world.config.forward.wait_max + crate::world::STEP * 10);
-    assert_eq!(world.take(writer), "OK; QUEUED; -BEHIND; -BEHIND");
+    world.pass(crate::waits::CLIENT_TIMEOUT - crate::world::STEP);
+    assert_eq!(world.take(writer), "OK; QUEUED; -UNCERTAIN; -BEHIND");
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
     world.pass(world.config.forward.wait_max - crate::world::STEP * 10);
     world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;

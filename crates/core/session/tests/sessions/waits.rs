@@ -10,7 +10,7 @@ use itertools::Itertools;
 use crate::world::{Client, FIELD, STEP, World};
 
 /// What go-redis gives a whole pipeline.
-const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
+pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A session whose cell has begun to hold `{new}k`, and lacks the session's own write to it.
 fn session_ahead_of_its_cell(world: &mut World) -> Client {
