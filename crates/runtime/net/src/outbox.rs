@@ -7,8 +7,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::link::Carrier;
 use crate::{Lane, wire};
 
-/// After this many bytes of other lanes, the last lane that waits gets one turn. Forwarded requests can fill a thin
-/// link, and merging must still make progress.
+/// After this many bytes of other lanes, a lane that waits gets one whole piece, even if the pacer's window is shut.
+/// Forwarded requests can fill a thin link, and merging must still make progress.
 const OVERTAKEN_BYTES_MAX: usize = 4 * wire::PIECE_BYTES_MAX;
 
 /// Copies of urgent messages may add one byte to the first connection for so many of its others.
@@ -66,15 +66,15 @@ impl Outbox {
         self.queues.iter().map(|queues| queues[lane as usize].bytes).sum()
     }
 
-    /// Appends the connection's next piece to `out` and returns its lane. Bulk data goes only if `bulk_bytes_max` is
-    /// not zero, in a piece of at most that size.
+    /// Appends the connection's next piece to `out` and returns its lane. Bulk data goes in pieces of at most
+    /// `bulk_bytes_max`, and so waits while that is zero, unless it has been overtaken for long.
     pub(crate) fn pop_piece(&mut self, carrier: Carrier, bulk_bytes_max: usize, out: &mut BytesMut) -> Option<Lane> {
         let queues = &mut self.queues[carrier as usize];
-        let waiting = Lane::ALL
-            .into_iter()
-            .filter(|&lane| !queues[lane as usize].messages.is_empty() && (lane < Lane::Fetch || bulk_bytes_max > 0));
-        let lane = waiting.min_by_key(|&lane| queues[lane as usize].overtaken_bytes < OVERTAKEN_BYTES_MAX)?;
-        let limit = if lane >= Lane::Fetch { bulk_bytes_max } else { usize::MAX }.min(wire::PIECE_BYTES_MAX);
+        let is_overdue = |lane: Lane| queues[lane as usize].overtaken_bytes >= OVERTAKEN_BYTES_MAX;
+        let limit_of = |lane: Lane| if lane >= Lane::Fetch && !is_overdue(lane) { bulk_bytes_max } else { usize::MAX };
+        let waiting = Lane::ALL.into_iter().filter(|&lane| !queues[lane as usize].messages.is_empty());
+        let lane = waiting.filter(|&lane| limit_of(lane) > 0).min_by_key(|&lane| !is_overdue(lane))?;
+        let limit = limit_of(lane).min(wire::PIECE_BYTES_MAX);
 
         let queue = &mut queues[lane as usize];
         let (number, message) = queue.messages.front_mut()?;
@@ -130,10 +130,13 @@ mod tests {
 
     #[test]
     fn a_full_urgent_lane_does_not_starve_bulk() {
-        let mut outbox = Outbox::default();
-        outbox.push(Lane::Forward, vec![0; 10 * wire::PIECE_BYTES_MAX].into());
-        outbox.push(Lane::SyncBulk, "frame".into());
-        assert_eq!(lanes_in_order(&mut outbox, 100).iter().position(|&lane| lane == Lane::SyncBulk), Some(4));
+        for bulk_bytes_max in [100, 0] {
+            let mut outbox = Outbox::default();
+            outbox.push(Lane::Forward, vec![0; 10 * wire::PIECE_BYTES_MAX].into());
+            outbox.push(Lane::SyncBulk, vec![0; wire::PIECE_BYTES_MAX].into());
+            let lanes = lanes_in_order(&mut outbox, bulk_bytes_max);
+            assert_eq!((lanes.iter().position(|&lane| lane == Lane::SyncBulk), lanes.len()), (Some(4), 11));
+        }
     }
 
     #[test]
