@@ -487,11 +487,8 @@ impl Driver {
         tracing::debug!(version = map.version(), "heard a map");
         self.known.send_replace(Some(map.clone()));
         self.storage.replica().keep_history(map.cells().len() > 1);
-        self.syncer.set_priorities(map.send_order());
-        self.syncer.set_core_cells(map.cells().filter(|cell| cell.takes_slots()).count());
-        let own_limit = map.cell(&self.network.identity().name).and_then(|cell| cell.spec.sync_limit);
+        self.syncer.adopt(map);
         for cell in map.cells() {
-            self.syncer.set_rate_limit(cell.name(), own_limit.into_iter().chain(cell.spec.sync_limit).min());
             cell.spec.peer.as_ref().inspect(|address| self.network.set_address(cell.name(), address));
         }
         self.set_admission();

@@ -7,13 +7,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
+use cellmesh_map::Map;
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Pace, Path, Spool, Status, Step};
+use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Path, Spool, Status, Step};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 
 use crate::background::NiceThreads;
+use crate::link_policy::LinkPolicy;
 use crate::storage::link_bytes;
 use crate::{Clock, Options, Storage};
 
@@ -25,6 +27,7 @@ struct Shared {
     storage: Storage,
     clock: Clock,
     runtime: Handle,
+    cell: CellId,
     tier: Tier,
     budget: Arc<Budget>,
     background: Arc<NiceThreads>,
@@ -42,9 +45,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    rate_limits: BTreeMap<CellId, u64>,
-    priorities: Vec<(Span, i64)>,
-    core_cells: usize,
+    policy: LinkPolicy,
     /// What core cells confirmed over links that have ended.
     once_confirmed: Knowledge,
     connections: BTreeMap<CellId, Arc<Connection>>,
@@ -75,6 +76,7 @@ impl Syncer {
             storage,
             clock,
             runtime: Handle::current(),
+            cell: network.identity().name.clone(),
             tier,
             budget: Budget::with(link_bytes(options.memory_bytes as usize), background.clone(), spool(options)),
             background,
@@ -100,38 +102,16 @@ impl Syncer {
         }
     }
 
-    /// Sets the order in which this cell sends backlogs, highest first. The default is 0, and later entries win.
-    pub fn set_priorities(&self, priorities: Vec<(Span, i64)>) {
-        let mut state = self.0.state.write();
-        if state.priorities != priorities {
+    /// Sets the links' priorities, paces and limits as the map says.
+    pub fn adopt(&self, map: &Map) {
+        let (policy, mut state) = (LinkPolicy::of(map, &self.0.cell), self.0.state.write());
+        if state.policy != policy {
             for connection in state.connections.values() {
-                connection.link.set_priorities(&priorities);
+                policy.apply(&connection.link, connection.socket.peer(), Some(&state.policy));
                 connection.wake(Half::Send);
             }
-            state.priorities = priorities;
+            state.policy = policy;
         }
-    }
-
-    /// Paces the links between core cells for a cluster with this many.
-    pub fn set_core_cells(&self, count: usize) {
-        let mut state = self.0.state.write();
-        if std::mem::replace(&mut state.core_cells, count) != count && self.0.tier == Tier::Core {
-            let to_cores = state.connections.values().filter(|connection| connection.socket.peer_tier() == Tier::Core);
-            to_cores.for_each(|connection| connection.link.set_pace(Pace::among_core_cells(count)));
-        }
-    }
-
-    /// Limits the rate of the frames that this cell sends to a peer.
-    pub fn set_rate_limit(&self, peer: &CellId, bytes_per_second: Option<u64>) {
-        let mut state = self.0.state.write();
-        if let Some(connection) = state.connections.get(peer) {
-            connection.link.set_rate_limit(bytes_per_second);
-            connection.wake(Half::Send);
-        }
-        match bytes_per_second {
-            Some(limit) => state.rate_limits.insert(peer.clone(), limit),
-            None => state.rate_limits.remove(peer),
-        };
     }
 
     /// Sends all that is synced so far without waiting for windows to close, since somebody waits on it.
@@ -243,10 +223,9 @@ impl Shared {
         if let Some(connection) = state.connections.get(peer).filter(|known| known.socket.id() == socket.id()) {
             return Some(connection.clone());
         }
-        let config = Config::between(self.tier, socket.peer_tier(), Pace::among_core_cells(state.core_cells));
-        let link = Link::new(peer, config, &self.budget);
-        link.set_priorities(&state.priorities);
-        link.set_rate_limit(state.rate_limits.get(peer).copied());
+        let link =
+            Link::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
+        state.policy.apply(&link, peer, None);
         let connection =
             Arc::new(Connection { socket: socket.clone(), link, send_due: Notify::new(), receive_due: Notify::new() });
         for half in [Half::Send, Half::Receive] {

@@ -1,0 +1,48 @@
+//! What the map says about a cell's sync links.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cellmesh_crdt::{CellId, Span};
+use cellmesh_map::Map;
+use cellmesh_sync::{Link, Pace};
+
+#[derive(Default, PartialEq)]
+pub(crate) struct LinkPolicy {
+    priorities: Vec<(Span, i64)>,
+    core_cells: usize,
+    rate_limits: BTreeMap<CellId, u64>,
+    neighborhoods: BTreeMap<CellId, BTreeSet<CellId>>,
+}
+
+impl LinkPolicy {
+    pub fn of(map: &Map, own: &CellId) -> Self {
+        let own_limit = map.cell(own).and_then(|cell| cell.spec.sync_limit);
+        let limits = map
+            .cells()
+            .filter_map(|cell| Some((cell.name().clone(), own_limit.into_iter().chain(cell.spec.sync_limit).min()?)));
+        let named = map.cells().flat_map(|cell| cell.spec.neighbors.iter().flat_map(|other| [cell.name(), other]));
+        let neighbors = BTreeSet::from_iter(named);
+        Self {
+            priorities: map.send_order(),
+            core_cells: map.cells().filter(|cell| cell.takes_slots()).count(),
+            rate_limits: limits.collect(),
+            neighborhoods: neighbors.into_iter().map(|cell| (cell.clone(), map.neighborhood(cell))).collect(),
+        }
+    }
+
+    pub fn core_pace(&self) -> Pace {
+        Pace::among_core_cells(self.core_cells)
+    }
+
+    /// Sets up a link. New priorities make it plan its backlog again, so it gets them only if it had others.
+    pub fn apply(&self, link: &Link, peer: &CellId, earlier: Option<&Self>) {
+        if earlier.is_none_or(|earlier| earlier.priorities != self.priorities) {
+            link.set_priorities(&self.priorities);
+        }
+        if link.is_in_core() {
+            link.set_pace(self.core_pace());
+        }
+        link.set_rate_limit(self.rate_limits.get(peer).copied());
+        link.set_neighborhood(self.neighborhoods.get(peer).into_iter().flatten());
+    }
+}
