@@ -75,3 +75,13 @@ would free strings and documents. It was not built.
 
 A round's roll call stands for as long as a cell is dark, and the map has room for one. So the keeper repeats it with a new dot, and an
 answer to any of its dots serves the round. A counter in the map would have changed the map's stored format.
+
+## A dark cell's key of the same name
+
+The core makes `k` with `SET … EX` while a ship is dark, and the ship makes its own `k` with a longer life. If they meet before the
+keeper's pass, the longer life keeps both cells' data. If they meet later, only the ship's is left. We looked at closing that, and did not.
+
+The core cannot know which names a dark ship uses. To be exact it would keep every expired key of every range that a dark ship holds, whole, and
+that is the 5 MB for 1,000 keys that this design removed. Keeping only counters' totals does not help, since such a key is little else. The other way
+to one result, that a life never keeps what its setter had not seen, would break `EXPIRE` ‖ `EXPIRE` for two cells that start one counter a second
+apart. So the bound stands: a dark cell pins what it may have received.

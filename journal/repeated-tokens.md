@@ -86,3 +86,23 @@ for a moment. None could be reproduced at will, so the causes were found by read
 - Saving a peer's receipts read the token's earlier writes from the store, and then checked only the unstored notes. A write-back in
   between lost one. It now reads again.
 - A range began to serve before its waiting repeats were settled, and one merging thread could pass another that was settling.
+
+## Expiry, and a `SET` that saw one run
+
+The fault suite saw two faults, each once in about 100 dark restores. A repeat showed in the next life of a key that had expired, and a first
+run showed for a moment over a later `SET`. They have one cause. "If a removal saw either run, both are void" was decided once, after both had
+arrived. So it was late by one merge, blind to expiry, and missed a removal that came afterwards.
+
+| option | verdict |
+| --- | --- |
+| Count a hidden run as removed when settling | Misses a deadline that passes later, and a longer life could not undo it. |
+| Settle inside the merge's lock | Misses keys that are read ahead, and holders that have no receipts. |
+| Give reads the key's knowledge | Exact, but every read of a number would need it, and it takes a lock that all keys share. |
+| A *pairing* on the write that counts, which reads judge (chosen) | It is made before the twin arrives, and travels as data. Expiry needs no code, because reads already see an expired run as removed. |
+
+A read must tell "removed" from "not here yet" by the unit alone. A cut shows that, and so does any later item of the twin's actor. An actor
+that deletes its own run leaves only a stub, so a stub now keeps the dots of the stubs that it replaces: about 11 B for each until a round.
+A round makes a pairing that holds into a plain void before it clears that evidence away.
+
+Pairings of a stretch are joined like voids, but not across a cut or a deadline's mark. A removal that arrives later and falls inside a joined
+stretch is put right by its own cell, when that gets the receipts. If that cell is spared them, the orders that it saw count after it.

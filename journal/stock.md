@@ -37,11 +37,52 @@ neighbours. For a home the field cells are such replicas too, but waiting for th
 ship is dark. The surviving homes cannot tell "it crashed" from "it was cut off with a ship, issued, and crashed", so this is the third case in
 the manual. Field cells are waited for only when there is no other home.
 
+### The third overdraft, removed
+
+That reasoning had one false step. Only the lost home's purse is in doubt, and only until each field cell has been heard once. A test on
+real cells showed the fault: a home issues 60 of 100 while only a ship hears it, loses its disk, and the heir issues 50 more. A plain
+`RETIRE` of a home that was cut off and still issuing did the same.
+
+| option | verdict |
+| --- | --- |
+| A home passes no take to a field cell before another home has it | Frames go by range and vector, so it would hold back all of that home's writes from ships whenever it is cut off. |
+| Void the old purse's takes that arrive after it was inherited | The total stays above zero by hiding goods that were issued twice, and a late gift would create stock. |
+| The heir asks every field cell, and remembers the answers | Ships link to one home, seldom the heir. Each restart or move of the heir would ask again, and with 240 ships one is always dark. |
+| A cut-off home stops issuing | It would let `RETIRE` pass the purse on, but a take within the share must wait for no link. |
+| The map lists each lost home with the cells that it awaits (chosen) | Each is heard once, through any home or neighbour. The list costs nothing while no disk is lost. |
+
+A restored home begins a new listing, so it has a new purse and goes on with new stock. A retired home awaits itself, so only
+`STOCK.RECLAIM` or its return frees its purse. The price is real: with a ship dark for three days, a wiped depot's stock is `SHORT` for
+three days unless an operator reclaims it. The error says so.
+
+All older estates are held back too, since the lost home may have been their heir. The map is stored by position with no room for a field,
+so the list went into a third variant of what was a `bool`.
+
+The model no longer spares a home whose takes only field cells have, and makes that case on purpose. The fault suite now checks for a
+total below zero after lost disks and retirements too.
+
+Two ways remain, each of which brings back writes that were given up: restoring a backup that holds takes which no other cell ever got,
+after the cell has issued that stock again, and admitting again a retired cell that alone had a restored ship's takes.
+
 ## Asking
 
 Forwarding reaches only homes, and stock may be at another ship. So an errand walks the replicas on the control lane, which no backlog
 delays. It collects offers on the way out and hands stock over on the way back. Handing over on the way out saves nothing, and a take that
 fails would leave the core's stock on a ship. The grant itself travels as an ordinary write, and is read ahead of a backlog.
+
+### A `SHORT` with stock in reach
+
+One test got a `SHORT` in 2 of 4 full runs, and was changed on a guess. Run 600 times, 24 at once on 8 cores, with each step of an errand
+logged, it failed 27 times in the same way. The ship had links to two homes. One had been renewed after a cut, and the other was dead
+and not yet timed out. The errand went into that one, and nothing tried the other before the 2 s were over. So the guess about the link was right, but the
+fault was the product's.
+
+Sending the errand on every link would move up to twice the stock, and a timer of its own would repeat what links already measure. Now an
+errand's link reports a stall as it does for forwarded requests, and the cell that sent it on takes the next way. That holds at every hop, so
+a depot also passes over a ship that has just gone dark.
+
+Reading the trace showed a second race. A take that failed was answered `SHORT` without asking anyone if stock arrived for another client
+before the cell looked at what it lacked. It is now tried again.
 
 ## The model
 

@@ -169,8 +169,6 @@ pub struct Conditions {
     pub dead_homes: Vec<(usize, Range<Time>)>,
     /// Every cell was running and linked, at full speed.
     pub calm: Vec<Range<Time>>,
-    /// When a cell that had been retired while it ran was last admitted again.
-    pub last_retirement: Option<Time>,
     pub backlogs: Vec<Backlog>,
     /// Somebody else causes the faults, so a cell may be gone for any time.
     pub are_unknown: bool,

@@ -78,19 +78,16 @@ impl Suite {
         Ok(())
     }
 
-    /// A lost disk takes its last takes with it, and a cell that is retired by force may issue unheard.
+    /// A lost disk takes its last takes with it.
     pub async fn check_stock(&self, stocks: &[Stock], began: Time, deadline: Time) -> Vec<Breach> {
         let is_recent = |(_, period): &(usize, Range<Time>)| period.end > began;
-        let (is_lost, is_retired) = {
-            let conditions = self.conditions.lock();
-            (conditions.lost_disks.iter().any(is_recent), conditions.last_retirement > Some(began))
-        };
+        let is_lost = self.conditions.lock().lost_disks.iter().any(is_recent);
         let check = async || {
             let mut breaches = Vec::new();
-            for (stock, cell) in stocks.iter().cartesian_product(0..self.cells.len()).filter(|_| !is_lost) {
+            for (stock, cell) in stocks.iter().cartesian_product(0..self.cells.len()) {
                 let reply = self.connect(cell).await?.run(command!["STOCK.GET", stock.name]).await?;
                 let (left, (taken, uncertain)) = (reply.elements()?[0].number()?, *stock.taken.lock());
-                if left < 0 && !is_retired || !(taken..=taken + uncertain).contains(&(stock.added - left)) {
+                if left < 0 || !(is_lost || (taken..=taken + uncertain).contains(&(stock.added - left))) {
                     let (Stock { name, added, .. }, cell) = (stock, &self.cells[cell].name);
                     let words =
                         format!("{name}: of {added}, {taken} were taken and perhaps {uncertain}; {cell} has {left}");

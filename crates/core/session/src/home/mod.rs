@@ -211,6 +211,9 @@ impl Home {
         let answer = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {
                 let ran = executor.run_request(request, caller, now)?;
+                if is_short(&ran.reply) {
+                    self.stock.note_short(run, executor, now);
+                }
                 match ran.reply.is_error().then(|| self.stock.poll(run, reader, executor, waker, now)) {
                     Some(Supply::Coming) => return Err(Stop::Busy),
                     Some(Supply::Arrived) if is_short(&ran.reply) => return Err(Stop::Busy),

@@ -35,15 +35,26 @@ enum Stage {
 pub(super) struct Fetches(BTreeMap<u64, (Stage, Duration)>);
 
 impl Fetches {
+    /// Notes that a request was refused as short. Stock may have come since, and it is then tried again.
+    pub fn note_short(&mut self, run: &Run<Work>, executor: &Executor, now: Now) {
+        if !self.0.contains_key(&run.number) && !executor.view.load().linked.is_empty() {
+            self.begin(run.number, executor, now);
+        }
+    }
+
+    fn begin(&mut self, number: u64, executor: &Executor, now: Now) {
+        // The rest of the wait is for the answer to reach a client that is far away.
+        let wait_max = executor.config.forward.wait_max;
+        self.0.retain(|_, (_, until)| *until + wait_max > now.uptime);
+        self.0.insert(number, (Stage::Idle, now.uptime + wait_max * 3 / 4));
+    }
+
     pub fn poll(&mut self, run: &Run<Work>, reader: u64, executor: &Executor, waker: &Waker, now: Now) -> Supply {
         if !self.0.contains_key(&run.number) {
             if executor.lacking_stock(&run.work, now).is_none() {
                 return Supply::Enough;
             }
-            // The rest of the wait is for the answer to reach a client that is far away.
-            let wait_max = executor.config.forward.wait_max;
-            self.0.retain(|_, (_, until)| *until + wait_max > now.uptime);
-            self.0.insert(run.number, (Stage::Idle, now.uptime + wait_max * 3 / 4));
+            self.begin(run.number, executor, now);
         }
         let (stage, until) = self.0.get_mut(&run.number).expect("it has just been made");
         if !run.may_wait || now.uptime >= *until {

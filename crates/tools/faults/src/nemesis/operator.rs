@@ -81,7 +81,6 @@ impl Nemesis<'_> {
             let admit = || self.cluster.run(operator, command!["MESH", "ADMIT", self.name(cell)]);
             self.cluster.wait_for(&format!("{} to be admitted", self.name(cell)), admit).await?;
         }
-        self.suite.conditions.lock().last_retirement = Some(self.suite.now());
         self.suite.conditions.lock().outages.push((cell, since..self.suite.now() + START_GRACE));
         Ok(())
     }
