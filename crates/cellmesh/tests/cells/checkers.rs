@@ -142,7 +142,8 @@ async fn the_fault_suite_catches_a_stale_session_read() -> Result<()> {
 
 #[tokio::test]
 async fn the_fault_suite_catches_a_drop_before_the_handover() -> Result<()> {
-    the_fault_suite_catches("drop-before-handover", "strand,isolate,hold", &LOSS).await
+    // The drop must outrun the writes that are being handed over, as it always does a backlog of a minute.
+    the_fault_suite_catches("drop-before-handover", "removal", &LOSS).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
