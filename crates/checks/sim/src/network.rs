@@ -30,7 +30,9 @@ pub enum Lane {
     Forward,
     /// What links tell each other.
     SyncControl,
-    /// Reading ahead.
+    /// The goals of reading ahead.
+    Goals,
+    /// Its lists and keys.
     Fetch,
     /// Batches.
     SyncBulk,
@@ -371,9 +373,10 @@ impl World {
                 self.receive_forwarded(cell, peer, &bytes);
                 Task::Home(peer)
             }
-            Lane::Fetch => {
+            Lane::Goals | Lane::Fetch => {
+                let lane = if lane == Lane::Goals { cellmesh_ahead::Lane::Goals } else { cellmesh_ahead::Lane::Fetch };
                 self.network.fetch_bytes += bytes.len();
-                process.fetch_messages.push((end.connection, bytes));
+                process.fetch_messages.push((end.connection, lane, bytes));
                 Task::Ahead
             }
             Lane::SyncControl | Lane::SyncBulk => {

@@ -141,9 +141,10 @@ impl World {
         Vec::from_iter(hurried.map(|(&peer, _)| peer))
             .into_iter()
             .for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
-        step.messages
-            .into_iter()
-            .for_each(|(connection, message)| self.send_over(cell, connection, Lane::Fetch, message));
+        for (connection, lane, message) in step.messages {
+            let lane = if lane == cellmesh_ahead::Lane::Goals { Lane::Goals } else { Lane::Fetch };
+            self.send_over(cell, connection, lane, message);
+        }
         self.run_again(cell, Task::Ahead, step.again);
     }
 

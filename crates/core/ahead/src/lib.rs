@@ -9,7 +9,7 @@
 //! | a peer's list of changed keys covers them, and does not name the key | `lists` |
 //! | the key was fetched from a peer that showed them | `fetches`, `overlay` |
 //!
-//! Nothing here does IO or reads a clock. Locks are taken in this order: worker, reach, then any one of the others.
+//! Nothing here does IO or reads a clock. Locks are taken in this order: worker, reach or a key, then any one of the others.
 
 mod config;
 mod fetches;
@@ -59,11 +59,20 @@ pub struct Neighbor<'a> {
     pub silence: Duration,
 }
 
+/// One of a link's two ordered lanes for reading ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Goals. They are few, and no other traffic may hold them up.
+    Goals,
+    /// Lists and keys.
+    Fetch,
+}
+
 /// What [`ReadAhead::poll`] did.
 #[derive(Debug, Default)]
 pub struct Step {
-    /// Messages for the fetch lanes of these links, in order.
-    pub messages: Vec<(u64, Bytes)>,
+    /// Messages for these links, in order.
+    pub messages: Vec<(u64, Lane, Bytes)>,
     /// Links whose sending half must be polled.
     pub hurried: Vec<u64>,
     /// Links that must end.
@@ -128,8 +137,8 @@ impl ReadAhead {
             worker_waker,
         });
         let weak = Arc::downgrade(&ahead);
-        replica.observe_frames(move |frame| {
-            weak.upgrade().inspect(|ahead| ahead.evidence.lock().before_merge(frame, &ahead.overlay));
+        replica.observe_frames(move |frame, keys| {
+            weak.upgrade().inspect(|ahead| ahead.evidence.lock().before_merge(frame, keys, &ahead.overlay));
         });
         ahead
     }
@@ -180,13 +189,14 @@ impl ReadAhead {
         Vec::from_iter((!upto.is_empty()).then(|| (Border::around_key(Position::of(key), key), upto))).into()
     }
 
-    /// Handles the fetch lanes' messages, and sends what is due. It may read the disk.
+    /// Handles the links' messages, and sends what is due. It may read the disk.
     ///
     /// `neighbors` must be listed after `messages` were taken. Poll again when a message arrives, a link begins or ends, a
     /// link's [`Step::pending_changed`](cellmesh_sync::Step::pending_changed) is set, or the waker is woken.
-    pub fn poll(&self, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> Step {
+    pub fn poll(&self, messages: Vec<(u64, Lane, Bytes)>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> Step {
         *self.worker_waker.lock() = Some(waker.clone());
-        let bytes = |messages: &[(u64, Bytes)]| messages.iter().map(|(_, message)| message.len() as u64).sum::<u64>();
+        let bytes =
+            |messages: &[(u64, Lane, Bytes)]| messages.iter().map(|(.., message)| message.len() as u64).sum::<u64>();
         let received = bytes(&messages);
         let step = self.worker.lock().poll(self, messages, neighbors, now);
         let mut totals = self.totals.lock();
@@ -209,17 +219,16 @@ impl ReadAhead {
         *self.totals.lock()
     }
 
-    /// Returns whether a backlog has come into reach or left it.
+    /// Returns whether peers should hear of the change at once.
     fn update_reach(&self, neighbors: &[Neighbor], now: Duration) -> bool {
         let (replica, mut reach) = (&self.overlay.replica, self.reach.write());
-        let before = knowledge::outline(reach.goal(Mode::Strict));
-        let examined = self.watch.read().unexamined.clone();
-        let mut new = reach.update(neighbors, &replica.published().knowledge, &replica.accepted(), &self.config, now);
+        let (before, examined) = (reach.outline(), self.watch.read().unexamined.clone());
+        let mut new = reach.update(neighbors, replica, &self.config, now);
         let mut watch = self.watch.write();
         new.unexamined = knowledge::without(&watch.unexamined, &examined);
         self.is_behind.store(!new.behind.is_empty() || !new.unexamined.is_empty(), Ordering::Release);
         *watch = new;
-        before != knowledge::outline(reach.goal(Mode::Strict))
+        before != reach.outline()
     }
 
     /// Returns whether there is more to tidy.

@@ -90,13 +90,13 @@ impl ReadAhead {
         let (name, watch) = (name_of(key), self.watch.read());
         let span = Border::around_key(name.0, key);
         // If the links' thread is held up, a read cannot go by what it last worked out.
+        if watch.merged_until.is_some_and(|until| now >= until) {
+            mode = Mode::Strict;
+        }
         let is_late = mode == Mode::Strict && watch.strict_until.is_some_and(|until| now >= until);
         if is_late || watch.unexamined.overlaps(&span) {
             drop(watch);
             return self.wait(&name, reader, Need::Word(mode), waker, now);
-        }
-        if watch.merged_until.is_some_and(|until| now >= until) {
-            mode = Mode::Strict;
         }
         if !watch.behind.overlaps(&span) {
             return Poll::Ready(Freshness::Current);

@@ -1,10 +1,11 @@
 //! One turn of reading ahead over all links. This is the part that reads the disk.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Frame, Now, Vector};
+use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Vector};
 use cellmesh_replica::Lsn;
 use cellmesh_sync::fetch::Stream;
 use cellmesh_sync::{Error, Malformed};
@@ -15,7 +16,7 @@ use crate::goals::{Announcement, Announcer, Greeting, Own, Tenures};
 use crate::knowledge::{is_empty, most};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
-use crate::{Mode, Neighbor, ReadAhead, Step, name_of};
+use crate::{Lane, Mode, Neighbor, ReadAhead, Step, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -23,7 +24,7 @@ const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
 /// The steps in which one tick tidies the overlay.
 const TIDY_STEPS: usize = 16;
 
-/// A message on a fetch lane.
+/// A message on either lane.
 #[derive(Serialize, Deserialize)]
 enum Message {
     Greeting(Greeting),
@@ -33,15 +34,16 @@ enum Message {
     Keys(Vec<Note>),
 }
 
-/// This end of one link's fetch lane.
+/// This end of one link.
 #[derive(Default)]
 struct Channel {
-    stream: Stream,
+    /// By lane.
+    streams: [Stream; 2],
     announcer: Announcer,
     lister: Lister,
     fetcher: Fetcher,
     /// Packed messages, in order.
-    unsent: Vec<Bytes>,
+    unsent: Vec<(Lane, Bytes)>,
     /// Keys that may leave once the log is synced to here. Goals do not wait for them, since the disk may have failed.
     unsynced: Option<(Lsn, Vec<(Note, Frame)>)>,
 }
@@ -49,8 +51,9 @@ struct Channel {
 impl Channel {
     /// Returns its bytes.
     fn send(&mut self, message: &Message, frames: Vec<Frame>, ahead: &ReadAhead) -> usize {
-        let bytes = self.stream.pack(message, frames, &ahead.overlay.replica);
-        self.unsent.push(bytes.clone());
+        let lane = if matches!(message, Message::Page(_) | Message::Keys(_)) { Lane::Fetch } else { Lane::Goals };
+        let bytes = self.streams[lane as usize].pack(message, frames, &ahead.overlay.replica);
+        self.unsent.push((lane, bytes.clone()));
         bytes.len()
     }
 
@@ -62,7 +65,7 @@ impl Channel {
     }
 
     fn room_bytes(&self, to: &Neighbor) -> usize {
-        let queued = to.path.queued_bytes + self.unsent.iter().map(Bytes::len).sum::<usize>();
+        let queued = to.path.queued_bytes + self.unsent.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
         (bytes_per_second(to.path) / 10).clamp(*QUEUED_BYTES.start(), *QUEUED_BYTES.end()).saturating_sub(queued)
     }
 }
@@ -72,6 +75,8 @@ pub(crate) struct Worker {
     channels: BTreeMap<u64, Channel>,
     tenures: Tenures,
     own: Own,
+    /// What the replica knew when the reach was last worked out.
+    known: Arc<Knowledge>,
     rounds: Rounds,
     tick_at: Duration,
     /// Whether a goal or a link's spans have changed since the reach was worked out.
@@ -83,12 +88,18 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<(u64, Bytes)>, neighbors: &[Neighbor], now: Now) -> Step {
+    pub fn poll(
+        &mut self,
+        ahead: &ReadAhead,
+        messages: Vec<(u64, Lane, Bytes)>,
+        neighbors: &[Neighbor],
+        now: Now,
+    ) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
         let have_links_changed = self.follow_links(ahead, neighbors, uptime);
-        for (id, bytes) in messages {
+        for (id, lane, bytes) in messages {
             let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == id) else { continue };
-            match self.receive(ahead, &bytes, from, now) {
+            match self.receive(ahead, (lane, &bytes), from, now) {
                 Ok(is_goal) => self.has_heard |= is_goal,
                 Err(error) => step.failures.push((id, error)),
             }
@@ -102,15 +113,16 @@ impl Worker {
         // Goals cost in proportion to the links, so a cell with many gathers news for longer.
         let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);
         self.has_heard |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
-        let is_due = ticks || (has_rested && (self.has_heard || self.has_news));
+        let is_due = ticks || (has_rested && (self.has_heard || self.has_news) && !self.own.is_cut_up());
         if is_due || have_links_changed || is_late || has_fallen_silent {
+            self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
         }
         if is_due {
             self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
             (self.has_heard, self.announced_at) = (false, uptime);
             if std::mem::take(&mut self.has_news) || ticks {
-                self.announce(ahead, neighbors, ticks, uptime);
+                self.announce(ahead, neighbors, uptime);
             }
         }
         if ticks {
@@ -146,10 +158,27 @@ impl Worker {
         !new.is_empty() || old.len() < count
     }
 
+    /// Lists and answers leave out what the replica had, so they say nothing where it has since dropped that.
+    fn forget_dropped_spans(&mut self, ahead: &ReadAhead) {
+        let known = ahead.overlay.replica.published().knowledge;
+        let dropped = known.lacks(&self.known);
+        self.known = known;
+        if !dropped.is_empty() {
+            ahead.reach.write().sources.values_mut().for_each(|source| source.list.forget(&dropped));
+            ahead.evidence.lock().forget_spans(&dropped);
+        }
+    }
+
     /// Returns whether the message bears on what is in reach.
-    fn receive(&mut self, ahead: &ReadAhead, bytes: &[u8], from: &Neighbor, now: Now) -> Result<bool, Error> {
+    fn receive(
+        &mut self,
+        ahead: &ReadAhead,
+        (lane, bytes): (Lane, &[u8]),
+        from: &Neighbor,
+        now: Now,
+    ) -> Result<bool, Error> {
         let (config, channel) = (&ahead.config, self.channels.get_mut(&from.id).expect("every link has a channel"));
-        let (message, keys) = channel.stream.unpack(bytes)?;
+        let (message, keys) = channel.streams[lane as usize].unpack(bytes)?;
         match message {
             Message::Greeting(greeting) => ahead.reach.write().handle_greeting(from.id, greeting, config),
             Message::Announcement(announcement) => {
@@ -158,8 +187,9 @@ impl Worker {
             Message::Page(page) => {
                 let sources = &mut ahead.reach.write().sources;
                 let marks: usize = sources.values().map(|source| source.list.mark_count()).sum();
-                let list = &mut sources.get_mut(&from.id).expect("every link is a source").list;
-                list.add(page, &from.link.spans(), self.rounds.number, marks * MARK_BYTES <= config.memory_bytes / 2);
+                let source = sources.get_mut(&from.id).expect("every link is a source");
+                let page = page.checked(&source.list, &source.ever_synced, &ahead.overlay.replica);
+                source.list.add(page, self.rounds.number, marks * MARK_BYTES <= config.memory_bytes / 2);
                 return Ok(false);
             }
             Message::Keys(notes) if notes.len() == keys.len() => {
@@ -174,9 +204,9 @@ impl Worker {
         Ok(true)
     }
 
-    fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], is_tick: bool, now: Duration) {
+    fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
-        self.own.sample(replica, &ahead.reach, is_tick, config, now);
+        self.own.sample(replica, &ahead.reach, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
             self.own.date(&mut ahead.reach.write(), config, now);
@@ -193,7 +223,7 @@ impl Worker {
                 (is_quiet && to.link.shared() == to.link.spans() && to.silence < config.silence).then_some(to.id),
             );
             if is_quiet && !ahead.is_active() {
-                channel.stream.rest();
+                channel.streams.iter_mut().for_each(Stream::rest);
             }
         }
         *ahead.trailing.lock() = (if self.own.is_steady(config, now) { quiet } else { Vec::new() }, now);
@@ -234,14 +264,17 @@ impl Worker {
         }
         let offers = reach.behind(None).filter(|(_, source)| source.can_be_asked(&span.start));
         let offers = offers.filter(|(_, source)| !shown.lacks(&lacking.meet(&source.offers(&span))).is_empty());
-        let refused = offers.filter(|(link, _)| !self.ask(ahead, *link, key, &lacking, Claim::Background(reads)));
+        let refused =
+            offers.filter(|(link, _)| !self.ask(ahead, *link, key, &lacking, Claim::Background(reads), false));
         refused.count() == 0
     }
 
-    fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, need: &Vector, claim: Claim) -> bool {
+    fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, need: &Vector, claim: Claim, as_frames: bool) -> bool {
         let has_room =
             || ahead.overlay.has_room(matches!(claim, Claim::Alone(_))) || !ahead.overlay.upto(key).is_empty();
-        self.channels.get_mut(&link).is_some_and(|channel| has_room() && channel.fetcher.ask(key, need, claim))
+        self.channels
+            .get_mut(&link)
+            .is_some_and(|channel| has_room() && channel.fetcher.ask(key, need, claim, as_frames))
     }
 
     fn review_wants(&mut self, ahead: &ReadAhead, now: Now) {
@@ -249,7 +282,7 @@ impl Worker {
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
         let names = ahead.wants.lock().next_keys(with_others);
         for name in names {
-            let Progress { asks, ready, wakers, strict_until } = {
+            let Progress { asks, as_frames, ready, wakers, strict_until } = {
                 let reach = ahead.reach.read();
                 let shown = ahead.shown(&name, &reach);
                 ahead.wants.lock().review(&name, &reach, |writes| shown.lacks(writes), &ahead.config, now.uptime)
@@ -258,7 +291,8 @@ impl Worker {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
             }
             wakers.into_iter().for_each(std::task::Waker::wake);
-            asks.into_iter().for_each(|(link, need, claim)| _ = self.ask(ahead, link, &name.1, &need, claim));
+            asks.into_iter()
+                .for_each(|(link, need, claim)| _ = self.ask(ahead, link, &name.1, &need, claim, as_frames));
             for (link, request) in ready {
                 self.channels.get_mut(&link).into_iter().for_each(|channel| channel.fetcher.answer(request.clone()));
             }
@@ -281,7 +315,7 @@ impl Worker {
             let bytes = channel.send(&Message::Page(page), Vec::new(), ahead);
             channel.lister.note_sent(bytes, to, now.uptime);
         }
-        step.messages.extend(channel.unsent.drain(..).map(|message| (to.id, message)));
+        step.messages.extend(channel.unsent.drain(..).map(|(lane, message)| (to.id, lane, message)));
         step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
     }
 

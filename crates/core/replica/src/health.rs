@@ -41,7 +41,7 @@ pub(crate) struct Health {
     pub frame_observer: OnceLock<FrameObserver>,
 }
 
-type FrameObserver = Box<dyn Fn(&cellmesh_crdt::Frame) + Send + Sync>;
+type FrameObserver = Box<dyn Fn(&cellmesh_crdt::Frame, &[cellmesh_crdt::KeyDelta]) + Send + Sync>;
 
 impl Health {
     pub fn announce(&self, event: Event) {

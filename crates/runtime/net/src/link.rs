@@ -21,6 +21,8 @@ pub enum Lane {
     Control,
     /// Consensus on the map.
     Raft,
+    /// Which writes are in reach. Reads wait while these are late, so no load may hold them up.
+    Goals,
     /// Client requests and their replies. Somebody waits on these, so silence soon marks the link as stalled.
     Forward,
     /// The sync protocol's small messages.
@@ -37,9 +39,10 @@ pub enum Lane {
 
 impl Lane {
     /// Every lane, the most urgent first.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Control,
         Self::Raft,
+        Self::Goals,
         Self::Forward,
         Self::SyncControl,
         Self::Notify,
@@ -49,7 +52,7 @@ impl Lane {
     ];
 
     /// The lanes that a lossy link moves to a connection of their own.
-    pub const URGENT: [Self; 2] = [Self::Forward, Self::Fetch];
+    pub const URGENT: [Self; 3] = [Self::Goals, Self::Forward, Self::Fetch];
 }
 
 /// One of a link's connections.

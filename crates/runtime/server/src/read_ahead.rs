@@ -1,4 +1,4 @@
-//! Drives reading ahead: one task for the cell, which carries its messages on the fetch lanes.
+//! Drives reading ahead: one task for the cell, which carries its messages on two lanes of each link.
 
 use std::sync::Arc;
 use std::task::Waker;
@@ -21,12 +21,14 @@ const MEMORY_DIVISOR: u64 = 16;
 /// The messages that may wait. Each answers a fetch or asks one, so only a broken peer sends this much.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
 
+type Message = (u64, cellmesh_ahead::Lane, Bytes);
+
 struct Driver {
     ahead: Arc<ReadAhead>,
     syncer: Syncer,
     clock: Clock,
     /// Messages with their links' ids, and their bytes in all.
-    inbox: Mutex<(Vec<(u64, Bytes)>, usize)>,
+    inbox: Mutex<(Vec<Message>, usize)>,
     waker: Waker,
 }
 
@@ -44,7 +46,7 @@ pub(crate) fn start(
     let driver =
         Arc::new(Driver { ahead: ahead.clone(), syncer: syncer.clone(), clock, inbox: Mutex::default(), waker });
     syncer.report_spans_to(ahead.clone());
-    network.add_handler(&[Lane::Fetch], driver.clone());
+    network.add_handler(&[Lane::Goals, Lane::Fetch], driver.clone());
     tokio::spawn(driver.run(woken, storage.clone()));
     ahead
 }
@@ -54,13 +56,14 @@ impl Handler for Driver {
         self.waker.wake_by_ref();
     }
 
-    fn message(&self, link: &Link, _: Lane, message: Bytes) {
+    fn message(&self, link: &Link, lane: Lane, message: Bytes) {
         let (messages, bytes) = &mut *self.inbox.lock();
         if *bytes > QUEUED_BYTES_MAX {
             return link.close("too many fetches are waiting");
         }
         *bytes += message.len();
-        messages.push((link.id().0, message));
+        let lane = if lane == Lane::Goals { cellmesh_ahead::Lane::Goals } else { cellmesh_ahead::Lane::Fetch };
+        messages.push((link.id().0, lane, message));
         self.waker.wake_by_ref();
     }
 }
@@ -98,8 +101,9 @@ impl Driver {
         });
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
         let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);
-        for (id, message) in step.messages.drain(..) {
-            with_id(id).map(|connection| connection.socket.send(Lane::Fetch, message));
+        for (id, lane, message) in step.messages.drain(..) {
+            let lane = if lane == cellmesh_ahead::Lane::Goals { Lane::Goals } else { Lane::Fetch };
+            with_id(id).map(|connection| connection.socket.send(lane, message));
         }
         step.hurried.iter().filter_map(|id| with_id(*id)).for_each(|connection| connection.wake(Half::Send));
         for (id, error) in &step.failures {

@@ -8,6 +8,7 @@ use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
 use cellmesh_sync::fetch::{self, Carried};
 use cellmesh_sync::{Error, Malformed};
 
+use super::evidence::is_from_the_past;
 use super::fair::FairQueue;
 use super::responder::{KEY_WIRE_BYTES, Request, Responder, Said};
 use super::{Claim, Note};
@@ -22,6 +23,8 @@ const BACKGROUND_MAX: usize = 256;
 struct Asked {
     need: Vector,
     claim: Claim,
+    /// Whether the key must come as frames, since an answer will not do.
+    as_frames: bool,
 }
 
 enum Item {
@@ -35,8 +38,6 @@ pub(crate) struct Fetcher {
     background_count: usize,
     /// What was asked for in the fetches that ended since the last tick. It would be in vain to ask for it again so soon.
     answered: BTreeMap<Blob, Vector>,
-    /// The keys that outgrew the overlay with their answers, and are asked for again as frames.
-    too_large: BTreeSet<Blob>,
     /// The keys that the peer waits for.
     owed: BTreeSet<Blob>,
     waited_for: FairQueue<Item>,
@@ -60,7 +61,7 @@ impl Fetcher {
     }
 
     /// Returns whether the key is asked for now, or was already.
-    pub fn ask(&mut self, key: &Blob, need: &Vector, claim: Claim) -> bool {
+    pub fn ask(&mut self, key: &Blob, need: &Vector, claim: Claim, as_frames: bool) -> bool {
         let is_background = matches!(claim, Claim::Background(_));
         let is_full = self.asked.len() >= FETCHES_MAX || (is_background && self.background_count >= BACKGROUND_MAX);
         match self.asked.get(key) {
@@ -69,9 +70,11 @@ impl Fetcher {
             None if is_full => return false,
             _ => (),
         }
-        let need = self.end(key).map_or(need.clone(), |earlier| earlier.need.join(need));
+        let earlier = self.end(key);
+        let as_frames = as_frames || earlier.as_ref().is_some_and(|earlier| earlier.as_frames);
+        let need = earlier.map_or(need.clone(), |earlier| earlier.need.join(need));
         self.background_count += usize::from(is_background);
-        self.asked.insert(key.clone(), Asked { need, claim });
+        self.asked.insert(key.clone(), Asked { need, claim, as_frames });
         self.queue_ask(key, claim);
         true
     }
@@ -85,8 +88,10 @@ impl Fetcher {
         }
     }
 
-    fn ask_again(&mut self, key: &Blob) {
-        if let Some(claim) = self.asked.get(key).map(|asked| asked.claim) {
+    fn ask_for_frames(&mut self, key: &Blob) {
+        if let Some(asked) = self.asked.get_mut(key) {
+            asked.as_frames = true;
+            let claim = asked.claim;
             self.queue_ask(key, claim);
         }
     }
@@ -124,9 +129,12 @@ impl Fetcher {
         let Carried { key, base, upto, units, closings } = carried;
         let (name, replica) = (name_of(&key), &ahead.overlay.replica);
         let (span, news): (_, Vector) = (Border::around_key(name.0, &key), upto.beyond(&base).collect());
+        let (is_same, live) = (matches!(note, Note::Same), BTreeSet::from_iter(versions(&units).map(|it| it.dot)));
         let shown = match note {
             Note::Ask { digest, claim } => {
                 self.owed.insert(key.clone());
+                // Frames cannot carry what only an answer has shown.
+                digest.is_none().then(|| ahead.evidence.lock().forget(&name));
                 let request = Request { key, base, digest: digest.map(u64::from_le_bytes), claim };
                 ahead.wants.lock().add_peer(&name, from.id, request, news, now.uptime);
                 let is_within_limit = self.owed.len() <= 2 * FETCHES_MAX;
@@ -136,33 +144,38 @@ impl Fetcher {
             }
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
-            Note::Same if has_gained_from_the_past(&key, &base, &upto, ahead, now) => {
-                probe!("ahead: a backlog overtook an answer");
-                self.ask_again(&key);
-                return Ok(());
-            }
             Note::Same => news,
             Note::State(_, receipts) if receipts.iter().any(|receipt| receipt.position != name.0) => {
                 return Err(Malformed::new("a receipt lies outside its key").into());
             }
             Note::State(more, receipts) => {
                 (!receipts.is_empty()).then(|| probe!("ahead: a fetch brought receipts"));
+                ahead.evidence.lock().before_gain(&name, &units, |dot| base.has(dot));
                 if replica.add_closings(&closings).is_err() || !fetch::save_receipts(receipts, from.link, replica, now)
                 {
                     Vector::default()
-                } else if ahead.overlay.absorb(&Fetched::new(key.clone(), base, upto, units), now) {
+                } else if ahead.overlay.absorb(&Fetched::new(key.clone(), base.clone(), upto, units), now) {
                     news.join(&more)
                 } else {
-                    self.too_large.insert(key.clone());
-                    self.ask_again(&key);
+                    self.ask_for_frames(&key);
                     return Ok(());
                 }
             }
         };
+        // With the key locked, no frame can slip between this look and the evidence that later ones are held against.
+        let is_believed = ahead.overlay.look_then(&key, now, |mine| {
+            let is_reckoned = |dot| if is_same { base.has(dot) } else { live.contains(&dot) };
+            let is_believed = !mine.is_some_and(|mine| is_from_the_past(&mine.delta().units, &shown, is_reckoned));
+            is_believed.then(|| ahead.evidence.lock().add(&name, &shown, None, now.uptime))
+        });
+        if is_believed == Some(None) && self.asked.get(&key).is_some_and(|asked| !asked.as_frames) {
+            probe!("ahead: a backlog overtook an answer");
+            self.ask_for_frames(&key);
+            return Ok(());
+        }
         if let Some(asked) = self.end(&key) {
             self.answered.insert(key, asked.need);
         }
-        ahead.evidence.lock().add(&name, &shown, None, now.uptime);
         ahead.wants.lock().note_answer(&name);
         Ok(())
     }
@@ -217,9 +230,8 @@ impl Fetcher {
 
     /// None if the fetch has ended while it was queued.
     fn make_ask(&mut self, key: Blob, ahead: &ReadAhead, now: Now) -> Option<Said> {
-        let is_too_large = self.too_large.remove(&key);
-        let Asked { need, claim } = self.asked.get(&key)?;
-        let (digest, base) = match (!is_too_large).then(|| ahead.overlay.look(&key, now)).flatten() {
+        let Asked { need, claim, as_frames } = self.asked.get(&key)?;
+        let (digest, base) = match (!as_frames).then(|| ahead.overlay.look(&key, now)).flatten() {
             Some(mine) => (Some(mine.digest().to_le_bytes()), mine.frame.upto),
             None => {
                 let span = Border::around_key(Position::of(&key), &key);
@@ -236,12 +248,4 @@ impl Fetcher {
     fn make_answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
         self.owed.contains(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
     }
-}
-
-/// Whether a key that was asked for at `base` has since got a version that the peer, at `upto`, may have seen removed.
-fn has_gained_from_the_past(key: &Blob, base: &Vector, upto: &Vector, ahead: &ReadAhead, now: Now) -> bool {
-    ahead.overlay.look(key, now).filter(|mine| !mine.frame.upto.covers(upto)).is_some_and(|mine| {
-        let both = mine.frame.upto.meet(upto);
-        versions(&mine.delta().units).any(|version| both.has(version.dot) && !base.has(version.dot))
-    })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Frame, Vector};
+use cellmesh_crdt::{Border, Dot, Frame, KeyDelta, Spans, Unit, Vector};
 
 use crate::overlay::{Overlay, versions};
 use crate::{Config, Name};
@@ -21,6 +21,12 @@ pub(crate) struct Checked {
     pub at: Duration,
     /// A `STRICT` read that came no later than this has had all that it waited for.
     pub strict_until: Option<Duration>,
+}
+
+/// Whether the units have a version that an answer about these writes did not reckon with. A backlog replays the past, so
+/// it can bring one that the peer had removed by then. The key then lacks that removal.
+pub(super) fn is_from_the_past(units: &[Unit], writes: &Vector, is_reckoned: impl Fn(Dot) -> bool) -> bool {
+    versions(units).any(|version| writes.has(version.dot) && !is_reckoned(version.dot))
 }
 
 #[derive(Default)]
@@ -51,16 +57,25 @@ impl Evidence {
         self.keys.remove(name).inspect(|old| self.bytes -= ENTRY_BYTES + old.writes.memory_bytes()).unwrap_or_default()
     }
 
-    /// A backlog replays the past, so it can bring a version that a peer had removed when it answered "same".
-    pub fn before_merge(&mut self, frame: &Frame, overlay: &Overlay) {
-        for delta in &frame.keys {
+    pub fn forget_spans(&mut self, spans: &Spans) {
+        let names = self.keys.keys().filter(|(position, _)| spans.contains(&Border::before(*position)));
+        Vec::from_iter(names.cloned()).iter().for_each(|name| _ = self.forget(name));
+    }
+
+    /// The key is about to gain these units' versions, but for those that it `had`.
+    pub fn before_gain(&mut self, name: &Name, units: &[Unit], had: impl Fn(Dot) -> bool) {
+        if self.keys.get(name).is_some_and(|checked| is_from_the_past(units, &checked.writes, had)) {
+            self.forget(name);
+        }
+    }
+
+    /// Call it with the keys locked.
+    pub fn before_merge(&mut self, frame: &Frame, keys: &[KeyDelta], overlay: &Overlay) {
+        for delta in keys.iter().take(if self.is_empty() { 0 } else { usize::MAX }) {
             let name = (delta.position, delta.key.clone());
-            let Some(checked) = self.keys.get(&name).filter(|checked| !frame.upto.covers(&checked.writes)) else {
-                continue;
-            };
-            let (kept, mut dots) = (overlay.upto(&delta.key), versions(&delta.units).map(|version| version.dot));
-            if dots.any(|dot| checked.writes.has(dot) && !frame.base.has(dot) && !kept.has(dot)) {
-                self.forget(&name);
+            if self.keys.get(&name).is_some_and(|checked| !frame.upto.covers(&checked.writes)) {
+                let kept = overlay.upto(&delta.key);
+                self.before_gain(&name, &delta.units, |dot| frame.base.has(dot) || kept.has(dot));
             }
         }
     }

@@ -39,7 +39,7 @@ pub(crate) enum Note {
     /// I know the frame's `base`, and need its `upto`. Send the key unless you have this digest for it. With no digest, I
     /// can take it only as frames.
     Ask { digest: Option<[u8; 8]>, claim: Claim },
-    /// You lack none of the frame's `upto` in this key.
+    /// You lack none of the frame's `upto` in this key, unless you have a version of those that its `base` lacks.
     Same,
     /// The frame is the key, and it lacks none of these writes either. The receipts are those of its writes beyond the `base`.
     State(Vector, Vec<Receipt>),

@@ -38,7 +38,8 @@ pub(super) struct Said {
 }
 
 impl Said {
-    fn same(Request { key, base, .. }: &Request, shown: &Vector) -> Self {
+    /// `base` has all the versions that the answer reckons with.
+    fn same(key: &Blob, base: &Vector, shown: &Vector) -> Self {
         Self { note: Note::Same, frame: Frame { upto: base.join(shown), ..bare(key.clone(), base.clone()) } }
     }
 
@@ -78,7 +79,7 @@ impl Responder {
     pub fn answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
         let (Request { key, base, digest, .. }, replica) = (request, &*ahead.overlay.replica);
         let span = Border::around_key(Position::of(key), key);
-        let refusal = || Some(Said::same(request, &Vector::default()));
+        let refusal = || Some(Said::same(key, base, base));
         if !to.link.syncs(&span) {
             return refusal();
         }
@@ -86,8 +87,10 @@ impl Responder {
         let shown = ahead.shown(&name_of(key), &ahead.reach.read()).beyond;
         if let Some(mine) = digest.and_then(|_| ahead.overlay.look(key, now)) {
             let shown = shown.join(&mine.frame.upto);
-            if *digest == Some(mine.digest()) || base.covers(&mine.frame.upto) {
-                return Some(Said::same(request, &shown));
+            if *digest == Some(mine.digest()) {
+                return Some(Said::same(key, base, &shown));
+            } else if base.covers(&mine.frame.upto) {
+                return Some(Said::same(key, &mine.frame.upto, &shown));
             }
             let (frame, more) = (mine.for_peer(base.clone()), |upto: &Vector| shown.beyond(upto).collect());
             let bytes_max = (bytes_per_second(to.path) / 4).clamp(*ANSWER_BYTES.start(), *ANSWER_BYTES.end());
@@ -106,7 +109,7 @@ impl Responder {
         }
         probe!("ahead: a key was sent before the rest of its backlog");
         let goal = replica.latest(&span).0;
-        let answer = Said::same(request, &shown.join(&goal.least(&span)));
+        let answer = Said::same(key, &goal.least(&span), &shown);
         self.deliveries.insert(key.clone(), (goal, answer));
         self.has_news = true;
         None

@@ -46,6 +46,8 @@ struct Want {
 pub(crate) struct Progress {
     /// The links to ask, and for what.
     pub asks: Vec<(u64, Vector, Claim)>,
+    /// Whether a peer can take the key only as frames.
+    pub as_frames: bool,
     /// The peers' fetches that can be answered.
     pub ready: Vec<(u64, Request)>,
     /// The reads to wake, and when the last `STRICT` one among them came.
@@ -159,6 +161,7 @@ impl Wants {
                     progress.asks.push((link, lacking.clone(), want.claim));
                 }
             }
+            progress.as_frames |= matches!(&want.waiter, Waiter::Peer(_, request) if request.digest.is_none());
             self.keys.entry(name.clone()).or_default().push(want);
         }
         progress

@@ -8,8 +8,9 @@ use cellmesh_crdt::{Knowledge, RING, Spans};
 use cellmesh_replica::Replica;
 use parking_lot::RwLock;
 
-use super::{Announcement, Goal, HOPS_MAX, Reach};
-use crate::knowledge::{Packed, beyond, is_empty, joined, lacked, meet, outline, without, without_single_keys};
+use super::source::Source;
+use super::{Announcement, Goal, Reach};
+use crate::knowledge::{self, Packed, beyond, is_empty, joined, lacked, meet, outline, without, without_single_keys};
 use crate::share::Share;
 use crate::{Config, Mode, Neighbor};
 
@@ -21,8 +22,9 @@ const STRETCHES_MAX: usize = 1024;
 pub(crate) struct Own {
     /// Each change, from the last that is old enough to be announced.
     samples: VecDeque<(Duration, Arc<Knowledge>)>,
-    /// The published knowledge at the last look.
+    /// The published knowledge and the replica's spans at the last look.
     published: Arc<Knowledge>,
+    accepted: Spans,
     /// What the timeline has of it, and since when.
     dated: Option<(Duration, Arc<Knowledge>)>,
     /// Since when it has grown without a pause.
@@ -30,21 +32,21 @@ pub(crate) struct Own {
 }
 
 impl Own {
-    /// Takes a look. Between ticks it does so only if that is cheap.
-    pub fn sample(&mut self, replica: &Replica, reach: &RwLock<Reach>, is_tick: bool, config: &Config, now: Duration) {
-        let published = replica.published().knowledge;
-        let is_cut_up = published.stretch_count() > STRETCHES_MAX;
-        if is_cut_up && !is_tick {
-            return;
-        }
+    /// Whether goals are too dear to be worked out between ticks.
+    pub fn is_cut_up(&self) -> bool {
+        self.published.stretch_count() > STRETCHES_MAX
+    }
+
+    /// Takes a look.
+    pub fn sample(&mut self, replica: &Replica, reach: &RwLock<Reach>, config: &Config, now: Duration) {
+        (self.published, self.accepted) = (replica.published().knowledge, replica.accepted());
         // The end of the log has all that this cell has confirmed to anybody. But a disk that has failed will never send it.
-        let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*published).clone() };
-        if is_cut_up {
+        let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*self.published).clone() };
+        if self.is_cut_up() {
             // Those keys' writes are in a peer's goal, which is passed on.
             let in_reach = reach.read().goal(Mode::Strict).clone();
             known = beyond(&known, &in_reach);
         }
-        self.published = published;
         if self.samples.back().is_none_or(|(_, last)| **last != known) {
             if !self.is_growing(config, now) {
                 self.growing_since = now;
@@ -92,9 +94,12 @@ impl Own {
 
 #[derive(Default)]
 pub(crate) struct Announcer {
+    /// What the link synced at the last announcement, and the part that this spoke for.
+    shared: Spans,
     spans: Spans,
-    /// All the writes of the last goal.
+    /// All the writes of the last goal, and its doubts.
     pub told: Knowledge,
+    doubts: Knowledge,
     told_at: Duration,
     /// Whether it said that another would follow.
     goes_on: bool,
@@ -106,7 +111,7 @@ pub(crate) struct Announcer {
 impl Announcer {
     /// Whether the link syncs other spans than the last announcement spoke for.
     pub fn is_outdated(&self, to: &Neighbor) -> bool {
-        to.link.shared() != self.spans
+        to.link.shared() != self.shared
     }
 
     pub fn is_idle(&self, to: &Neighbor) -> bool {
@@ -123,6 +128,24 @@ impl Announcer {
         writes
     }
 
+    fn goal(&self, to: &Neighbor, spans: &Spans, own: &Own, confirmed: &Knowledge, reach: &Reach) -> Goal {
+        let mut named = spans.clone();
+        if to.link.is_uplink() {
+            let kept = &knowledge::spans(&self.told) & &own.accepted;
+            named.extend(without(&kept, &reach.spoken_beside(to.id)));
+        }
+        let others = || reach.behind(Some(to.id)).map(|(_, source)| source);
+        let heard = others().flat_map(Source::goals).map(|goal| (goal, &named, usize::MAX));
+        // A core cell may have dropped a span and been given it again since its goal was parked.
+        let own_source = reach.sources.get(&to.id).filter(|_| to.link.is_in_core());
+        let parked =
+            own_source.into_iter().flat_map(|source| &source.parked).map(|(_, goal)| (goal, spans, usize::MAX));
+        // Every core cell is linked to the voters, so a stray needs no more than two links between them.
+        let strays = others().filter(|source| to.link.is_in_core() && !source.stray.is_empty());
+        let strays = strays.map(|source| (&source.goal, &source.stray, if source.is_holder { usize::MAX } else { 2 }));
+        Goal::gather(self.own_writes(&named, own, confirmed), heard.chain(parked).chain(strays), confirmed)
+    }
+
     /// The next announcement, if one is due.
     pub fn update(
         &mut self,
@@ -132,34 +155,33 @@ impl Announcer {
         config: &Config,
         now: Duration,
     ) -> Option<Announcement> {
-        let (spans, mut confirmed) = (to.link.shared(), to.link.confirmed());
+        if !self.share.has_room(now) {
+            return None;
+        }
+        let (shared, mut confirmed, reach) = (to.link.shared(), to.link.confirmed(), reach.read());
         if confirmed.stretch_count() > STRETCHES_MAX && own.published.stretch_count() > own.latest().stretch_count() {
             confirmed = without_single_keys(&confirmed);
         }
-        let mut by_hops = vec![Knowledge::default(); HOPS_MAX];
-        for goal in reach.read().behind(Some(to.id)).flat_map(|(_, source)| source.goals()) {
-            by_hops[1..].iter_mut().zip(goal.by_hops()).for_each(|(all, writes)| all.join(&writes.over(spans.iter())));
-        }
-        by_hops[0] = self.own_writes(&spans, own, &confirmed);
-        let mut told = Knowledge::default();
-        for writes in &mut by_hops {
-            *writes = lacked(&lacked(writes, &told), &confirmed);
-            told.join(writes);
-        }
-        while by_hops.pop_if(|writes| is_empty(writes)).is_some() {}
+        let spans = without(&shared, &without(&reach.awaited_beside(to.id), &self.spans));
+        let goal = self.goal(to, &spans, own, &confirmed, &reach);
+        let (told, doubts) = (goal.all(), reach.doubts_for(to.id, &spans));
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.
-        let is_news = spans != self.spans || outline(&told) != outline(&self.told);
+        let is_news = (&shared, &spans) != (&self.shared, &self.spans)
+            || outline(&told) != outline(&self.told)
+            || doubts.all() != self.doubts;
         // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
-        // They also go on while the peer offers something: its network confirms them, so a link that works is never silent.
-        let is_offered = || reach.read().sources.get(&to.id).is_some_and(|source| source.has_offer());
-        let goes_on = !is_empty(&told) || own.has_changed(&spans) || is_offered();
-        let is_time = (goes_on || self.goes_on) && now >= self.told_at + 2 * config.tick();
-        if !(is_news || is_time) || !self.share.has_room(now) {
+        // They also go on while this cell depends on the peer's: its network confirms them, so a link that works is never silent.
+        let depends = |source: &Source| !is_empty(&source.goal.all()) || !source.unspoken.is_empty();
+        let goes_on = !is_empty(&told)
+            || !doubts.0.is_empty()
+            || spans != shared
+            || own.has_changed(&spans)
+            || reach.sources.get(&to.id).is_some_and(depends);
+        if !is_news && !((goes_on || self.goes_on) && now >= self.told_at + 2 * config.tick()) {
             return None;
         }
-        let dated = joined([&self.told, &confirmed]);
-        let timeline = &reach.read().timeline;
+        let (dated, timeline) = (joined([&self.told, &confirmed]), &reach.timeline);
         let mut dates = timeline.dates(&told, dated, config, now);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let mut due = timeline.due.over(without(&spans, &self.spans).iter().filter(|_| to.link.is_in_core()));
@@ -168,10 +190,9 @@ impl Announcer {
             self.retold_at = now;
         }
         dates.extend((!is_empty(&due)).then_some((Duration::ZERO, Packed(due))));
-        self.goes_on = goes_on;
-        (self.spans, self.told, self.told_at) = (spans, told, now);
-        let goal = Goal(by_hops.into_iter().map(Packed).collect());
-        Some(Announcement { spans: self.spans.iter().cloned().collect(), goal, dates, goes_on })
+        (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.all());
+        (self.goes_on, self.told_at) = (goes_on, now);
+        Some(Announcement { at: now, spans: self.spans.iter().cloned().collect(), goal, doubts, dates, goes_on })
     }
 
     pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {

@@ -1,9 +1,16 @@
 //! What is in reach, and since when.
 //!
 //! A cell tells each peer a *goal*: the writes that it or the cells behind it have, and that the peer has not confirmed.
-//! Only writes that have waited for a while are named, so a link that keeps up carries no goals at all.
+//! Only writes that have waited for a while are named, so a link that keeps up carries no goals at all. Reach belongs to
+//! links, and age to writes. So a backlog that changes links keeps its age, and any link may bring it.
 //!
-//! Reach belongs to links, and age to writes. So a backlog that changes links keeps its age, and any link may bring it.
+//! Slowness must never pass for darkness, so three rules keep a goal while its links work:
+//!
+//! - A link that has not spoken for a span, or whose word is late, puts the span in *doubt*. Doubts are passed on like
+//!   goals, and reads wait for them to end.
+//! - A field cell whose span has left a link goes on naming its writes there, until another link has spoken for the span.
+//!   Such a *stray* goal is passed to all core cells, since its first hearer may no longer be a home.
+//! - A goal that leaves a link is *parked* for a while, and for as long as its span is in doubt.
 
 mod announce;
 mod reach;
@@ -13,13 +20,14 @@ mod timeline;
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span};
+use cellmesh_crdt::{Actor, Dot, Knowledge, Span, Spans, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announce::{Announcer, Own};
 pub(crate) use self::reach::{Reach, Watch};
 pub(crate) use self::tenure::{Tenure, Tenures};
-use crate::knowledge::{Packed, joined};
+use crate::Mode;
+use crate::knowledge::{Packed, is_empty, joined, lacked};
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
 const HOPS_MAX: usize = 10;
@@ -29,17 +37,51 @@ const HOPS_MAX: usize = 10;
 pub(crate) struct Goal(Vec<Packed>);
 
 impl Goal {
+    /// A cell's own writes and the goals that it passes on, each over some spans and from at most so many links away,
+    /// less what the peer has.
+    fn gather<'a>(
+        own: Knowledge,
+        heard: impl IntoIterator<Item = (&'a Self, &'a Spans, usize)>,
+        confirmed: &Knowledge,
+    ) -> Self {
+        let mut by_hops = vec![Packed(own)];
+        by_hops.resize_with(HOPS_MAX, Packed::default);
+        for (goal, spans, hops_max) in heard {
+            let layers = by_hops[1..].iter_mut().zip(goal.by_hops().take(hops_max));
+            layers
+                .filter(|(_, writes)| !is_empty(writes))
+                .for_each(|(all, writes)| all.0.join(&writes.over(spans.iter())));
+        }
+        let mut nearer = Knowledge::default();
+        for Packed(writes) in by_hops.iter_mut().filter(|writes| !is_empty(&writes.0)) {
+            *writes = lacked(&lacked(writes, &nearer), confirmed);
+            nearer.join(writes);
+        }
+        while by_hops.pop_if(|writes| is_empty(&writes.0)).is_some() {}
+        Self(by_hops)
+    }
+
     fn by_hops(&self) -> impl Iterator<Item = &Knowledge> {
         self.0.iter().take(HOPS_MAX).map(|packed| &packed.0)
     }
 
-    fn map(&self, change: impl Fn(&Knowledge) -> Knowledge) -> Self {
-        Self(self.by_hops().map(|writes| Packed(change(writes))).collect())
+    fn over(&self, spans: &Spans) -> Self {
+        Self(self.by_hops().map(|writes| Packed(writes.over(spans.iter()))).collect())
     }
 
     fn all(&self) -> Knowledge {
         joined(self.by_hops())
     }
+}
+
+/// A doubt travels as a write that nobody has. One that holds up `MERGED` reads holds up `STRICT` ones too.
+fn doubt(mode: Mode) -> Vector {
+    Vector::from_iter([Dot { actor: Actor::ROUND, sequence: if mode == Mode::Strict { 1 } else { 2 } }])
+}
+
+/// Where these doubts hold up reads of this mode.
+fn doubted(doubts: &Knowledge, mode: Mode) -> Spans {
+    doubts.iter().filter(|(_, level)| level.covers(&doubt(mode))).map(|(span, _)| span.clone()).collect()
 }
 
 /// What a cell says first on a link.
@@ -53,9 +95,12 @@ pub(crate) struct Greeting {
 /// A goal on the wire. It replaces the last.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Announcement {
-    /// The spans that it speaks for.
+    /// The sender's uptime.
+    at: Duration,
+    /// The spans that it speaks for. What the goal names elsewhere is stray.
     spans: Vec<Span>,
     goal: Goal,
+    doubts: Goal,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
     dates: Vec<(Duration, Packed)>,
     /// Whether another follows within two ticks.

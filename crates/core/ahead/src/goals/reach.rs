@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
+use cellmesh_replica::Replica;
 
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Announcement, Greeting, Tenure};
-use crate::knowledge::{is_empty, joined, lacked, meet, most, spans, without};
+use super::{Announcement, Goal, Greeting, Tenure, doubted};
+use crate::knowledge::{is_empty, joined, lacked, meet, most, outline, spans, without};
 use crate::{Config, Mode, Neighbor};
 
 #[derive(Default)]
@@ -22,6 +23,9 @@ pub(crate) struct Reach {
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
+    /// By link: the doubts that its lateness raises, and the spans that are new to this cell and wait for its word.
+    lateness: BTreeMap<u64, Knowledge>,
+    awaited: BTreeMap<u64, Spans>,
     /// The spans of the replica for which some peer has spoken, or none needs to.
     heard: Spans,
     /// A cell that has been held up has not read its links, so their silence says nothing.
@@ -65,36 +69,25 @@ impl Reach {
         source.is_some_and(|source| source.handle_announcement(announcement, from, &mut self.timeline, config, now))
     }
 
-    /// Works out what follows from all that was heard. `accepted` are the spans of the replica.
-    pub fn update(
-        &mut self,
-        neighbors: &[Neighbor],
-        known: &Knowledge,
-        accepted: &Spans,
-        config: &Config,
-        now: Duration,
-    ) -> Watch {
+    /// Works out what follows from all that was heard.
+    pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, config: &Config, now: Duration) -> Watch {
+        let (known, accepted, can_ask) =
+            (&*replica.published().knowledge, &replica.accepted(), replica.health().is_ok());
         if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
             self.listening_since = now;
         }
-        self.sources.values_mut().for_each(|source| source.has_ended = true);
-        for neighbor in neighbors {
-            let Some(source) = self.sources.get_mut(&neighbor.id) else { continue };
-            (source.has_ended, source.synced) = (false, neighbor.link.spans());
-            source.heard_at = now.saturating_sub(neighbor.silence);
+        let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
+        for (id, source) in &mut self.sources {
+            source.follow(links.get(id).copied(), (accepted, can_ask), self.listening_since, config, now);
         }
-        self.sources.values_mut().for_each(|source| source.expire(self.listening_since, config, now));
+        let doubted = self.find_unheard(known, accepted, config, now);
+        self.sources.values_mut().for_each(|source| source.unpark(&doubted, now));
         self.sources.retain(|_, source| !source.is_spent(config, now));
 
-        let in_reach = lacked(&joined(self.sources.values().flat_map(Source::writes)), known);
+        let in_reach = lacked(&joined(self.sources.values().map(|source| &source.writes)), known);
         self.timeline.advance(&self.in_reach, &in_reach, known, config, now);
         (self.due, self.in_reach) = (lacked(&meet(&in_reach, &self.timeline.due), known), in_reach);
-        self.find_unheard(accepted, config, now);
-        let announced_at = self
-            .sources
-            .values()
-            .filter(|source| !source.is_down && !source.has_ended)
-            .filter_map(|source| source.announced_at);
+        let announced_at = self.working().filter_map(|(_, source)| source.announced_at);
         Watch {
             behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
@@ -104,36 +97,62 @@ impl Reach {
         }
     }
 
-    fn find_unheard(&mut self, accepted: &Spans, config: &Config, now: Duration) {
-        let (mut merged, mut strict, mut by_homes) = (Spans::new(), Spans::new(), Spans::new());
-        let working = || self.sources.values().filter(|source| !source.is_down && !source.has_ended);
-        for source in working().filter(|source| !source.is_holder) {
-            by_homes.extend(source.spoken.iter().cloned());
-        }
+    fn working(&self) -> impl Iterator<Item = (u64, &Source)> {
+        self.behind(None).filter(|(_, source)| source.is_working())
+    }
+
+    /// Returns all the spans that are in doubt, also those that this cell only passes on.
+    fn find_unheard(&mut self, known: &Knowledge, accepted: &Spans, config: &Config, now: Duration) -> Spans {
+        let towards_core = || self.working().filter(|(_, source)| !source.is_holder);
+        let by_homes = Spans::from_iter(towards_core().flat_map(|(_, source)| source.spoken.clone()));
         // The first to speak may be as new here as this cell is.
-        let towards_core = working().filter(|source| !source.is_holder);
-        let awaited = towards_core.flat_map(|source| without(&source.synced, &source.spoken)).collect();
-        self.heard = &(&self.heard | &without(&by_homes, &awaited)) & accepted;
-        for source in working() {
-            let unspoken = without(&source.synced, &source.spoken);
-            // A span that is new to this cell may have a backlog that is due elsewhere.
-            if !source.is_holder && now >= source.grace_until {
-                merged.extend(without(&unspoken, &self.heard));
-            }
-            strict.extend(unspoken);
+        let unspoken = Spans::from_iter(towards_core().flat_map(|(_, source)| source.unspoken.clone()));
+        let heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
+        // A span that is new to this cell may have a backlog that is due elsewhere.
+        let past_grace = towards_core().filter(|(_, source)| now >= source.grace_until);
+        let awaited = BTreeMap::from_iter(past_grace.map(|(id, source)| (id, without(&source.unspoken, &heard))));
+        let lost = self.timeline.lost_due_spans(known);
+        let lateness =
+            BTreeMap::from_iter(self.working().map(|(id, source)| (id, source.lateness(&lost, config, now))));
+        let doubts = joined(lateness.values().chain(self.working().flat_map(|(_, source)| source.doubts.by_hops())));
+        let (mut merged, mut strict) = (doubted(&doubts, Mode::Merged), doubted(&doubts, Mode::Strict));
+        merged.extend(awaited.values().flat_map(Spans::clone));
+        for (_, source) in self.working() {
+            strict.extend(source.unspoken.clone());
             strict.extend(if source.is_holder {
                 source.expected.clone()
             } else {
                 without(&source.expected, &by_homes)
             });
-            // Congestion is not darkness, so an announcement that is late may name any write.
-            for (unheard, bound) in [(&mut merged, config.due()), (&mut strict, config.strict)] {
-                if source.announced_at.is_some_and(|at| now + config.lag() >= at + bound) {
-                    unheard.extend(source.spoken.iter().cloned());
-                }
-            }
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
+        (self.heard, self.awaited, self.lateness) = (heard, awaited, lateness);
+        strict
+    }
+
+    /// The doubts that a link's peer is to hear of.
+    pub(super) fn doubts_for(&self, link: u64, spans: &Spans) -> Goal {
+        let others = || self.behind(Some(link)).filter(|(_, source)| source.is_working());
+        let own = joined(others().filter_map(|(id, _)| self.lateness.get(&id))).over(spans.iter());
+        Goal::gather(own, others().map(|(_, source)| (&source.doubts, spans, usize::MAX)), &Knowledge::default())
+    }
+
+    /// The spans that this cell cannot speak for on a link, since it has yet to hear of them on another.
+    pub(super) fn awaited_beside(&self, link: u64) -> Spans {
+        self.behind(Some(link)).filter_map(|(id, _)| self.awaited.get(&id)).flat_map(Spans::clone).collect()
+    }
+
+    /// The spans that another link towards the core has taken over.
+    pub(super) fn spoken_beside(&self, link: u64) -> Spans {
+        let others = self.working().filter(|(id, source)| *id != link && !source.is_holder);
+        others.flat_map(|(_, source)| &source.spoken & &source.synced).collect()
+    }
+
+    /// What peers must hear of at once when it changes.
+    pub fn outline(&self) -> impl PartialEq + use<> {
+        let strays = Spans::from_iter(self.sources.values().flat_map(|source| source.stray.clone()));
+        let doubts = self.lateness.values().chain(self.working().flat_map(|(_, source)| source.doubts.by_hops()));
+        (outline(&self.in_reach), strays, joined(doubts), self.unheard_merged.clone())
     }
 
     /// When a link that offers something will have been silent for too long.
@@ -160,8 +179,7 @@ impl Reach {
 
     /// What is in reach in the span, for this cell or through it for a link's peer.
     pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
-        let writes = self.behind(link).flat_map(|(_, source)| source.writes());
-        writes.fold(Vector::default(), |all, writes| all.join(&most(writes, span)))
+        self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&most(&source.writes, span)))
     }
 
     /// Whether the link's peer has spoken for all that the link syncs.

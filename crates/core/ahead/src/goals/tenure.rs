@@ -15,7 +15,7 @@ use crate::{Config, Neighbor};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tenure {
     /// A cell that changes homes stays joined to the core, which counts as one.
-    with_core: Duration,
+    pub with_core: Duration,
     /// Across short gaps, for a peer that has lost its timeline in a restart. None if they have not met.
     with_peer: Option<Duration>,
 }

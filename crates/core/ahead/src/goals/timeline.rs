@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use cellmesh_crdt::Knowledge;
+use cellmesh_crdt::{Knowledge, Spans};
 
 use crate::Config;
-use crate::knowledge::{Packed, beyond, is_empty, joined, lacked, meet};
+use crate::knowledge::{Packed, beyond, is_empty, joined, lacked, meet, spans};
 
 #[derive(Default)]
 pub(super) struct Timeline {
@@ -52,6 +52,11 @@ impl Timeline {
     pub fn first_due(&self, writes: &Knowledge) -> Option<Duration> {
         let undue = lacked(writes, &self.due);
         self.upcoming.iter().find(|(_, dated)| !is_empty(&lacked(&meet(&undue, dated), &self.due))).map(|(at, _)| *at)
+    }
+
+    /// Where writes that were due have just gone out of reach.
+    pub fn lost_due_spans(&self, known: &Knowledge) -> Spans {
+        self.lost.iter().flat_map(|(_, lost)| spans(&lacked(&meet(lost, &self.due), known))).collect()
     }
 
     pub fn has_lost_writes(&self) -> bool {

@@ -28,10 +28,10 @@ struct Marked(Arc<Step>, Arc<Step>);
 #[derive(Default)]
 pub(crate) struct List {
     marks: BTreeMap<Mark, Marked>,
-    listed: Knowledge,
+    pub(super) listed: Knowledge,
     /// What was listed when the last round began, and the one before.
     by_round: [Knowledge; 2],
-    /// Where marks were dropped for want of memory, so that the list says nothing.
+    /// Where the list says nothing, since marks were dropped for want of memory, or the replica dropped its data.
     void: Spans,
     /// The next mark to be checked against the replica.
     cursor: Option<Mark>,
@@ -46,8 +46,11 @@ impl List {
         self.marks.len()
     }
 
-    /// `synced` are the spans that the peer may speak for.
-    pub fn add(&mut self, Page { span, marks, listed }: Page, synced: &Spans, round: u64, has_room: bool) {
+    pub fn forget(&mut self, spans: &Spans) {
+        self.void.extend(spans & &crate::knowledge::spans(&self.listed));
+    }
+
+    pub fn add(&mut self, Page { span, marks, listed, .. }: Page, round: u64, has_room: bool) {
         if span.is_empty() {
             return;
         }
@@ -56,7 +59,7 @@ impl List {
         let around =
             Border::around(*span.start.position().unwrap_or(last).tag_range().start()..=*last.tag_range().end());
         let before = self.listed.within(&around);
-        self.listed.join(&listed.0.within(&span).over(synced.iter()));
+        self.listed.join(&listed.0);
         if !has_room {
             return self.void.insert(span);
         }

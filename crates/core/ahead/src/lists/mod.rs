@@ -8,19 +8,33 @@ mod heard;
 mod mark;
 mod pages;
 
-use cellmesh_crdt::Span;
+use cellmesh_crdt::{Span, Spans};
+use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heard::{List, MARK_BYTES};
 use self::mark::PackedMarks;
 pub(crate) use self::pages::{Lister, Rounds};
-use crate::knowledge::Packed;
+use crate::knowledge::{Packed, joined, without};
 
 /// A part of a list on the wire.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
     span: Span,
     marks: PackedMarks,
-    /// Of these writes, you lack none but to keys that this link has marked.
+    /// The writes from `base` up to `listed` touch only the marked keys.
+    base: Packed,
     listed: Packed,
+}
+
+impl Page {
+    /// Keeps what it lists only in these spans, and only where it joins on to the list or to the replica's knowledge.
+    pub fn checked(self, list: &List, allowed: &Spans, replica: &Replica) -> Self {
+        if self.span.is_empty() {
+            return self;
+        }
+        let had = joined([&replica.latest(&self.span).0, &list.listed.within(&self.span)]);
+        let joins_on = without(allowed, &had.lacks(&self.base.0));
+        Self { listed: Packed(self.listed.0.within(&self.span).over(joins_on.iter())), ..self }
+    }
 }

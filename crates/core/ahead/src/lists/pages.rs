@@ -76,8 +76,11 @@ pub(crate) struct Lister {
     pub is_listing: bool,
     /// Where this cell no longer knows all that it has removed.
     forgotten: Spans,
-    /// The writes of this cell's own that are listed, and the round in which each span last was.
+    /// The writes of this cell's own that are listed.
     listed: Knowledge,
+    /// The same with those that were passed on.
+    all_listed: Knowledge,
+    /// The round in which each span was last listed.
     rounds: RangeMap<Border, u64>,
     share: Share<4>,
 }
@@ -168,7 +171,10 @@ impl Lister {
             listed.join(&source.list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
-        Some(Page { span, marks: PackedMarks::of(&marks), listed: Packed(lacked(&listed, &confirmed)) })
+        let listed = lacked(&listed, &confirmed);
+        let base = meet(&listed, &joined([&confirmed, &self.all_listed.within(&span)]));
+        self.all_listed.join(&listed);
+        Some(Page { span, marks: PackedMarks::of(&marks), base: Packed(base), listed: Packed(listed) })
     }
 
     pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {

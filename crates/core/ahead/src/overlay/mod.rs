@@ -146,9 +146,15 @@ impl Overlay {
 
     /// All of a key as reads see it, unless the overlay could not take it.
     pub fn look(&self, name: &Blob, now: Now) -> Option<Fetched> {
-        let look =
-            |keys: &mut [&mut dyn Key], _: &mut Notes| Fetched::of(name, keys[0], &self.replica, self.key_bytes_max());
-        self.execute(&[name], Access::Relay, now, look).ok()?.value
+        self.look_then(name, now, |key| key).flatten()
+    }
+
+    /// Gives that to `then` with the key still locked, unless the replica refuses the key.
+    pub fn look_then<R>(&self, name: &Blob, now: Now, then: impl FnOnce(Option<Fetched>) -> R) -> Option<R> {
+        let look = |keys: &mut [&mut dyn Key], _: &mut Notes| {
+            then(Fetched::of(name, keys[0], &self.replica, self.key_bytes_max()))
+        };
+        self.execute(&[name], Access::Relay, now, look).ok().map(|executed| executed.value)
     }
 
     /// Joins in a peer's state of a key. Returns whether reads now show it.

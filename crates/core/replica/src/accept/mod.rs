@@ -40,8 +40,8 @@ struct Merge<'a> {
 }
 
 impl Replica {
-    /// Sets the one observer that sees each frame before any read can.
-    pub fn observe_frames(&self, observer: impl Fn(&Frame) + Send + Sync + 'static) {
+    /// Sets the one observer that sees the keys of each frame before any read can, while they are locked.
+    pub fn observe_frames(&self, observer: impl Fn(&Frame, &[KeyDelta]) + Send + Sync + 'static) {
         assert!(self.health.frame_observer.set(Box::new(observer)).is_ok(), "a replica has one observer of frames");
     }
 
@@ -57,7 +57,6 @@ impl Replica {
             probe!("a frame is rejected");
             return Ok(Verdict::Rejected { known, lsn });
         }
-        self.health.frame_observer.get().inspect(|observer| observer(frame));
         self.adopt_time(frame, now);
         // Receipts come ahead of their writes, so a repeat can be void before it shows.
         self.settle_repeats(None, now);

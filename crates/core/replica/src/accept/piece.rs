@@ -24,6 +24,7 @@ impl Merge<'_> {
         let mut locked = cache.lock_many(deltas.iter().map(|delta| delta.position));
         let stop_on_panic = StopOnPanic(&replica.health);
         replica.health.check_not_stopped()?;
+        replica.health.frame_observer.get().inspect(|observer| observer(self.frame, deltas));
         let Frame { upto, swept, .. } = self.frame;
         let (mut keys, mut dirtied_bytes) = (Vec::with_capacity(deltas.len()), 0);
         let merged = deltas.iter().zip(absent_in).try_for_each(|(delta, absent_in)| {

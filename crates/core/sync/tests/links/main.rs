@@ -5,6 +5,7 @@ mod bounds;
 mod costs;
 mod faults;
 mod freshness;
+mod handovers;
 mod keeping_up;
 mod moves;
 mod net;

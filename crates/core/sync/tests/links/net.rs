@@ -6,7 +6,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_ahead::{Config as AheadConfig, Freshness, Mode, Neighbor, Read, ReadAhead};
+use cellmesh_ahead::{Config as AheadConfig, Freshness, Lane as AheadLane, Mode, Neighbor, Read, ReadAhead};
 use cellmesh_crdt::{Actor, Border, CellId, Now, Position, RING, Span, Spans};
 use cellmesh_replica::Replica;
 use cellmesh_replica::memory::MemoryDisk;
@@ -20,7 +20,9 @@ pub struct Cell {
     pub disk: MemoryDisk,
     pub replica: Arc<Replica>,
     pub ahead: Arc<ReadAhead>,
-    fetch_messages: Vec<(u64, Bytes)>,
+    fetch_messages: Vec<(u64, AheadLane, Bytes)>,
+    /// Until then it is too short of CPU to read ahead, though its links still answer.
+    pub starved_until: Duration,
     pub budget: Arc<Budget>,
 }
 
@@ -33,7 +35,9 @@ pub struct End {
     history_seen: u64,
     /// Each lane's messages, with their times of arrival.
     lanes: [VecDeque<(Duration, Bytes)>; 2],
-    fetch_lane: VecDeque<(Duration, Bytes)>,
+    ahead_lanes: [VecDeque<(Duration, Bytes)>; 2],
+    /// Until then other traffic fills the wire, so that bytes arrive but no message does.
+    pub congested_until: Duration,
     /// When the wire will have carried all the batches so far.
     pub free_at: Duration,
     /// The same for fetches, which overtake those.
@@ -44,12 +48,12 @@ pub struct End {
 impl End {
     /// Delays all that is under way.
     pub fn hold_back(&mut self, time: Duration) {
-        self.lanes.iter_mut().chain([&mut self.fetch_lane]).flatten().for_each(|(at, _)| *at += time);
+        self.lanes.iter_mut().chain(&mut self.ahead_lanes).flatten().for_each(|(at, _)| *at += time);
     }
 
     /// The same for fetches and their answers alone.
     pub fn hold_back_fetches(&mut self, time: Duration) {
-        self.fetch_lane.iter_mut().for_each(|(at, _)| *at += time);
+        self.ahead_lanes[AheadLane::Fetch as usize].iter_mut().for_each(|(at, _)| *at += time);
     }
 
     pub fn wake(&mut self) {
@@ -122,7 +126,14 @@ impl Net {
         replica.set_accepted(everything());
         let replica = Arc::new(replica);
         let ahead = ReadAhead::new(self.ahead_config, replica.clone());
-        Cell { disk, replica, ahead, fetch_messages: Vec::new(), budget: Budget::new(64 << 20) }
+        Cell {
+            disk,
+            replica,
+            ahead,
+            fetch_messages: Vec::new(),
+            starved_until: Duration::ZERO,
+            budget: Budget::new(64 << 20),
+        }
     }
 
     pub fn add_cell(&mut self) -> usize {
@@ -146,7 +157,7 @@ impl Net {
             let is_in_core = self.config.is_in_core && !shares_line && !is_to_holder;
             let config = Config { shares_line, is_to_holder, is_in_core, ..self.config.clone() };
             let link = Link::new(&peer, config, &self.cells[from].budget);
-            let (waits, lanes, fetch_lane) = Default::default();
+            let (waits, lanes, ahead_lanes, congested_until) = Default::default();
             self.ends.insert(
                 (from, to),
                 End {
@@ -155,7 +166,8 @@ impl Net {
                     waits,
                     history_seen: 0,
                     lanes,
-                    fetch_lane,
+                    ahead_lanes,
+                    congested_until,
                     free_at: self.now,
                     fetches_free_at: self.now,
                     heard_at: self.now,
@@ -206,7 +218,10 @@ impl Net {
             self.deliver(from, to);
             [Half::Send, Half::Receive].into_iter().for_each(|half| self.poll(from, to, half));
         }
-        (0..self.cells.len()).for_each(|cell| self.poll_ahead(cell));
+        for cell in 0..self.cells.len() {
+            (self.now >= self.cells[cell].starved_until).then(|| self.poll_ahead(cell));
+            self.deliver_ahead(cell);
+        }
     }
 
     /// Fetches overtake batches, and take the time of their own bytes.
@@ -221,27 +236,40 @@ impl Net {
         });
         let step = self.cells[cell].ahead.poll(messages, &Vec::from_iter(neighbors), Waker::noop(), clock);
         assert!(step.failures.is_empty(), "{:?}", step.failures);
-        let mut hearers = Vec::new();
-        for ((_, to), end) in self.ends.range_mut(own) {
+        for (_, end) in self.ends.range_mut(own) {
             step.hurried.contains(&end.id).then(|| end.wake());
-            for (_, message) in step.messages.iter().filter(|(id, _)| *id == end.id) {
+            for (_, lane, message) in step.messages.iter().filter(|(id, ..)| *id == end.id) {
                 let sending = Duration::from_secs_f64(message.len() as f64 / self.bytes_per_second as f64);
                 end.fetches_free_at = end.fetches_free_at.max(self.now) + sending;
-                end.fetch_lane.push_back((end.fetches_free_at + self.delay, message.clone()));
+                let leaves_at = if *lane == AheadLane::Goals { self.now + sending } else { end.fetches_free_at };
+                end.ahead_lanes[*lane as usize].push_back((leaves_at + self.delay, message.clone()));
             }
-            while let Some((_, message)) = end.fetch_lane.pop_front_if(|(at, _)| *at <= self.now) {
-                self.fetch_bytes += message.len();
-                self.cells[*to].fetch_messages.push((end.id, message));
-                hearers.push(*to);
+        }
+    }
+
+    fn deliver_ahead(&mut self, from: usize) {
+        let (is_starved, mut hearers) = (self.now < self.cells[from].starved_until, Vec::new());
+        for ((_, to), end) in self.ends.range_mut((from, 0)..(from + 1, 0)) {
+            let is_congested = self.now < end.congested_until;
+            hearers.extend((is_starved || is_congested).then_some(*to));
+            for lane in [AheadLane::Goals, AheadLane::Fetch].into_iter().filter(|_| !is_congested) {
+                while let Some((_, message)) = end.ahead_lanes[lane as usize].pop_front_if(|(at, _)| *at <= self.now) {
+                    self.fetch_bytes += message.len();
+                    self.cells[*to].fetch_messages.push((end.id, lane, message));
+                    hearers.push(*to);
+                }
             }
         }
         hearers
             .into_iter()
-            .for_each(|to| self.ends.get_mut(&(to, cell)).expect("a link has two ends").heard_at = self.now);
+            .for_each(|to| self.ends.get_mut(&(to, from)).expect("a link has two ends").heard_at = self.now);
     }
 
     fn deliver(&mut self, from: usize, to: usize) {
-        let lanes = &mut self.ends.get_mut(&(from, to)).expect("it is listed").lanes;
+        let End { lanes, congested_until, .. } = self.ends.get_mut(&(from, to)).expect("it is listed");
+        if self.now < *congested_until {
+            return;
+        }
         let arrived = |lane: &mut VecDeque<(Duration, Bytes)>| {
             Vec::from_iter(lane.drain(..lane.partition_point(|(at, _)| *at <= self.now)))
         };
