@@ -51,7 +51,8 @@ real cells showed the fault: a home issues 60 of 100 while only a ship hears it,
 | A cut-off home stops issuing | It would let `RETIRE` pass the purse on, but a take within the share must wait for no link. |
 | The map lists each lost home with the cells that it awaits (chosen) | Each is heard once, through any home or neighbour. The list costs nothing while no disk is lost. |
 
-A restored home begins a new listing, so it has a new purse and goes on with new stock. A retired home awaits itself, so only
+A restored home begins a new *term*, so it has a new purse and goes on with new stock. Listing it anew was tried first, and
+seed 43 of the model showed why not: a cell that is listed anew must be vouched for, and this may be the last home that could vouch. A retired home awaits itself, so only
 `STOCK.RECLAIM` or its return frees its purse. The price is real: with a ship dark for three days, a wiped depot's stock is `SHORT` for
 three days unless an operator reclaims it. The error says so.
 

@@ -2,19 +2,21 @@
 //!
 //! Only stock needs this: whoever takes over a purse must have every withdrawal from it.
 
+use std::collections::BTreeMap;
+
 use cellmesh_crdt::{CellId, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Map, Range, Version};
+use crate::{Claim, Map, Member, Range, Version};
 
-/// A home's listing that ended without a handover, because its disk was lost or restored, or it was retired.
+/// A home's [term](Range::term) that ended without a handover, because its disk was lost or restored, or it was retired.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostHome {
     /// The cell.
     pub cell: CellId,
     /// The version that ended it.
     pub version: Version,
-    /// The other homes at that time, each with its [`since`](crate::Member::since).
+    /// The other homes at that time, each with its term.
     pub others: Vec<(CellId, Version)>,
     /// The cells that may have writes of it which no home has, in order of name. A retired home is one itself.
     pub awaited: Vec<CellId>,
@@ -26,18 +28,38 @@ pub(crate) enum History {
     /// It has never had an active home.
     New,
     Founded,
-    Lost(Vec<LostHome>),
+    Disturbed {
+        lost: Vec<LostHome>,
+        /// The version that noted each home's latest restore.
+        restored: BTreeMap<CellId, Version>,
+    },
+}
+
+impl History {
+    fn disturb(&mut self) -> (&mut Vec<LostHome>, &mut BTreeMap<CellId, Version>) {
+        if !matches!(self, Self::Disturbed { .. }) {
+            *self = Self::Disturbed { lost: Vec::new(), restored: BTreeMap::new() };
+        }
+        let Self::Disturbed { lost, restored } = self else { unreachable!("it has just been made so") };
+        (lost, restored)
+    }
 }
 
 impl Range {
+    /// The version since which this home's disk has had all that it wrote here: that of its listing, or of a restore.
+    pub fn term(&self, home: &Member) -> Version {
+        let History::Disturbed { restored, .. } = &self.history else { return home.since };
+        restored.get(&home.cell).map_or(home.since, |version| home.since.max(*version))
+    }
+
     /// The lost homes for which some cell is still awaited.
     pub fn lost_homes(&self) -> &[LostHome] {
-        if let History::Lost(lost) = &self.history { lost } else { &[] }
+        if let History::Disturbed { lost, .. } = &self.history { lost } else { &[] }
     }
 
     /// Stops waiting for a cell, on account of the homes that were lost up to this version.
     pub(crate) fn stop_awaiting(&mut self, cell: &CellId, up_to: Version, version: Version) {
-        let History::Lost(lost) = &mut self.history else { return };
+        let History::Disturbed { lost, .. } = &mut self.history else { return };
         lost.iter_mut().filter(|it| it.version <= up_to).for_each(|it| it.awaited.retain(|other| other != cell));
         if lost.extract_if(.., |it| it.awaited.is_empty()).count() > 0 {
             // The homes now have writes that they may have lacked under the old list.
@@ -47,7 +69,7 @@ impl Range {
 }
 
 impl Map {
-    /// Notes that the cell's listing in this range is about to end without a handover, if it is a home.
+    /// Notes that the cell's term in this range is about to end without a handover, if it is a home.
     pub(crate) fn note_lost_home(&mut self, cell: &CellId, start: Position) {
         let (range, version) = (self.range_at(start), self.version);
         if range.history == History::New || !range.member(cell).is_some_and(|member| member.home) {
@@ -62,18 +84,21 @@ impl Map {
         awaited.dedup();
         if !awaited.is_empty() {
             let others = range.members().iter().filter(|it| it.home && it.cell != *cell);
-            let others = others.map(|home| (home.cell.clone(), home.since)).collect();
+            let others = others.map(|home| (home.cell.clone(), range.term(home))).collect();
             lost.push(LostHome { cell: cell.clone(), version, others, awaited });
-            self.range_mut(start).history = History::Lost(lost);
+            *self.range_mut(start).history.disturb().0 = lost;
         }
     }
 
     pub(crate) fn note_restored(&mut self, cell: &CellId, claims: &[Claim]) {
-        let (version, is_same) =
-            (self.version, |range: &Range, since| range.member(cell).is_some_and(|it| it.since == since));
-        for start in self.claimed(claims, is_same) {
+        let is_same_term = |range: &Range, term| {
+            range.history != History::New && range.member(cell).is_some_and(|home| range.term(home) == term)
+        };
+        for start in self.claimed(claims, is_same_term) {
             self.note_lost_home(cell, start);
-            self.range_mut(start).edit_member(cell, version, |member| member.since = version);
+            let (version, range) = (self.version, self.range_mut(start));
+            range.history.disturb().1.insert(cell.clone(), version);
+            range.list_version = version;
         }
     }
 

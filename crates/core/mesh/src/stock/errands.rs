@@ -285,5 +285,5 @@ impl Mesh {
 
 /// The listed replica whose own purse this is.
 fn owner<'a>(range: &'a Range, of: &Option<Holder>) -> Option<&'a Member> {
-    of.as_ref().and_then(|of| range.member(of.cell()).filter(|member| holder(member) == *of))
+    of.as_ref().and_then(|of| range.member(of.cell()).filter(|member| holder(range, member) == *of))
 }

@@ -103,7 +103,7 @@ impl Mesh {
             self.send_stock(&cell, Message::State(mail));
         }
         if self.is_core() && !self.proposals.has_open(&Origin::Duty) {
-            let restored = self.stock.prover.listings_to_end(map, &name);
+            let restored = self.stock.prover.terms_to_end(map, &name);
             let heard = statements.covered(map, &name, &self.replica.published().knowledge);
             let change = match (restored.is_empty(), heard.is_empty()) {
                 (false, _) => Some(Change::Restored(name, restored)),

@@ -4,7 +4,7 @@
 //! replica that may have some what it knows, and wait until they know as much. That is stricter than serving a range,
 //! for which one replica's word is enough.
 //!
-//! A home cannot wait for field cells, which may be dark for days. So a restored one begins a new listing, and with it a
+//! A home cannot wait for field cells, which may be dark for days. So a restored one begins a new term, and with it a
 //! new purse. The map notes the old one as [lost](LostHome), and nobody takes from that until they have all been heard.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -58,7 +58,7 @@ pub(super) struct Prover {
     was_in_doubt: bool,
     /// By the first position of their range.
     inquiries: BTreeMap<Position, Inquiry>,
-    /// The same for the listings that this home must replace, each with its version.
+    /// The same for the terms that this home must end.
     ending: BTreeMap<Position, Version>,
 }
 
@@ -74,19 +74,19 @@ impl Prover {
         self.proofs.unproven.overlaps(&range.span())
     }
 
-    pub fn listings_to_end(&self, map: &Map, own: &CellId) -> Vec<Claim> {
-        let claims =
-            self.ending.iter().map(|(start, since)| Claim { stretch: map.range_at(*start).stretch, version: *since });
-        claims
-            .filter(|claim| map.range_at(claim.stretch.start).member(own).is_some_and(|it| it.since == claim.version))
-            .collect()
+    pub fn terms_to_end(&self, map: &Map, own: &CellId) -> Vec<Claim> {
+        let claim = |(start, term): (&Position, &Version)| {
+            let range = map.range_at(*start);
+            (range.term(range.member(own)?) == *term).then_some(Claim { stretch: range.stretch, version: *term })
+        };
+        self.ending.iter().filter_map(claim).collect()
     }
 
-    /// Whether the purse of this listing can have no withdrawals on field cells alone. If it can, it is to be replaced.
+    /// Whether the purse of this term can have no withdrawals on field cells alone. If it can, it is to be replaced.
     fn has_new_purse(&mut self, range: &Range, own: &Member) -> bool {
         !own.home
             || range.members().iter().all(|member| member.home)
-            || *self.ending.entry(range.stretch.start).or_insert(own.since) != own.since
+            || *self.ending.entry(range.stretch.start).or_insert(range.term(own)) != range.term(own)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -168,8 +168,11 @@ impl Mesh {
             let (start, version) = (range.stretch.start, range.list_version.max(range.wiped));
             let (is_unproven, is_heir) = (before.unproven.overlaps(&range.span()), heir(range) == Some(own));
             // Its listing is older than any that the proof leaves out, so the proof still holds for those.
-            let mut inherited =
-                before.inherited.get(&start).filter(|homes| is_heir && homes.homes.contains(&holder(own))).cloned();
+            let mut inherited = before
+                .inherited
+                .get(&start)
+                .filter(|homes| is_heir && homes.homes.contains(&holder(range, own)))
+                .cloned();
             if is_unproven || (is_heir && inherited.as_ref().is_none_or(|homes| homes.version < version)) {
                 let claim = Claim { stretch: range.stretch, version };
                 let inquiry = earlier.remove(&start).filter(|inquiry| inquiry.claim == claim);
@@ -197,7 +200,8 @@ impl Mesh {
                 let is_current = awaited.is_empty() && self.catch_up.serves(range.stretch);
                 if is_current && (!is_unproven || self.stock.prover.has_new_purse(range, own)) {
                     probe!("stock: a cell made sure of its purses");
-                    let homes = range.members().iter().filter(|member| member.home).map(holder).collect();
+                    let homes =
+                        range.members().iter().filter(|member| member.home).map(|home| holder(range, home)).collect();
                     inherited = is_heir.then_some(Homes { version, homes, lost: range.lost_homes().to_vec() });
                 } else {
                     self.stock.prover.inquiries.insert(start, inquiry);

@@ -8,8 +8,8 @@ use itertools::Itertools;
 use crate::View;
 use crate::view::ranked_homes;
 
-pub(super) fn holder(member: &Member) -> Holder {
-    if member.home { Holder::Home(member.cell.clone(), member.since) } else { Holder::Field(member.cell.clone()) }
+pub(super) fn holder(range: &Range, member: &Member) -> Holder {
+    if member.home { Holder::Home(member.cell.clone(), range.term(member)) } else { Holder::Field(member.cell.clone()) }
 }
 
 /// The home that has been listed longest. Another takes its place only once its listing has ended.
@@ -25,8 +25,8 @@ impl View {
 
 impl Site for View {
     fn holder(&self, key: &[u8]) -> Result<Holder, String> {
-        let member = self.range_of(key).and_then(|(_, range)| range.member(&self.cell));
-        member.map_or_else(|| Nowhere.holder(key), |member| Ok(holder(member)))
+        let member = self.range_of(key).and_then(|(_, range)| Some(holder(range, range.member(&self.cell)?)));
+        member.map_or_else(|| Nowhere.holder(key), Ok)
     }
 
     fn check_memory(&self, key: &[u8]) -> Result<(), String> {
@@ -66,7 +66,10 @@ impl Site for View {
         let staying = |cell: &CellId| range.member(cell).filter(|member| member.status != Status::Leaving);
         let is_core = map.cell(cell).ok_or_else(|| format!("ERR there is no cell named {cell}"))?.is_core();
         let any_home = || ranked_homes(map, range, &self.cell).first().and_then(staying).filter(|_| is_core);
-        staying(cell).or_else(any_home).map(holder).ok_or_else(|| format!("ERR {cell} does not hold this key"))
+        staying(cell)
+            .or_else(any_home)
+            .map(|it| holder(range, it))
+            .ok_or_else(|| format!("ERR {cell} does not hold this key"))
     }
 
     fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<u64, String> {

@@ -152,8 +152,8 @@ fn play(world: &mut World, random: &mut StdRng, loses_disks: bool) -> Option<i64
 
 #[test]
 fn no_purse_is_ever_overdrawn_and_all_that_is_left_can_be_taken_anywhere() {
-    let seeds = std::env::var("SEEDS").ok().and_then(|count| count.parse().ok()).unwrap_or(18);
-    for seed in 0..seeds {
+    let setting = |name| std::env::var(name).ok().and_then(|number| number.parse::<u64>().ok());
+    for seed in (setting("FIRST_SEED").unwrap_or(0)..).take(setting("SEEDS").unwrap_or(18) as usize) {
         println!("seed {seed}");
         let random = &mut StdRng::seed_from_u64(seed);
         let mut world = cluster(1 + seed as usize % 3);
@@ -203,4 +203,18 @@ fn a_snapshot_that_starts_in_the_dark_shows_its_overdraft() {
     assert_eq!(world.run("ship", "STOCK.TAKE K 50").unwrap(), "0");
     world.heal();
     assert_eq!(world.overdrafts("truck"), ["ship=-50"]);
+}
+
+#[test]
+fn a_restored_home_that_is_the_last_current_one_goes_on_serving() {
+    let mut world = cluster(1);
+    let (slot, to) = (world.map.slot_at(Position::of(KEY.as_bytes())).clone(), "c3");
+    let to = if slot.homes[0].as_str() == to { "c2" } else { to };
+    world.map.apply(&Change::Move { slot: slot.id, from: slot.homes[0].clone(), to: to.into() }).unwrap();
+    world.heal();
+    world.run(to, "STOCK.ADD K 50");
+    let backup = world.backup(to);
+    world.restore(to, backup);
+    world.heal();
+    assert_eq!(world.take(to, 50), "0");
 }
