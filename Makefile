@@ -1,5 +1,6 @@
 # Every target uses the release profile, so that RocksDB is compiled once.
 PACKAGES := g++ libclang-dev make
+GO_PACKAGES := golang-go golang-gopkg-redis.v5-dev
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 ARCHIVE := cellmesh-$(VERSION)-$(shell uname -m)-linux
@@ -33,6 +34,9 @@ lint: packages
 clients: build $(VENV)/ready
 	$(call need,redis-cli,redis-tools)
 	$(call need,npm,nodejs npm)
+	@dpkg -s $(GO_PACKAGES) >/dev/null 2>&1 || $(call install,$(GO_PACKAGES))
+	test -z "$$(gofmt -l tests/clients/*.go)"
+	GO111MODULE=off GOPATH=/usr/share/gocode go build -o target/go-orders tests/clients/orders.go
 	cd tests/clients && npm ci --no-audit --no-fund && npm run lint
 	$(VENV)/bin/ruff format --check && $(VENV)/bin/ruff check && $(VENV)/bin/mypy
 	PYTHONPATH=examples $(VENV)/bin/python -m unittest discover tests/clients

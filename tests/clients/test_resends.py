@@ -9,13 +9,19 @@ import threading
 import time
 import unittest
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 from local_cluster import PATIENCE_SECONDS, LocalCluster, wait_until
 from relay import Relay
 
 HERE = Path(__file__).parent
-LIBRARIES = ["redis-py", "ioredis", "node-redis"]
+PROGRAMS: dict[str, list[str | Path]] = {
+    "redis-py": [sys.executable, HERE / "orders.py"],
+    "ioredis": ["node", HERE / "orders.js"],
+    "node-redis": ["node", HERE / "orders.js"],
+    "go-redis": [HERE.parents[1] / "target/go-orders"],
+}
 HELD, FORWARDED = "{held}", "{forwarded}"
 DEPOTS = ["depot-1", "depot-2", "depot-3", "depot-4"]
 # Longer than any of the clients waits before it sends again.
@@ -29,15 +35,15 @@ class Clerk:
         self.tag, self.prefix = tag, f"{library}/{mode}/"
         self.confirmed: list[str] = []
         self.failed: list[str] = []
-        program = [sys.executable, HERE / "orders.py"] if library == "redis-py" else ["node", HERE / "orders.js"]
-        command = [*map(str, program), str(port), tag, mode, library]
+        self.late: list[str] = []
+        command = [*map(str, PROGRAMS[library]), str(port), tag, mode, library]
         self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self._reader = threading.Thread(target=self._read, daemon=True)
         self._reader.start()
 
     def _read(self) -> None:
         for outcome, order in map(str.split, self.process.stdout or []):
-            (self.confirmed if outcome == "ok" else self.failed).append(order)
+            {"ok": self.confirmed, "failed": self.failed, "late": self.late}[outcome].append(order)
 
     def stop(self) -> None:
         assert self.process.stdin
@@ -52,8 +58,8 @@ class Resends(unittest.TestCase):
         self.addCleanup(relay.close)
         return relay
 
-    def hire(self, port: int, mode: str) -> list[Clerk]:
-        clerks = [Clerk(library, port, tag, mode) for library in LIBRARIES for tag in (HELD, FORWARDED)]
+    def hire(self, port: int, mode: str, libraries: Iterable[str] = PROGRAMS) -> list[Clerk]:
+        clerks = [Clerk(library, port, tag, mode) for library in libraries for tag in (HELD, FORWARDED)]
         for clerk in clerks:
             self.enterContext(clerk.process)
             self.addCleanup(clerk.process.kill)
@@ -68,6 +74,7 @@ class Resends(unittest.TestCase):
         self.await_orders(clerks)
         for clerk in clerks:
             clerk.stop()
+            self.assertEqual(clerk.late, [])
         cluster.wait_until_caught_up()
         doubled: Counter[str] = Counter()
         with cluster.connect("ship") as ship:
@@ -90,6 +97,7 @@ class Resends(unittest.TestCase):
             depot.mset({f"{HELD}{number}": os.urandom(2000) for number in range(2000)})
             # The link needs longer for it than any client waits, and two of each three orders read it.
             depot.set(f"{HELD}manifest", os.urandom(400_000))
+            depot.mset({f"{HELD}crate:{number}": os.urandom(6000) for number in range(200)})
             link.bytes_per_second, link.is_cut = 32_000, False
             wait_until("the link", lambda: ship.exists(f"{FORWARDED}orders") == 0)
             clerks = self.hire(cluster.ports["ship"], "plain")
@@ -121,7 +129,8 @@ class Resends(unittest.TestCase):
         cluster = self.enterContext(LocalCluster(core=["depot"], field={"ship": [HELD]}))
         wire = self.relay()
         wire.target = cluster.ports["ship"]
-        plain, careful, once = (self.hire(wire.port, mode) for mode in ("plain", "no-resend", "once"))
+        libraries = PROGRAMS.keys() - {"go-redis"}
+        plain, careful, once = (self.hire(wire.port, mode, libraries) for mode in ("plain", "no-resend", "once"))
         self.await_orders(plain + careful + once)
         wire.loses_replies = True
         time.sleep(1)
