@@ -86,7 +86,7 @@ impl Cell {
                 clock,
             }),
         })?;
-        let workers = Arc::new(Workers::new(storage.clone(), clock, options.threads));
+        let workers = Arc::new(Workers::new(storage.clone(), clock, options.threads)?);
         forward::start(&service, &network, &link_runtime, workers.clone(), &mesh, clock);
         notify::start(&service, &network, &storage, mesh.view(), clock);
 

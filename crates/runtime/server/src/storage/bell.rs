@@ -6,7 +6,7 @@ use parking_lot::{Condvar, Mutex};
 
 /// Wakes one thread. A ring is kept until the thread has heard it.
 #[derive(Default)]
-pub(super) struct Bell {
+pub(crate) struct Bell {
     state: Mutex<BellState>,
     rung: Condvar,
 }

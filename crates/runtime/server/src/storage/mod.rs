@@ -18,6 +18,7 @@ use cellmesh_replica::{Config, Lsn, Refusal, Replica, StorageError};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+pub(crate) use self::bell::Bell;
 use self::chore::Chore;
 pub(crate) use self::memory::link_bytes;
 use self::pace::Pace;

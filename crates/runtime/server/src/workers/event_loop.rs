@@ -3,7 +3,7 @@
 //! A request costs one read and one write, and a whole pipeline no more. A sync of the log wakes the thread once,
 //! however many of its clients wait for it, and not at all while the thread is busy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,16 +13,19 @@ use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::{Lsn, Refusal, Replica};
+use mio::event::Event;
 use mio::{Events, Interest, Poll, Token};
 use parking_lot::Mutex;
 use slab::Slab;
 
+use super::relief::{Bench, Relieved, start_thread};
 use super::{Duty, Wait};
-use crate::scheduling::Work;
 use crate::{Clock, Storage};
 
 const READ_BYTES: usize = 128 << 10;
 const EVENTS_MAX: usize = 1024;
+/// How many of a loop's duties may be in long turns on threads of their own. With more, the loop waits for a turn.
+const AWAY_MAX: usize = 8;
 const BELL: Token = Token(usize::MAX);
 const NO_LSN: Lsn = Lsn(u64::MAX);
 
@@ -36,10 +39,16 @@ pub(super) struct Worker {
     duty_counts: [AtomicUsize; 2],
     arrivals: Mutex<Vec<Box<dyn Duty>>>,
     woken: Mutex<Vec<usize>>,
+    /// The duties whose long turns have ended.
+    returns: Mutex<Vec<Turned>>,
+    bench: Arc<Bench<EventLoop>>,
 }
 
+/// A duty after a turn, with its key and how the turn went.
+type Turned = (usize, (Box<dyn Duty>, Waker), io::Result<()>);
+
 impl Worker {
-    pub fn start(storage: &Storage, clock: Clock) -> io::Result<Arc<Self>> {
+    pub fn start(storage: &Storage, clock: Clock, bench: Arc<Bench<EventLoop>>) -> io::Result<Arc<Self>> {
         let poll = Poll::new()?;
         let worker = Arc::new(Self {
             bell: mio::Waker::new(poll.registry(), BELL)?,
@@ -48,6 +57,8 @@ impl Worker {
             duty_counts: Default::default(),
             arrivals: Mutex::default(),
             woken: Mutex::default(),
+            returns: Mutex::default(),
+            bench,
         });
         let (listener, replica) = (worker.clone(), storage.replica().clone());
         storage.listen(move || {
@@ -56,13 +67,13 @@ impl Worker {
                 listener.ring();
             }
         });
-        let (slots, due, unsynced, timers) = Default::default();
-        let (replica, storage) = (storage.replica().clone(), storage.clone());
+        let (slots, away_count, round, due, unsynced, timers) = Default::default();
+        let (replica, storage, own) = (storage.replica().clone(), storage.clone(), worker.clone());
         let event_loop =
-            EventLoop { worker: worker.clone(), poll, storage, replica, clock, slots, due, unsynced, timers };
-        std::thread::Builder::new().name("commands".into()).spawn(|| {
-            Work::Urgent.take_up();
-            event_loop.run()
+            EventLoop { worker: own, poll, storage, replica, clock, slots, away_count, round, due, unsynced, timers };
+        start_thread(|| {
+            event_loop.storage.pace().note_busy();
+            Box::new(event_loop).run();
         })?;
         Ok(worker)
     }
@@ -110,20 +121,27 @@ impl Wake for DutyWaker {
 }
 
 struct Slot {
-    duty: Box<dyn Duty>,
-    waker: Waker,
+    /// The duty and its waker, unless it is taking a turn.
+    present: Option<(Box<dyn Duty>, Waker)>,
+    /// The events that came during its turn.
+    missed: Vec<Event>,
+    has_socket: bool,
     is_due: bool,
     is_unsynced: bool,
     turn_at: Option<Duration>,
 }
 
-struct EventLoop {
+pub(super) struct EventLoop {
     worker: Arc<Worker>,
     poll: Poll,
     storage: Storage,
     replica: Arc<Replica>,
     clock: Clock,
     slots: Slab<Slot>,
+    /// How many duties are taking a turn.
+    away_count: usize,
+    /// The duties that have yet to get their turn in this round.
+    round: VecDeque<usize>,
     /// The duties that get a turn in the next round.
     due: Vec<usize>,
     /// The duties whose output waits for the log, each with the first place that it waited for.
@@ -131,27 +149,52 @@ struct EventLoop {
     timers: BTreeSet<(Duration, usize)>,
 }
 
-impl EventLoop {
-    fn run(mut self) {
-        let (mut events, mut buffer, mut round) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES], Vec::new());
-        self.storage.pace().note_busy();
+impl Relieved for EventLoop {
+    fn wants_relief(&self) -> bool {
+        self.away_count <= AWAY_MAX
+    }
+
+    fn run(mut self: Box<Self>) {
+        let (mut events, mut buffer) = (Events::with_capacity(EVENTS_MAX), vec![0; READ_BYTES]);
+        let worker = self.worker.clone();
         loop {
-            self.wait(&mut events);
-            self.gather(&events);
-            std::mem::swap(&mut round, &mut self.due);
             let mut synced = self.release_synced();
-            for key in round.drain(..) {
+            while let Some(key) = self.round.pop_front() {
+                let Some((mut duty, waker)) = self.begin_turn(key) else { continue };
                 let now = self.clock.now();
-                self.attend(key, now, |slot| {
-                    slot.is_due = false;
-                    slot.duty.take_turn(&mut buffer, &slot.waker, now)
-                });
+                let (outcome, kept) = worker.bench.during(self, || duty.take_turn(&mut buffer, &waker, now));
+                let turned = (key, (duty, waker), outcome);
+                let Some(kept) = kept else {
+                    worker.returns.lock().push(turned);
+                    return worker.ring();
+                };
+                self = kept;
+                self.end_turn(turned, now);
                 // Clients that are answered now send their next writes in time for the next sync.
                 if self.replica.synced() > synced {
                     synced = self.release_synced();
                 }
             }
+            self.wait(&mut events);
+            self.gather(&events);
+            self.round.extend(self.due.drain(..));
         }
+    }
+}
+
+impl EventLoop {
+    fn begin_turn(&mut self, key: usize) -> Option<(Box<dyn Duty>, Waker)> {
+        let slot = self.slots.get_mut(key)?;
+        slot.is_due = false;
+        slot.present.take().inspect(|_| self.away_count += 1)
+    }
+
+    fn end_turn(&mut self, (key, (mut duty, waker), outcome): Turned, now: Now) {
+        let slot = &mut self.slots[key];
+        slot.missed.drain(..).for_each(|event| duty.handle_event(&event));
+        slot.present = Some((duty, waker));
+        self.away_count -= 1;
+        self.attend(key, now, outcome);
     }
 
     fn wait(&mut self, events: &mut Events) {
@@ -161,7 +204,10 @@ impl EventLoop {
         worker.is_asleep.store(self.due.is_empty(), SeqCst);
         // Whoever makes work after this look sees the flag, and rings.
         fence(SeqCst);
-        let has_work = !(self.due.is_empty() && worker.woken.lock().is_empty() && worker.arrivals.lock().is_empty());
+        let has_work = !(self.due.is_empty()
+            && worker.woken.lock().is_empty()
+            && worker.arrivals.lock().is_empty()
+            && worker.returns.lock().is_empty());
         let timeout = match has_work || has_news(&self.replica, awaited) {
             true => Some(Duration::ZERO),
             false => self.timers.first().map(|(at, _)| at.saturating_sub(self.clock.now().uptime)),
@@ -187,9 +233,19 @@ impl EventLoop {
     fn gather(&mut self, events: &Events) {
         for event in events {
             if let Some(slot) = self.slots.get_mut(event.token().0) {
-                slot.duty.handle_event(event);
+                match &mut slot.present {
+                    Some((duty, _)) => duty.handle_event(event),
+                    None => slot.missed.push(event.clone()),
+                }
                 self.make_due(event.token().0);
             }
+        }
+        let returns = std::mem::take(&mut *self.worker.returns.lock());
+        for turned in returns {
+            let key = turned.0;
+            self.end_turn(turned, self.clock.now());
+            // It may have been due meanwhile.
+            self.make_due(key);
         }
         let arrivals = std::mem::take(&mut *self.worker.arrivals.lock());
         arrivals.into_iter().for_each(|duty| self.admit(duty));
@@ -202,15 +258,16 @@ impl EventLoop {
         }
     }
 
-    fn admit(&mut self, duty: Box<dyn Duty>) {
+    fn admit(&mut self, mut duty: Box<dyn Duty>) {
         let key = self.slots.vacant_key();
         let waker = Arc::new(DutyWaker { worker: self.worker.clone(), key }).into();
-        self.slots.insert(Slot { duty, waker, is_due: false, is_unsynced: false, turn_at: None });
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let watched = duty.socket().map(|socket| self.poll.registry().register(socket, Token(key), interest));
+        let (missed, is_due, is_unsynced, turn_at) = Default::default();
+        let (present, has_socket) = (Some((duty, waker)), watched.is_some());
+        self.slots.insert(Slot { present, missed, has_socket, is_due, is_unsynced, turn_at });
         self.make_due(key);
-        if let Some(socket) = self.slots[key].duty.socket()
-            && let Err(error) =
-                self.poll.registry().register(socket, Token(key), Interest::READABLE | Interest::WRITABLE)
-        {
+        if let Some(Err(error)) = watched {
             tracing::warn!(%error, "cannot watch a client's socket");
             self.remove(key);
         }
@@ -233,15 +290,16 @@ impl EventLoop {
             self.slots[key].is_unsynced = false;
             let now = *now.get_or_insert_with(|| self.clock.now());
             // Whether the write was saved is unknown, which a broken connection says.
-            self.attend(key, now, |_| if lsn <= synced { Ok(()) } else { Err(ErrorKind::Other.into()) });
+            self.attend(key, now, if lsn <= synced { Ok(()) } else { Err(ErrorKind::Other.into()) });
         }
         synced
     }
 
-    /// Works on a duty, sends what it has, and files it under what it waits for.
-    fn attend(&mut self, key: usize, now: Now, work: impl FnOnce(&mut Slot) -> io::Result<()>) {
-        let Some(slot) = self.slots.get_mut(key) else { return };
-        let Some(Wait { turn_at, synced }) = work(slot).ok().and_then(|()| slot.duty.send(now)) else {
+    /// Sends what a duty has unless it has failed, and files it under what it waits for. One that is away is left for later.
+    fn attend(&mut self, key: usize, now: Now, outcome: io::Result<()>) {
+        let Some(slot @ Slot { present: Some(_), .. }) = self.slots.get_mut(key) else { return };
+        let wait = slot.present.as_mut().filter(|_| outcome.is_ok()).and_then(|(duty, _)| duty.send(now));
+        let Some(Wait { turn_at, synced }) = wait else {
             return self.remove(key);
         };
         if let Some(lsn) = synced.filter(|_| !slot.is_unsynced) {
@@ -257,11 +315,11 @@ impl EventLoop {
     }
 
     fn remove(&mut self, key: usize) {
-        let mut slot = self.slots.remove(key);
+        let slot = self.slots.remove(key);
         slot.turn_at.inspect(|at| _ = self.timers.remove(&(*at, key)));
         if slot.is_unsynced {
             self.unsynced.retain(|(waiting, _)| *waiting != key);
         }
-        self.worker.duty_counts[usize::from(slot.duty.socket().is_some())].fetch_sub(1, SeqCst);
+        self.worker.duty_counts[usize::from(slot.has_socket)].fetch_sub(1, SeqCst);
     }
 }

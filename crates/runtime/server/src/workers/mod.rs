@@ -4,6 +4,7 @@
 //! both jobs because waking a thread costs more than most commands do, and a busy one needs no waking.
 
 mod event_loop;
+mod relief;
 
 use std::io;
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::Now;
 use cellmesh_replica::Lsn;
-use event_loop::Worker;
+use event_loop::{EventLoop, Worker};
 use mio::event::Event;
 use mio::net::TcpStream;
 use parking_lot::Mutex;
+use relief::Relief;
 
 use crate::{Clock, Storage};
 
@@ -43,17 +45,18 @@ pub(crate) struct Wait {
     pub synced: Option<Lsn>,
 }
 
-/// At most so many threads. Each starts only when all others have a duty.
+/// At most so many threads, beside those that are held up in a long turn. Each starts only when all others have a duty.
 pub(crate) struct Workers {
     storage: Storage,
     clock: Clock,
     threads_max: usize,
+    relief: Arc<Relief<EventLoop>>,
     started: Mutex<Vec<Arc<Worker>>>,
 }
 
 impl Workers {
-    pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> Self {
-        Self { storage, clock, threads_max, started: Mutex::default() }
+    pub fn new(storage: Storage, clock: Clock, threads_max: usize) -> io::Result<Self> {
+        Ok(Self { storage, clock, threads_max, relief: Relief::start()?, started: Mutex::default() })
     }
 
     /// Gives the duty to the thread that has fewest of its kind.
@@ -61,7 +64,7 @@ impl Workers {
         let mut started = self.started.lock();
         let has_socket = duty.socket().is_some();
         if started.len() < self.threads_max && started.iter().all(|worker| worker.duty_count(has_socket) > 0) {
-            match Worker::start(&self.storage, self.clock) {
+            match Worker::start(&self.storage, self.clock, self.relief.add_bench()) {
                 Ok(worker) => started.push(worker),
                 Err(error) if started.is_empty() => return Err(error),
                 Err(error) => tracing::warn!(%error, "cannot start another thread for commands"),
