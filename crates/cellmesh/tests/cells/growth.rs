@@ -138,3 +138,62 @@ async fn a_command_on_many_large_keys_or_for_many_subscribers_stays_within_memor
     ensure!(peak < 256 + 128, "the cell took {peak} MiB, which is over its budget and its buffers");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_that_would_not_fit_in_memory_are_refused_and_change_nothing() -> Result<()> {
+    const MEMBERS: usize = 400_000;
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, horizon: Some("10s".into()), ..plan(1, 1) }).await?;
+    run_all(&cluster, "core-1", (0..MEMBERS).map(|field| command!["HINCRBY", "{a}tally", field, 1])).await?;
+    run_all(&cluster, "core-1", (0..100).map(|key| command!["SET", key, noise(key, 2_000_000)])).await?;
+    cluster.run("core-1", "SADD {a}copy kept").await?;
+    let mut client = cluster.connect("core-1").await?;
+    let read_all = (0..100).fold(command!["MGET"], |command, key| command.with(key.to_string()));
+    for refused in [read_all, "DEL {a}tally".into(), "COPY {a}tally {a}copy REPLACE".into()] {
+        let reply = client.show(refused).await?;
+        ensure!(reply.starts_with("OOM"), "{reply}");
+    }
+    cluster.wait_for_reply_everywhere("HLEN {a}tally", &MEMBERS.to_string()).await?;
+    cluster.wait_for_reply_everywhere("SMEMBERS {a}copy", "[kept]").await?;
+
+    // The cell deletes an expired key by itself, in steps.
+    assert_eq!(client.show("PEXPIRE {a}tally 1").await?, "1");
+    let is_deleted = || async {
+        let status = cluster.run("core-1", "MESH KEYINFO {a}tally").await?;
+        ensure!(status.contains("\"value_bytes\":0"), "{status}");
+        Ok(())
+    };
+    cluster.wait_for("the counters to be deleted", is_deleted).await?;
+    cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
+    cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await?;
+    for cell in ["core-1", "field-1"] {
+        let peak = peak_mebibytes(&cluster, cell)?;
+        ensure!(peak < 256, "{cell} took {peak} MiB");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_command_holds_up_no_other_client_of_its_thread() -> Result<()> {
+    let cluster = Cluster::start(ClusterPlan { serve_arguments: vec!["--threads=1".into()], ..plan(1, 0) }).await?;
+    run_all(&cluster, "core-1", (0..20_000).map(|entry| command!["SADD", "log", entry])).await?;
+    let (mut slow, mut quick) = (cluster.connect("core-1").await?, cluster.connect("core-1").await?);
+    // One turn, with a tenth of a second's work or more and a short reply.
+    let copies = (0..20).map(|_| command!["SINTERCARD", 2, "log", "log"]).chain(["SET done yes".into()]);
+    let transaction: Vec<_> = [command!["MULTI"]].into_iter().chain(copies).chain([command!["EXEC"]]).collect();
+    let mut answered = 0;
+    let ask = async {
+        loop {
+            if let Err(error) = quick.run("GET other").await {
+                return error;
+            }
+            answered += 1;
+        }
+    };
+    tokio::select! {
+        replies = slow.pipeline(&transaction) => drop(replies?),
+        error = ask => return Err(error),
+    }
+    ensure!(answered > 20, "only {answered} reads were answered meanwhile");
+    Ok(())
+}

@@ -10,7 +10,9 @@ pub const NAME_BYTES: usize = 16;
 
 /// One key, locked for one command or transaction.
 ///
-/// Nothing here can fail and nothing is rolled back, so a command checks its input before its first write.
+/// A command cannot take a write back, so it checks its input before its first. Only the replica can: a write or a
+/// [`Key::take_room`] that it has no memory for unwinds the command's stack, and all its keys are restored.
+///
 /// Reads see the command's own writes, whose versions carry a pending dot until the commit numbers them.
 pub trait Key {
     /// The unit with this name, unless it has no parts.
@@ -49,6 +51,9 @@ pub trait Key {
 
     /// Says that the key will not be used for a while, so that one of many need not stay in memory meanwhile.
     fn rest(&mut self) {}
+
+    /// Says that the command holds so many more things of this size until it ends, as in a reply that it gathers.
+    fn take_room(&mut self, _count: usize, _bytes: usize) {}
 
     /// The actor that writes.
     fn actor(&self) -> Actor;

@@ -150,10 +150,7 @@ impl From<Failure> for Reply {
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        match refusal {
-            Refusal::NotServed | Refusal::NotAccepted | Refusal::Busy => Self::Loading,
-            Refusal::DiskFull | Refusal::Stopped(_) => Self::Refused(format!("MISCONF {refusal}")),
-        }
+        refusal.complaint().map_or(Self::Loading, Self::Refused)
     }
 }
 

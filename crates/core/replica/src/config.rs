@@ -8,10 +8,14 @@ const MIB: usize = 1 << 20;
 /// The replica's limits. Each may be shrunk as far as 1, so that short runs reach every path.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The number of key locks. It is rounded up to a power of two.
+    /// The number of locks for ordinary keys. It is rounded up to a power of two.
     pub shards: usize,
     /// The budget for decoded keys. Keys that the store does not have yet stay, whatever it says.
     pub cache_bytes: usize,
+    /// What large commands and clients' buffers may take together, while the cache gives way.
+    pub room_bytes: usize,
+    /// No write may make a value larger than this, since each replica must hold all of it in memory.
+    pub value_bytes_max: usize,
     /// Writes wait while this much is changed and not yet in the store. Half of it makes a write-back due.
     pub unwritten_bytes_max: usize,
     /// Writes wait while this much of the log is not yet published.
@@ -68,13 +72,15 @@ pub struct JournalLimits {
 }
 
 impl Config {
-    /// Limits that keep the replica's own memory within this budget.
+    /// Limits that keep the replica's own memory within this budget. Large commands also use the slack beside it.
     pub fn for_memory(bytes: usize) -> Self {
         // Each commit takes a page of log however little it holds, so a small cell's log would be most of its disk.
         let log_trim_bytes = (bytes / 2).clamp(6 * MIB, 192 * MIB);
         Self {
             shards: 1024,
             cache_bytes: bytes / 16 * 9,
+            room_bytes: bytes / 2 * 3 + 32 * MIB,
+            value_bytes_max: 512 * MIB,
             unwritten_bytes_max: (bytes / 8).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             history_bytes: (bytes / 8).min(256 * MIB),

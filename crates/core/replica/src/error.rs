@@ -56,9 +56,27 @@ pub enum Refusal {
     /// Writes are refused until there is room again. Reads are served.
     #[error("the disk is full, so this cell takes no writes until there is room")]
     DiskFull,
+    /// The command was undone, because it would have taken the cell past its memory.
+    #[error("the command does not fit this cell's --memory, and has changed nothing; read or change less at a time")]
+    NoRoom,
+    /// The write was undone, because a value would have grown past this many bytes.
+    #[error("the value would be larger than the limit of {0} bytes, so nothing was written")]
+    ValueTooLarge(usize),
     /// The disk failed, and the cell must be restarted.
     #[error("this cell has stopped, because {0}")]
     Stopped(StorageError),
+}
+
+impl Refusal {
+    /// The text of an error reply, unless the command should wait or go elsewhere.
+    pub fn complaint(&self) -> Option<String> {
+        match self {
+            Self::NotServed | Self::NotAccepted | Self::Busy => None,
+            Self::DiskFull | Self::Stopped(_) => Some(format!("MISCONF {self}")),
+            Self::NoRoom => Some(format!("OOM {self}")),
+            Self::ValueTooLarge(_) => Some(format!("ERR {self}")),
+        }
+    }
 }
 
 impl From<StorageError> for Refusal {

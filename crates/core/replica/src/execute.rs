@@ -12,10 +12,11 @@ use crate::health::StopOnPanic;
 use crate::log::entry::Head;
 use crate::log::tail::Appended;
 use crate::open_key::{OpenKey, Residence};
+use crate::room::Allowance;
 use crate::scope::Served;
 use crate::{Lsn, Note, Notes, Refusal, Replica};
 
-/// Whether a command may write. Nothing can be undone, so a write that cannot be saved is refused before it runs.
+/// Whether a command may write. A write that cannot be saved is refused before it runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     /// It changes nothing.
@@ -89,9 +90,10 @@ impl Replica {
         self.admit(access)?;
         let (entry, ledger) =
             shard.open(&self.cache, position, key, None).map_err(|error| self.health.read_failed(error))?;
-        let mut open = [OpenKey::new(self, entry, served, ledger.epoch, now)];
+        let allowance = self.allowance(access);
+        let mut open = [OpenKey::new((self, &allowance), entry, served, ledger.epoch, now)];
         let mut notes = Notes::new(self);
-        let value = command(&mut [&mut open[0]], &mut notes);
+        let value = allowance.run(|| command(&mut [&mut open[0]], &mut notes));
         let outcome = self.finish(&mut open, notes, value);
         ledger.account(open[0].entry);
         outcome
@@ -128,19 +130,26 @@ impl Replica {
         let mut entries: Vec<_> = taken.try_collect().map_err(|error| self.health.read_failed(error))?;
         let epoch = positions.first().map_or(0, |&position| shards.shard(position).ledger.epoch);
 
+        let allowance = self.allowance(access);
         let open = entries.iter_mut().zip(served).map(|((entry, residence), served)| {
-            let mut key = OpenKey::new(self, entry, served, epoch, now);
+            let mut key = OpenKey::new((self, &allowance), entry, served, epoch, now);
             key.residence = *residence;
             key
         });
         let (mut open, mut notes) = (open.collect_vec(), Notes::new(self));
-        let value = command(&mut open.iter_mut().map(|key| key as &mut dyn Key).collect_vec(), &mut notes);
+        let mut keys = open.iter_mut().map(|key| key as &mut dyn Key).collect_vec();
+        let value = allowance.run(|| command(&mut keys, &mut notes));
         let outcome = self.finish(&mut open, notes, value);
         let stays = open.into_iter().map(|key| key.residence == Residence::Cached || key.entry.unwritten).collect_vec();
         for ((entry, _), _) in entries.into_iter().zip(stays).filter(|(_, stays)| *stays) {
             shards.shard(entry.position).put_back(entry);
         }
         outcome
+    }
+
+    /// The cell's own work goes in small steps, and has nobody to be refused to.
+    fn allowance(&self, access: Access) -> Allowance<'_> {
+        Allowance::new(&self.cache, if access.is_load() { self.config.room_bytes } else { usize::MAX })
     }
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {
@@ -152,8 +161,14 @@ impl Replica {
     }
 
     /// Logs what the command changed, if anything.
-    fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: R) -> Outcome<'_, R> {
-        open.iter_mut().for_each(OpenKey::catch_up);
+    fn finish<R>(&self, open: &mut [OpenKey], mut notes: Notes, value: Result<R, Refusal>) -> Outcome<'_, R> {
+        let bytes_max = self.config.value_bytes_max;
+        let value = value.and_then(|value| {
+            open.iter_mut().for_each(OpenKey::catch_up);
+            let is_too_large = open.iter().any(|key| key.has_grown_past(bytes_max));
+            if is_too_large { Err(Refusal::ValueTooLarge(bytes_max)) } else { Ok(value) }
+        });
+        let value = value.inspect_err(|_| self.undo(open))?;
         self.health.check_readable()?;
         notes.write_receipts(changed(open).map(|key| key.entry.position));
         if notes.written.is_empty() && !open.iter().any(OpenKey::is_changed) {
@@ -168,6 +183,20 @@ impl Replica {
             changed(open).for_each(|key| key.stamp(dot, appended.lsn));
         }
         Ok((Executed { value, lsn: appended.lsn, dot }, Some(appended)))
+    }
+
+    /// The keys still count as changed, so an empty entry has a write-back free their memory.
+    #[cold]
+    fn undo(&self, open: &mut [OpenKey]) {
+        let (mut body, mut dirtied_bytes) = (Vec::new(), 0);
+        for key in open {
+            key.undo();
+            dirtied_bytes += take(&mut key.entry.dirtied_bytes);
+        }
+        if dirtied_bytes > 0 {
+            Head::Write { actor: self.actor(), ranges: SmallVec::new(), notes: Vec::new() }.encode([], &mut body);
+            self.append(self.lock_tail(), &body, dirtied_bytes);
+        }
     }
 
     fn commit_one(&self, key: &mut OpenKey) -> (Appended<'_>, Option<Dot>) {

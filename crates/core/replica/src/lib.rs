@@ -35,10 +35,12 @@ mod publish;
 mod receipts;
 mod recover;
 mod replica;
+mod room;
 mod scope;
 mod snapshot;
 mod span_lock;
 mod store;
+mod undo;
 mod write_back;
 
 use std::ops::RangeInclusive;

@@ -1,18 +1,21 @@
 //! One locked key as a command sees it, and the record of what the command did to it.
 
+use std::mem::{replace, take};
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{
     Actor, Blob, Border, Closings, Dot, Gathered, Index, Key, Memo, NAME_BYTES, Now, Part, Removal, Unit, Vector,
-    Version,
+    Version, Versions,
 };
 use smallvec::{SmallVec, smallvec};
 
 use crate::cache::Epoch;
 use crate::cache::entry::{Changing, Entry};
+use crate::room::{Allowance, CHANGE_BYTES, CHANGE_COPIES};
 use crate::scope::Served;
 use crate::store::put;
+use crate::undo::Undo;
 use crate::{Lsn, Replica, StorageError};
 
 /// A command's changes are made one by one until there are this many.
@@ -35,30 +38,69 @@ pub(crate) struct OpenKey<'a> {
     pub residence: Residence,
     epoch: Epoch,
     clock_ms: u64,
-    /// The unit and part of each item that was changed.
-    touched: SmallVec<[(Blob, Blob); 1]>,
+    allowance: &'a Allowance<'a>,
+    /// The size of its one row before its first change.
+    row_bytes_before: Option<usize>,
+    undo: Undo,
     gathered: Gathered,
-    cleared: bool,
 }
 
 impl<'a> OpenKey<'a> {
-    pub fn new(replica: &'a Replica, entry: &'a mut Entry, served: Served, epoch: Epoch, now: Now) -> Self {
+    pub fn new(
+        (replica, allowance): (&'a Replica, &'a Allowance<'a>),
+        entry: &'a mut Entry,
+        served: Served,
+        epoch: Epoch,
+        now: Now,
+    ) -> Self {
         entry.usage.count_use();
-        let (touched, gathered) = Default::default();
-        let residence = Residence::Cached;
-        Self { replica, entry, served, residence, epoch, clock_ms: now.unix_ms, touched, gathered, cleared: false }
+        let (row_bytes_before, undo, gathered) = Default::default();
+        let (residence, clock_ms) = (Residence::Cached, now.unix_ms);
+        Self { replica, entry, served, residence, epoch, clock_ms, allowance, row_bytes_before, undo, gathered }
     }
 
     pub fn is_changed(&self) -> bool {
-        self.cleared || !self.touched.is_empty()
+        self.undo.is_cleared() || !self.undo.touched().is_empty()
     }
 
-    /// Changes one item's versions.
-    fn change(&mut self, unit: &[u8], part: &[u8], change: impl FnOnce(&mut Unit)) {
-        let changing = (unit, Changing::One(part));
-        let changed = self.entry.change_parts(&self.replica.cache.backing, self.epoch, changing, |unit| {
-            change(unit);
-            self.touched.push((unit.name.clone(), part.into()));
+    /// Whether the command has made its value larger, and larger than this.
+    pub fn has_grown_past(&self, bytes: usize) -> bool {
+        self.row_bytes_before.is_some_and(|before| self.entry.row_bytes() > bytes.max(before))
+    }
+
+    /// Takes back all that the command did.
+    pub fn undo(&mut self) {
+        self.gathered = Gathered::default();
+        or_stop(self.replica, take(&mut self.undo).restore(self.entry, &self.replica.cache.backing, self.epoch));
+    }
+
+    /// Takes the room for a change with this many bytes of names and payload, and makes the key ready for it.
+    #[inline]
+    fn begin_change(&mut self, bytes: usize) {
+        self.allowance.take(1, CHANGE_BYTES + CHANGE_COPIES * bytes);
+        self.load();
+        self.row_bytes_before.get_or_insert(self.entry.row_bytes());
+    }
+
+    /// Gives one item these versions.
+    fn set(&mut self, unit: &[u8], part: &[u8], versions: Versions) {
+        let (backing, name) = (&self.replica.cache.backing, Blob::from(part));
+        if self.gathers(unit) {
+            let stored = or_stop(self.replica, self.entry.unit(backing, unit)).flatten();
+            let before = stored.map(|unit| unit.versions(part).into()).unwrap_or_default();
+            self.undo.note_change(unit.into(), name.clone(), before);
+            return self.gathered.set(unit, Part { name, versions });
+        }
+        let changed = self.entry.change_parts(backing, self.epoch, (unit, Changing::One(part)), |unit| {
+            let before = match unit.find(part) {
+                Ok(index) if versions.is_empty() => unit.parts.remove(index).versions,
+                Ok(index) => replace(&mut unit.parts[index].versions, versions),
+                Err(index) => {
+                    unit.parts.insert(index, Part { name: name.clone(), versions });
+                    Versions::new()
+                }
+            };
+            self.undo.note_change(unit.name.clone(), name, before);
         });
         or_stop(self.replica, changed);
     }
@@ -66,15 +108,10 @@ impl<'a> OpenKey<'a> {
     /// Whether the next change to this unit is put off.
     #[inline]
     fn gathers(&mut self, unit: &[u8]) -> bool {
-        self.touched.len() >= UNGATHERED_MAX
+        self.undo.touched().len() >= UNGATHERED_MAX
             && or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, unit))
                 .flatten()
                 .is_some_and(Gathered::suits)
-    }
-
-    fn gather(&mut self, unit: &[u8], part: Part) {
-        self.touched.push((unit.into(), part.name.clone()));
-        self.gathered.set(unit, part);
     }
 
     #[inline]
@@ -104,12 +141,9 @@ impl<'a> OpenKey<'a> {
 
     /// Appends the state of every touched item, exactly as a [`KeyDelta`](cellmesh_crdt::KeyDelta) is encoded.
     pub fn encode_delta(&mut self, body: &mut Vec<u8>) {
-        if self.touched.len() > 1 {
-            self.touched.sort_unstable();
-            self.touched.dedup();
-        }
-        let units = self.touched.chunk_by(|left, right| left.0 == right.0);
-        put(body, &(self.entry.position, &self.entry.key, self.cleared, units.clone().count()));
+        self.undo.sort();
+        let units = self.undo.touched().chunk_by(|left, right| left.0 == right.0);
+        put(body, &(self.entry.position, &self.entry.key, self.undo.is_cleared(), units.clone().count()));
         for items in units {
             put(body, &(&items[0].0, items.len()));
             let state = self.entry.changed_unit(&items[0].0);
@@ -123,8 +157,8 @@ impl<'a> OpenKey<'a> {
     pub fn stamp(&mut self, dot: Dot, lsn: Lsn) {
         self.entry.lsn = lsn;
         let mut has_added = false;
-        let mut removed_from = SmallVec::<[_; 1]>::from_iter(self.cleared.then_some(None));
-        for item @ (unit, part) in &self.touched {
+        let mut removed_from = SmallVec::<[_; 1]>::from_iter(self.undo.is_cleared().then_some(None));
+        for item @ (unit, part) in self.undo.touched() {
             let mut is_put = false;
             if let Some(unit) = self.entry.changed_unit(unit)
                 && let Ok(index) = unit.find(part)
@@ -146,6 +180,7 @@ impl<'a> OpenKey<'a> {
                 removals.add(removal);
             }
         }
+        self.undo.commit(self.entry);
         if has_added {
             self.entry.note_writer(dot);
         }
@@ -170,38 +205,29 @@ impl Key for OpenKey<'_> {
     }
 
     fn put(&mut self, unit: &[u8], part: &[u8], time_ms: u64, payload: Blob) {
-        self.load();
-        let version = Version { dot: Dot::pending(self.served.actor), time_ms, payload };
-        if self.gathers(unit) {
-            return self.gather(unit, Part { name: part.into(), versions: smallvec![version] });
-        }
-        self.change(unit, part, |unit| match unit.find(part) {
-            Ok(index) => match &mut unit.parts[index].versions[..] {
-                [only] => *only = version,
-                _ => unit.parts[index].versions = smallvec![version],
-            },
-            Err(index) => unit.parts.insert(index, Part { name: part.into(), versions: smallvec![version] }),
-        });
+        self.begin_change(unit.len() + part.len() + payload.len());
+        self.set(unit, part, smallvec![Version { dot: Dot::pending(self.served.actor), time_ms, payload }]);
     }
 
     fn retain(&mut self, unit: &[u8], part: &[u8], keep: &dyn Fn(&Version) -> bool) {
         self.load();
         let stored = or_stop(self.replica, self.entry.unit(&self.replica.cache.backing, unit)).flatten();
         let versions = stored.map_or(&[][..], |unit| self.gathered.versions(unit, part));
-        if versions.iter().all(keep) {
-            return;
+        if !versions.iter().all(keep) {
+            let left = versions.iter().filter(|version| keep(version)).cloned().collect();
+            self.begin_change(unit.len() + part.len());
+            self.set(unit, part, left);
         }
-        let left =
-            Part { name: part.into(), versions: versions.iter().filter(|version| keep(version)).cloned().collect() };
-        if self.gathers(unit) { self.gather(unit, left) } else { self.change(unit, part, |unit| unit.set(left)) }
     }
 
     fn clear(&mut self) {
-        self.load();
-        self.entry.clear(self.epoch);
-        self.touched.clear();
+        self.begin_change(0);
         self.gathered = Gathered::default();
-        self.cleared = true;
+        self.undo.note_clearing(self.entry.take_content(self.epoch));
+    }
+
+    fn take_room(&mut self, count: usize, bytes: usize) {
+        self.allowance.take(count, bytes);
     }
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {

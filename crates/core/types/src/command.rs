@@ -218,7 +218,12 @@ impl<'a> Keys<'a> {
     pub(crate) fn gather(&mut self, names: Args, read: impl Fn(&mut Entry) -> Reply) -> Outcome {
         let (mut replies, mut bytes) = (Vec::with_capacity(names.len()), 0);
         for name in names {
-            let reply = self.with(name, |entry| read(entry));
+            let reply = self.with(name, |entry| {
+                let reply = read(entry);
+                // It is held once more while it is sent.
+                entry.take_room(1, size_of::<Reply>() + 2 * reply.wire_bytes());
+                reply
+            });
             bytes += reply.wire_bytes();
             if bytes > GATHERED_BYTES_MAX {
                 return Ok(Reply::error(format!(

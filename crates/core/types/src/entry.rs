@@ -94,17 +94,35 @@ impl<'a> Entry<'a> {
 
     /// Interprets every member of a collection, in byte order.
     pub(crate) fn members<T>(&mut self, kind: Kind, read: impl Fn(&Unit, &[Closing]) -> Option<T>) -> Vec<(Blob, T)> {
+        /// What a member takes in the list and in a reply, beside two copies of its content.
+        const MEMBER_BYTES: usize = 128;
+        const STEP_BYTES: usize = 1 << 20;
         const LIKELY_COUNT: usize = 16;
-        let count = index::known_count(self.shown(), kind);
-        let (closings, mut members) = (self.closings.clone(), Vec::with_capacity(count.unwrap_or(LIKELY_COUNT)));
-        let mut visit = |unit: &Unit| members.extend(read(unit, &closings).map(|value| (member_of(unit), value)));
-        match index::few_occupied(self.shown()) {
-            Some(names) => {
-                for name in names.iter().filter(|name| name[0] == kind.tag()) {
-                    self.unit(name).into_iter().for_each(&mut visit);
-                }
+        let count = index::known_count(self.shown(), kind).unwrap_or(LIKELY_COUNT).min(STEP_BYTES / MEMBER_BYTES);
+        let (closings, mut members) = (self.closings.clone(), Vec::with_capacity(count));
+        let mut add = |unit: &Unit| {
+            let member = read(unit, &closings).map(|value| members.push((member_of(unit), value)));
+            member.map_or(0, |()| MEMBER_BYTES + 2 * unit.content_bytes())
+        };
+        if let Some(names) = index::few_occupied(self.shown()) {
+            for name in names.iter().filter(|name| name[0] == kind.tag()) {
+                let bytes = self.unit(name).map_or(0, &mut add);
+                self.take_room(1, bytes);
             }
-            None => for_each_unit(self.shown(), &[kind.tag()], visit),
+            return members;
+        }
+        let mut next = Some(Blob::new(&[kind.tag()]));
+        while let Some(from) = next.take() {
+            let mut bytes = 0;
+            self.scan(&from, &mut |unit| {
+                if unit.name[0] != kind.tag() || bytes >= STEP_BYTES {
+                    next = (unit.name[0] == kind.tag()).then(|| unit.name.clone());
+                    return ControlFlow::Break(());
+                }
+                bytes += add(unit);
+                ControlFlow::Continue(())
+            });
+            self.take_room(1, bytes);
         }
         members
     }
@@ -297,6 +315,10 @@ impl Key for Entry<'_> {
 
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.shown().memo()
+    }
+
+    fn take_room(&mut self, count: usize, bytes: usize) {
+        self.stored.take_room(count, bytes);
     }
 
     fn actor(&self) -> Actor {

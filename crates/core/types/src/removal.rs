@@ -34,14 +34,20 @@ pub(crate) fn remove_plain_versions(
 pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     let few_units = match tags.has_collection() {
         true => index::few_occupied(key).map(Into::into).or_else(|| units_cheaper_than_notes(key, tags)),
-        false => Some(tags.kinds().map(|kind| Blob::new(&[kind.tag()])).collect()),
+        false => Some(tags.kinds().map(|kind| Blob::new(&[kind.tag()])).collect())
+            .filter(|_| !(tags.has(Kind::Document) && is_much_edited(key))),
     };
     if let Some(unit_names) = few_units {
         expiry::leaving_traces(key, expiry::remove_deadlines);
         return unit_names.iter().for_each(|name| remove_unit(key, name));
     }
     // Clearing costs one record however many members there are. What numbers must leave is then put back.
-    let (mut scratch, mut remains) = (MemoryKey::beside(key), Vec::new());
+    let mut count = 0;
+    if key.index().is_some() {
+        index::for_each_numbered(key, tags, |_| count += 1);
+        key.take_room(count, size_of::<[Blob; 3]>());
+    }
+    let (mut scratch, mut remains) = (MemoryKey::beside(key), Vec::with_capacity(count));
     index::for_each_numbered(key, tags, |unit| {
         scratch.replace_unit(unit.clone());
         remove_unit(&mut scratch, &unit.name);
@@ -53,6 +59,11 @@ pub(crate) fn remove_key(key: &mut dyn Key, tags: Tags) {
     });
     expiry::leaving_traces(key, |key| key.clear());
     remains.into_iter().for_each(|(unit_name, part, payload)| key.put(&unit_name, &part, 0, payload));
+}
+
+fn is_much_edited(key: &mut dyn Key) -> bool {
+    const PARTS_MIN: usize = 4096;
+    key.unit(&[Kind::Document.tag()]).is_some_and(|unit| unit.parts.len() >= PARTS_MIN)
 }
 
 /// The names of all units of a collection, if removing each takes fewer bytes than writing its expiry's notes again.

@@ -169,7 +169,7 @@ fn value(index: usize, version: u64) -> String {
     format!("{:016x}", (2 * index as u64 + version).wrapping_mul(0x9e37_79b9_7f4a_7c15))
 }
 
-async fn run_all(cluster: &Cluster, cell: &str, mut commands: impl Iterator<Item = Command>) -> Result<()> {
+pub async fn run_all(cluster: &Cluster, cell: &str, mut commands: impl Iterator<Item = Command>) -> Result<()> {
     let mut client = cluster.connect(cell).await?;
     while let page @ [_, ..] = &commands.by_ref().take(PIPELINE).collect_vec()[..] {
         client.pipeline(page).await?.into_iter().try_for_each(|reply| reply.accepted().map(drop))?;

@@ -1,6 +1,7 @@
 //! Measures large clusters and the balancer. Every answer under load is checked.
 
 mod balancing;
+mod bystanders;
 mod churn;
 mod counters;
 mod gauges;
@@ -70,6 +71,12 @@ enum Case {
     HotCounter(hot_counter::HotCounter),
     /// A cell that holds much returns with few changes, after a move and restarts. It has a cluster of its own
     Homecoming(homecoming::Homecoming),
+    /// Three cells merge their dark edits of one document: how long other keys wait. It has a cluster of its own
+    Bystanders {
+        /// The edits at each cell
+        #[arg(long, default_value_t = 100_000)]
+        edits: usize,
+    },
     /// What restarts, splits and moves do to frames and idle links. The field cells hold everything
     Churn {
         /// How many restarts, and how many splits and moves together
@@ -99,11 +106,17 @@ async fn main() -> Result<()> {
     if let Case::Homecoming(case) = &options.case {
         plan = case.plan(&options.program);
     }
+    if let Case::Bystanders { .. } = options.case {
+        plan = ClusterPlan { serve_arguments: vec!["--threads=1".into()], ..ClusterPlan::new(&options.program, 1, 2) };
+    }
     (plan.directory, plan.horizon) = (options.dir, options.horizon);
     let cluster = match options.password.filter(|_| !options.hosts.is_empty()) {
         Some(password) => {
             ensure!(
-                !matches!(options.case, Case::Join { .. } | Case::Churn { .. } | Case::Homecoming(_)),
+                !matches!(
+                    options.case,
+                    Case::Join { .. } | Case::Churn { .. } | Case::Homecoming(_) | Case::Bystanders { .. }
+                ),
                 "this case starts cells, so it cannot use --hosts"
             );
             Cluster::attach(plan, &Remote { hosts: options.hosts.clone(), password })?
@@ -119,6 +132,7 @@ async fn main() -> Result<()> {
         Case::HotCounter(case) => case.measure(&cluster, &options.hosts).await,
         Case::Churn { count } => churn::measure(&cluster, count).await,
         Case::Homecoming(case) => case.measure(&cluster).await,
+        Case::Bystanders { edits } => bystanders::measure(&cluster, edits).await,
         Case::Cost => size::cost(&cluster, options.rate).await,
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Blob, Border, Key, Knowledge, Position, Span, Unit, probe};
 use cellmesh_map::Range;
 use cellmesh_replica::{Access, Refusal, Snapshot, StoredUnit};
-use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired, key_rests_on, rests_on};
+use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on};
 
 use super::keeper::{Keeper, Step};
 use super::surveys::Settlement;
@@ -63,6 +63,8 @@ pub(super) struct Pass {
     rest: Span,
     /// The last unit of deadlines that was passed, with its key.
     expiry: Option<(Blob, Unit)>,
+    /// The key whose expired members are being deleted in steps, and where the next step starts.
+    next_member: Option<(Blob, Blob)>,
 }
 
 fn earliest(known: &mut Option<u64>, found: Option<u64>) {
@@ -93,7 +95,8 @@ impl Mesh {
     pub(super) fn begin_pass(&self, range: &Range, work: Work, settled_ms: u64) -> Box<Pass> {
         let rest = range.span();
         let findings = Findings { known: self.replica.published().knowledge.within(&rest), ..Findings::default() };
-        Box::new(Pass { work, findings, units: 0, deletions: 0, settled_ms, stepped_at: None, rest, expiry: None })
+        let (units, deletions, stepped_at, expiry, next_member) = Default::default();
+        Box::new(Pass { work, findings, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
     }
 
     /// Takes one pass that writes a step on, and one survey. The ranges take turns.
@@ -170,6 +173,11 @@ impl Mesh {
                 true => self.visit_deadlines(pass, &snapshot, &stored)?,
                 false => self.visit(pass, &snapshot, &stored)?,
             }
+            pass.next_member.take_if(|(key, _)| *key != stored.key || *stored.unit.name != *EXPIRY_UNIT);
+            if pass.next_member.is_some() {
+                pass.units += self.config.rounds.units_per_step;
+                return Ok(());
+            }
         }
         (pass.rest.start, pass.units) = (end, pass.units + passed);
         let has_expired_key = pass.findings.deadline_ms.is_some_and(|at_ms| at_ms < self.now.unix_ms);
@@ -190,15 +198,22 @@ impl Mesh {
             let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
             let is_exposed = |dot| exposed.iter().flat_map(Knowledge::iter).any(|(_, known)| known.has(dot));
             if exposed.is_none() || !rests_on(&expiry, &is_exposed) {
+                let next_member = pass.next_member.as_ref().filter(|(key, _)| *key == stored.key);
+                let from = next_member.map_or(&[][..], |(_, member)| member);
                 let written = self.replica.execute(&[&stored.key], Access::Upkeep, self.now, |keys, _| {
-                    let key = &mut *keys[0];
+                    let (key, mut next) = (&mut *keys[0], None);
                     if exposed.is_none() || !key_rests_on(key, &is_exposed) {
                         probe!("rounds: deleted an expired key");
-                        delete_expired(key, *before_ms);
+                        next = delete_some_expired(key, *before_ms, from);
+                        next.is_none().then(|| delete_expired(key, *before_ms));
                     }
-                    key.unit(EXPIRY_UNIT).and_then(deadline_ms)
+                    (key.unit(EXPIRY_UNIT).and_then(deadline_ms), next)
                 })?;
-                next_ms = written.value;
+                next_ms = written.value.0;
+                pass.next_member = written.value.1.map(|member| (stored.key.clone(), member));
+                if pass.next_member.is_some() {
+                    return Ok(());
+                }
                 pass.deletions += usize::from(written.dot.is_some());
             }
         }

@@ -19,7 +19,9 @@ impl Merge<'_> {
     pub(super) fn merge_piece(&self, span: Span, deltas: &[KeyDelta]) -> Result<Lsn, Refusal> {
         let (replica, cache) = (self.replica, &self.replica.cache);
         let absent_in = self.read_ahead(deltas).map_err(|error| replica.health.read_failed(error))?;
-        let part_count: usize = deltas.iter().flat_map(|delta| &delta.units).map(|unit| unit.parts.len()).sum();
+        let parts_of = |delta: &KeyDelta| delta.units.iter().map(|unit| unit.parts.len()).sum::<usize>();
+        deltas.iter().for_each(|delta| cache.expect_parts(delta.position, parts_of(delta)));
+        let part_count = deltas.iter().map(parts_of).sum();
         let _long_hold = cache.begin_long_hold(part_count, deltas.iter().map(|delta| delta.position));
         let mut locked = cache.lock_many(deltas.iter().map(|delta| delta.position));
         let stop_on_panic = StopOnPanic(&replica.health);

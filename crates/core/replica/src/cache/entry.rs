@@ -67,6 +67,12 @@ enum Body {
     Split(Box<Overlay>),
 }
 
+/// All that a key held before it was cleared.
+pub(crate) struct Taken {
+    body: Body,
+    unit_bytes: usize,
+}
+
 pub(crate) struct Entry {
     pub position: Position,
     pub key: Blob,
@@ -147,6 +153,16 @@ impl Entry {
     /// The number of parts in its one row, unless it is split.
     pub fn row_part_count(&self) -> usize {
         if let Body::Whole(units) = &self.body { units.iter().map(|unit| unit.parts.len()).sum() } else { 0 }
+    }
+
+    /// The number of parts in its one row, or else of its rows.
+    pub fn size(&self) -> usize {
+        if let Body::Split(overlay) = &self.body { overlay.unit_count() as usize } else { self.row_part_count() }
+    }
+
+    /// The memory of its one row, unless it is split.
+    pub fn row_bytes(&self) -> usize {
+        self.unit_bytes
     }
 
     pub fn is_split(&self) -> bool {
@@ -299,13 +315,22 @@ impl Entry {
         Ok(result)
     }
 
-    /// Removes every unit without reading any.
-    pub fn clear(&mut self, epoch: Epoch) {
+    /// Removes every unit without reading any. They must be discarded or put back before the key is unlocked.
+    pub fn take_content(&mut self, epoch: Epoch) -> Taken {
         self.mark_changed(epoch);
-        if let Body::Split(overlay) = replace(&mut self.body, Body::Whole(Units::new())) {
+        self.memo = None;
+        Taken { body: replace(&mut self.body, Body::Whole(Units::new())), unit_bytes: take(&mut self.unit_bytes) }
+    }
+
+    /// Has the next batch delete the rows of this content.
+    pub fn discard(&mut self, content: Taken) {
+        if let Body::Split(overlay) = content.body {
             self.cleared = Some(overlay);
         }
-        (self.memo, self.unit_bytes) = (None, 0);
+    }
+
+    pub fn put_content_back(&mut self, content: Taken) {
+        (self.body, self.unit_bytes) = (content.body, content.unit_bytes);
     }
 
     /// Takes on the state that a logged delta lists for the part of this key that lies in the span.
@@ -319,7 +344,8 @@ impl Entry {
         if delta.whole {
             let around = Border::around_key(self.position, &self.key);
             if span.start <= around.start && around.end <= span.end {
-                self.clear(epoch);
+                let content = self.take_content(epoch);
+                self.discard(content);
             } else {
                 probe!("a key is replaced in part");
                 let mut names = Vec::new();

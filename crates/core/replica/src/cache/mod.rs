@@ -4,6 +4,7 @@
 //! encodes each changed key once, however often it changed. Whoever needs such a key sooner encodes it first, so
 //! the batch shows every key exactly as of that place. A key is evicted only once the store has its last change.
 
+mod annex;
 mod directory;
 pub(crate) mod entry;
 mod hot;
@@ -25,11 +26,12 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 
-use cellmesh_crdt::{Blob, Position};
+use cellmesh_crdt::{Blob, Position, probe};
 use crossbeam_utils::CachePadded;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 
+use self::annex::Annexes;
 use self::entry::Entry;
 use self::long_holds::{LongHold, LongHolds};
 use self::pressure::Pressure;
@@ -53,8 +55,8 @@ const LOCK_TRIES: usize = 200;
 /// a hot key end. Waking a thread takes as long again, and the key would be idle meanwhile.
 const COMMAND_LOCK_TRIES: usize = 4000;
 const COMMAND_KEYS_USUAL: usize = 16;
-/// Merging or storing this many parts takes about a millisecond. A unit is never cut, and may have far more.
-const LONG_HOLD_PARTS: usize = 4096;
+/// However much is lent, the cache keeps this part of its budget.
+const BUDGET_KEPT_DIVISOR: usize = 8;
 /// How often to let go before waiting for a busy shard with the others held.
 const LOCK_RESTARTS: usize = 16;
 
@@ -75,8 +77,11 @@ pub(crate) struct Backing {
 pub(crate) struct Cache {
     pub backing: Backing,
     shards: Box<[CachePadded<Mutex<Shard>>]>,
+    annexes: Annexes,
     pub long_holds: LongHolds,
     budget_bytes: AtomicUsize,
+    /// What commands and buffers have taken, which comes out of the budget.
+    lent_bytes: AtomicUsize,
     report_bytes: usize,
     bytes: CachePadded<AtomicUsize>,
     /// The next shard to evict from.
@@ -87,11 +92,14 @@ pub(crate) struct Cache {
 
 impl Cache {
     pub fn new(config: &Config, backing: Backing, layout: &Arc<Layout>) -> Self {
-        let count = config.shards.next_power_of_two();
+        let annexes = Annexes::new(config.shards);
+        let count = annexes.shard_count();
         Self {
             backing,
             shards: (0..count).map(|_| Mutex::new(Shard::new(layout.clone())).into()).collect(),
+            annexes,
             long_holds: LongHolds::default(),
+            lent_bytes: AtomicUsize::new(0),
             budget_bytes: config.cache_bytes.into(),
             report_bytes: config.cache_bytes / count / 32,
             bytes: CachePadded::default(),
@@ -130,31 +138,70 @@ impl Cache {
         self.evict(self.shards.len() * HOLDS_PER_USE);
     }
 
+    /// Changes the size of one loan, and makes room for it. Returns the size of all loans.
+    pub fn lend(&self, earlier_bytes: usize, bytes: usize) -> usize {
+        let others = self.lent_bytes.fetch_add(bytes.wrapping_sub(earlier_bytes), Ordering::Relaxed) - earlier_bytes;
+        self.evict_for(bytes.saturating_sub(earlier_bytes));
+        others + bytes
+    }
+
+    fn budget_bytes(&self) -> usize {
+        let bytes = self.budget_bytes.load(Ordering::Relaxed);
+        bytes.saturating_sub(self.lent_bytes.load(Ordering::Relaxed)).max(bytes / BUDGET_KEPT_DIVISOR)
+    }
+
     fn is_over_budget(&self) -> bool {
-        self.bytes() > self.budget_bytes.load(Ordering::Relaxed)
+        self.bytes() > self.budget_bytes()
     }
 
     fn is_far_over_budget(&self) -> bool {
-        self.bytes() / 2 > self.budget_bytes.load(Ordering::Relaxed)
+        self.bytes() / 2 > self.budget_bytes()
     }
 
     fn pressure(&self) -> Pressure {
-        Pressure { second: self.second(), bytes: self.bytes(), budget_bytes: self.budget_bytes.load(Ordering::Relaxed) }
+        Pressure { second: self.second(), bytes: self.bytes(), budget_bytes: self.budget_bytes() }
     }
 
     pub fn index(&self, position: Position) -> usize {
-        position.0 as usize & (self.shards.len() - 1)
+        self.annexes.index(position)
     }
 
     /// Locks one position's shard.
     pub fn lock(&self, position: Position) -> LockedShard<'_> {
-        self.lock_at(self.index(position), COMMAND_LOCK_TRIES)
+        loop {
+            let index = self.index(position);
+            let shard = self.lock_at(index, COMMAND_LOCK_TRIES);
+            if self.index(position) == index {
+                return shard;
+            }
+        }
+    }
+
+    /// Moves a position to its annex, unless another needs the place or either shard is busy.
+    fn move_to_annex(&self, position: Position) {
+        let [ordinary, annex] = self.annexes.choices(position);
+        if self.index(position) == ordinary
+            && let Some(mut from) = self.shards[ordinary].try_lock()
+            && let Some(mut to) = self.shards[annex].try_lock()
+            && self.annexes.rival(position).is_none_or(|rival| !to.has_position(rival))
+        {
+            probe!("a heavy key moves to an annex");
+            from.hand_over(position, &mut to);
+            self.annexes.note_moved(position);
+            from.report(self);
+            to.report(self);
+        }
+    }
+
+    /// Whether work on this many parts or units of a key takes about a millisecond or more.
+    fn is_heavy(&self, count: usize) -> bool {
+        count as u64 >= self.backing.large_keys.units_min.div_ceil(8)
     }
 
     fn lock_at(&self, index: usize, tries: usize) -> LockedShard<'_> {
         let shard = &self.shards[index];
         let shard = spin_for(shard, tries).unwrap_or_else(|| shard.lock());
-        LockedShard { shard, evict: EvictOnDrop { cache: self, added_bytes: 0 } }
+        LockedShard { shard, evict: EvictOnDrop { cache: self, added_bytes: 0, heavy: None } }
     }
 
     pub fn use_count(&self) -> u64 {
@@ -172,6 +219,13 @@ impl Cache {
         self.shards.iter().filter_map(move |shard| shard.lock().hot_key(second))
     }
 
+    /// Says that a key is about to gain this many parts, so that no other key need wait for that.
+    pub fn expect_parts(&self, position: Position, count: usize) {
+        if self.is_heavy(count) {
+            self.move_to_annex(position);
+        }
+    }
+
     /// Says that the shards of these positions will be locked for long, if work on this many parts takes that.
     pub fn begin_long_hold(
         &self,
@@ -179,15 +233,21 @@ impl Cache {
         positions: impl IntoIterator<Item = Position>,
     ) -> Option<LongHold<'_>> {
         let shards = positions.into_iter().map(|position| self.index(position));
-        (part_count >= LONG_HOLD_PARTS).then(|| self.long_holds.begin(shards.collect()))
+        self.is_heavy(part_count).then(|| self.long_holds.begin(shards.collect()))
     }
 
     /// Locks the shards of these positions.
-    pub fn lock_many(&self, positions: impl Iterator<Item = Position>) -> LockedShards<'_> {
-        let indexes = positions.map(|position| self.index(position)).sorted_unstable();
-        // Whoever takes many is a merge, which mostly waits for another, and for longer than spinning is worth.
-        let tries = if indexes.len() <= COMMAND_KEYS_USUAL { COMMAND_LOCK_TRIES } else { 1 };
-        LockedShards { cache: self, shards: indexes.dedup().map(|index| (index, self.lock_at(index, tries))).collect() }
+    pub fn lock_many(&self, positions: impl Iterator<Item = Position> + Clone) -> LockedShards<'_> {
+        loop {
+            let indexes = positions.clone().map(|position| self.index(position)).sorted_unstable();
+            // Whoever takes many is a merge, which mostly waits for another, and for longer than spinning is worth.
+            let tries = if indexes.len() <= COMMAND_KEYS_USUAL { COMMAND_LOCK_TRIES } else { 1 };
+            let shards = indexes.dedup().map(|index| (index, self.lock_at(index, tries))).collect();
+            let locked = LockedShards { cache: self, shards };
+            if positions.clone().all(|position| locked.find(position).is_some()) {
+                return locked;
+            }
+        }
     }
 
     /// Locks every shard. It waits for a slow command with none held, so that the command stalls nothing else.
@@ -230,6 +290,10 @@ impl Cache {
         self.evict(self.shards.len() * HOLDS_PER_USE);
     }
 
+    fn evict_for(&self, added_bytes: usize) {
+        self.evict(HOLDS_PER_USE + (added_bytes / BYTES_PER_HOLD).min(self.shards.len() * HOLDS_PER_USE));
+    }
+
     /// Evicts from the shards in turn, so that keys age alike however busy their own shard is.
     fn evict(&self, holds_max: usize) {
         for _ in (0..holds_max).take_while(|_| self.is_over_budget()) {
@@ -260,7 +324,7 @@ fn spin_for(shard: &Mutex<Shard>, tries: usize) -> Option<MutexGuard<'_, Shard>>
     })
 }
 
-/// A locked shard. Unlocking it evicts a little, if the cache is over its budget.
+/// A locked shard. Unlocking it moves a heavy key out, and evicts a little if the cache is over its budget.
 pub(crate) struct LockedShard<'a> {
     shard: MutexGuard<'a, Shard>,
     /// It comes second so that it drops after the guard.
@@ -270,12 +334,13 @@ pub(crate) struct LockedShard<'a> {
 struct EvictOnDrop<'a> {
     cache: &'a Cache,
     added_bytes: usize,
+    heavy: Option<Position>,
 }
 
 impl Drop for EvictOnDrop<'_> {
     fn drop(&mut self) {
-        let for_added = (self.added_bytes / BYTES_PER_HOLD).min(self.cache.shards.len() * HOLDS_PER_USE);
-        self.cache.evict(HOLDS_PER_USE + for_added);
+        self.heavy.inspect(|position| self.cache.move_to_annex(*position));
+        self.cache.evict_for(self.added_bytes);
     }
 }
 
@@ -295,7 +360,9 @@ impl DerefMut for LockedShard<'_> {
 
 impl Drop for LockedShard<'_> {
     fn drop(&mut self) {
-        self.evict.added_bytes = self.shard.report(self.evict.cache);
+        let cache = self.evict.cache;
+        self.evict.added_bytes = self.shard.report(cache);
+        self.evict.heavy = self.shard.ledger.largest.take().filter(|(count, _)| cache.is_heavy(*count)).map(|it| it.1);
     }
 }
 
@@ -306,8 +373,12 @@ pub(crate) struct LockedShards<'a> {
 }
 
 impl LockedShards<'_> {
+    fn find(&self, position: Position) -> Option<usize> {
+        self.shards.binary_search_by_key(&self.cache.index(position), |(index, _)| *index).ok()
+    }
+
     pub fn shard(&mut self, position: Position) -> &mut Shard {
-        let found = self.shards.binary_search_by_key(&self.cache.index(position), |(index, _)| *index);
-        &mut self.shards[found.expect("the key's shard is locked")].1
+        let found = self.find(position).expect("the key's shard is locked");
+        &mut self.shards[found].1
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Ledger {
     pub heat: (Position, u32),
     pub use_count: u64,
     pub hot: HotKey,
+    /// The size and the position of the largest key that has grown or shrunk in this hold of the lock.
+    pub largest: Option<(usize, Position)>,
     /// The positions of the keys that changed in this epoch.
     changed: Vec<Position>,
     /// The same for the epoch before, until the store has it.
@@ -93,6 +95,7 @@ impl Ledger {
         if bytes != entry.usage.charged_bytes {
             self.bytes = self.bytes + bytes - entry.usage.charged_bytes;
             entry.usage.charged_bytes = bytes;
+            self.largest = self.largest.max(Some((entry.size(), entry.position)));
         }
     }
 
@@ -125,6 +128,7 @@ impl Shard {
             bytes: 0,
             reported_bytes: 0,
             use_count: 0,
+            largest: None,
             heat,
             hot,
             changed,
@@ -146,6 +150,22 @@ impl Shard {
         self.entries
             .find(hash(position), |entry| entry.position == position && *entry.key == *key)
             .map(|entry| &**entry)
+    }
+
+    pub fn has_position(&self, position: Position) -> bool {
+        self.entries.find(hash(position), |entry| entry.position == position).is_some()
+    }
+
+    /// Moves the keys at a position to a later shard, so that a walk over the shards in order cannot miss them.
+    pub fn hand_over(&mut self, position: Position, to: &mut Self) {
+        while let Ok(found) = self.entries.find_entry(hash(position), |entry| entry.position == position) {
+            let entry = found.remove().0;
+            self.ledger.bytes -= entry.usage.charged_bytes;
+            to.ledger.bytes += entry.usage.charged_bytes;
+            to.entries.insert_unique(hash(position), entry, |entry| hash(entry.position));
+        }
+        to.ledger.changed.extend(self.ledger.changed.contains(&position).then_some(position));
+        to.ledger.cut.extend(self.ledger.cut.contains(&position).then_some(position));
     }
 
     /// A key, ready to be changed, and the ledger to account for it in.

@@ -7,5 +7,6 @@ mod journal;
 mod loading;
 mod model;
 mod packed;
+mod room;
 mod support;
 mod threads;

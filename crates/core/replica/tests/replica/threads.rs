@@ -83,3 +83,14 @@ fn no_increment_is_lost_or_doubled() {
         assert_eq!(total(cell), 2 * WRITERS * WRITES);
     }
 }
+
+#[test]
+fn work_on_a_heavy_key_holds_up_no_other_key() {
+    let cell = Cell::new(1);
+    cell.write("heavy", |key| (0..5000_u16).for_each(|part| key.put(b"", &part.to_be_bytes(), 0, "v".into())));
+    // There are two ordinary shards, so half of these were in the heavy key's.
+    let write_others = || (0..20).for_each(|key| _ = cell.put(&key.to_string(), "", "v"));
+    cell.write("heavy", |_| std::thread::scope(|scope| _ = scope.spawn(write_others)));
+    cell.write_back().unwrap();
+    assert_eq!((cell.show("heavy").len(), cell.show("7").len()), (5000, 1));
+}

@@ -85,9 +85,8 @@ pub(crate) enum Stop {
 impl From<Refusal> for Stop {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::NotServed | Refusal::NotAccepted => Self::NotServed,
             Refusal::Busy => Self::Busy,
-            Refusal::DiskFull | Refusal::Stopped(_) => Self::Failed(format!("MISCONF {refusal}")),
+            other => other.complaint().map_or(Self::NotServed, Self::Failed),
         }
     }
 }

@@ -7,6 +7,7 @@
 mod exposure;
 mod lapse;
 mod retired;
+mod steps;
 mod stored;
 mod stretches;
 mod survivors;
@@ -21,6 +22,7 @@ pub use self::exposure::{key_rests_on, rests_on};
 pub(crate) use self::exposure::{origin, origin_in_transaction};
 use self::lapse::{EARLIER_PAST, LAPSES, Lapse, Past};
 use self::retired::Retired;
+pub use self::steps::delete_some_expired;
 use self::stored::Successor;
 pub use self::stored::deadline_ms;
 pub(crate) use self::stored::{DEADLINES, Expiry};

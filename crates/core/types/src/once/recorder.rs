@@ -132,6 +132,10 @@ impl Key for Recorder<'_> {
         self.key.rest();
     }
 
+    fn take_room(&mut self, count: usize, bytes: usize) {
+        self.key.take_room(count, bytes);
+    }
+
     fn actor(&self) -> Actor {
         self.key.actor()
     }

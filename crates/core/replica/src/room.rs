@@ -1,0 +1,78 @@
+//! Memory that commands and clients' buffers take for a while, and that the cache gives up meanwhile.
+//!
+//! A write is saved whole or not at all, so all of it is in memory at once, and so is a reply. A command that needs more
+//! than there is room for is abandoned: its stack is unwound, and its keys are [restored](crate::undo).
+
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use crate::cache::Cache;
+use crate::{Refusal, Replica};
+
+/// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
+/// store's batch and in the journals.
+pub(crate) const CHANGE_BYTES: usize = 416;
+/// How many copies of a changed item's names and payload there are meanwhile.
+pub(crate) const CHANGE_COPIES: usize = 5;
+/// A command takes room in steps of this part of it. The first is free, so an ordinary command is never refused.
+const STEPS: usize = 64;
+
+/// What one command has taken.
+pub(crate) struct Allowance<'a> {
+    cache: &'a Cache,
+    room_bytes: usize,
+    /// All that it needs but for the largest thing, and that thing. One value can always be read and written.
+    needed_bytes: Cell<(usize, usize)>,
+    taken_bytes: Cell<usize>,
+}
+
+/// What an abandoned command unwinds with.
+struct Abandoned;
+
+impl<'a> Allowance<'a> {
+    pub fn new(cache: &'a Cache, room_bytes: usize) -> Self {
+        Self { cache, room_bytes, needed_bytes: Cell::default(), taken_bytes: Cell::default() }
+    }
+
+    /// Runs a command, unless it is abandoned.
+    #[inline]
+    pub fn run<R>(&self, command: impl FnOnce() -> R) -> Result<R, Refusal> {
+        catch_unwind(AssertUnwindSafe(command)).map_err(|cause| match cause.downcast::<Abandoned>() {
+            Ok(_) => Refusal::NoRoom,
+            Err(panic) => resume_unwind(panic),
+        })
+    }
+
+    /// Returns only if there is room for so many more things of this size.
+    #[inline]
+    pub fn take(&self, count: usize, bytes: usize) {
+        let (others, largest) = self.needed_bytes.get();
+        let others = (others + largest + count * bytes).saturating_sub(bytes.max(largest));
+        self.needed_bytes.set((others, bytes.max(largest)));
+        if others > self.taken_bytes.get() + self.room_bytes / STEPS {
+            self.take_step(others);
+        }
+    }
+
+    #[cold]
+    fn take_step(&self, bytes: usize) {
+        if bytes > self.room_bytes || self.cache.lend(self.taken_bytes.replace(bytes), bytes) > self.room_bytes {
+            resume_unwind(Box::new(Abandoned));
+        }
+    }
+}
+
+impl Drop for Allowance<'_> {
+    fn drop(&mut self) {
+        if self.taken_bytes.get() > 0 {
+            self.cache.lend(self.taken_bytes.get(), 0);
+        }
+    }
+}
+
+impl Replica {
+    /// Says that a client's buffers have gone from one size to another. The cache and large commands get that much less.
+    pub fn note_buffers(&self, earlier_bytes: usize, bytes: usize) {
+        self.cache.lend(earlier_bytes, bytes);
+    }
+}

@@ -1,0 +1,95 @@
+//! Commands that are undone, because they would not fit in memory.
+
+use cellmesh_crdt::{Blob, Key, Unit};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Config, Refusal};
+use proptest::prelude::*;
+
+use crate::support::{Cell, NOW, tiny};
+
+const KEYS: [&str; 2] = ["a", "b"];
+
+/// A key, and a change to a run of parts in one of its units.
+type Change = (usize, u8, std::ops::Range<u16>, Action);
+
+#[derive(Clone, Copy, Debug)]
+enum Action {
+    Put(usize),
+    Remove,
+    Clear,
+}
+
+fn changes() -> impl Strategy<Value = Vec<Change>> {
+    let parts = prop_oneof![8 => (0..3_u16).prop_map(|at| at..at + 1), 1 => (0..200_u16).prop_map(|at| at..at + 300)];
+    let action =
+        prop_oneof![6 => (0..12_usize).prop_map(Action::Put), 3 => Just(Action::Remove), 1 => Just(Action::Clear)];
+    prop::collection::vec((0..KEYS.len(), 0..5_u8, parts, action), 0..12)
+}
+
+fn make(keys: &mut [&mut dyn Key], changes: &[Change]) {
+    for (key, unit, parts, action) in changes {
+        for part in parts.clone().map(u16::to_be_bytes) {
+            match action {
+                Action::Put(bytes) => keys[*key].put(&[*unit], &part, 0, Blob::new(&vec![*unit; *bytes])),
+                Action::Remove => keys[*key].remove(&[*unit], &part),
+                Action::Clear => keys[*key].clear(),
+            }
+        }
+    }
+}
+
+fn content(cell: &Cell) -> [Vec<Unit>; 2] {
+    KEYS.map(|key| cell.units(key))
+}
+
+proptest! {
+    #[test]
+    fn a_command_with_no_room_leaves_no_trace(rounds in prop::collection::vec((changes(), changes(), any::<bool>()), 1..5)) {
+        let (mut cell, twin, keys) = (Cell::new(1), Cell::new(1), KEYS.map(str::as_bytes));
+        for (saved, undone, writes_back) in rounds {
+            for cell in [&cell, &twin] {
+                cell.execute(&keys, Access::Write, NOW, |keys, _| make(keys, &saved)).unwrap();
+            }
+            if writes_back {
+                cell.write_back().unwrap();
+            }
+            let refused = cell.execute(&keys, Access::Write, NOW, |keys, _| {
+                make(keys, &undone);
+                keys[0].take_room(1 << 20, 1 << 20);
+            });
+            prop_assert_eq!(refused.unwrap_err(), Refusal::NoRoom);
+            prop_assert_eq!((content(&cell), cell.last_dot()), (content(&twin), twin.last_dot()));
+        }
+        let replica = Cell::new(2);
+        replica.merge_all(&cell.frames());
+        cell.trim_log().unwrap();
+        cell.crash(0, 3);
+        prop_assert_eq!([content(&cell), content(&replica)], [content(&twin), content(&twin)]);
+    }
+}
+
+#[test]
+fn buffers_take_room_from_large_commands_but_never_from_small_ones() {
+    let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: 1 << 20, ..tiny() }, 1);
+    let add = |count: u16| {
+        cell.try_write("k", |key| (0..count).for_each(|unit| key.put(&unit.to_be_bytes(), b"", 0, "v".into()))).err()
+    };
+    assert_eq!([add(1000), add(5000)], [None, Some(Refusal::NoRoom)]);
+    cell.note_buffers(0, 1 << 20);
+    assert_eq!([add(10), add(1000)], [None, Some(Refusal::NoRoom)]);
+    cell.note_buffers(1 << 20, 0);
+    assert_eq!((add(1000), cell.units("k").len()), (None, 1000));
+}
+
+#[test]
+fn a_value_may_not_grow_past_the_limit_but_one_that_was_merged_may_shrink() {
+    let [cell, other] =
+        [1, 2].map(|actor| Cell::open(MemoryDisk::default(), Config { value_bytes_max: 5000, ..tiny() }, actor));
+    let put = |cell: &Cell, part: &str, bytes| {
+        cell.try_write("k", |key| key.put(b"", part.as_bytes(), 0, vec![0; bytes].into())).err()
+    };
+    assert_eq!([put(&cell, "a", 4000), put(&cell, "b", 4000)], [None, Some(Refusal::ValueTooLarge(5000))]);
+    assert_eq!(put(&other, "c", 4000), None);
+    cell.merge_all(&other.frames());
+    assert_eq!([put(&cell, "a", 4001), put(&cell, "a", 3000)], [Some(Refusal::ValueTooLarge(5000)), None]);
+}
