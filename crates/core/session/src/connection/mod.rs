@@ -233,13 +233,14 @@ impl Connection {
 
     /// Keeps the cell's count of buffered bytes, and gives up on the connection that takes it over the budget.
     fn charge(&mut self) {
-        let Service { config, counts, .. } = &*self.session.service;
+        let Service { config, counts, executor, .. } = &*self.session.service;
         let buffered = self.input.len() + self.session.buffered_bytes();
         let (bytes, earlier) = (buffered.saturating_sub(config.buffered_bytes_free), self.charged_bytes);
         if bytes == earlier {
             return;
         }
         self.charged_bytes = bytes;
+        executor.replica.note_buffers(earlier, bytes);
         // Wrapping, this also subtracts.
         let others = counts.buffered_bytes.fetch_add(bytes.wrapping_sub(earlier), Ordering::Relaxed) - earlier;
         if bytes > earlier && others + bytes > config.buffered_bytes_max {
@@ -261,5 +262,6 @@ impl Drop for Connection {
         let counts = &self.session.service.counts;
         counts.connections.fetch_sub(1, Ordering::Relaxed);
         counts.buffered_bytes.fetch_sub(self.charged_bytes, Ordering::Relaxed);
+        self.session.service.executor.replica.note_buffers(self.charged_bytes, 0);
     }
 }
