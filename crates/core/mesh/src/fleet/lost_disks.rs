@@ -61,6 +61,12 @@ pub struct Finding {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostDisks(BTreeMap<LostDisk, Finding>);
 
+impl FromIterator<(LostDisk, Finding)> for LostDisks {
+    fn from_iter<I: IntoIterator<Item = (LostDisk, Finding)>>(disks: I) -> Self {
+        Self(disks.into_iter().collect())
+    }
+}
+
 impl LostDisks {
     /// In order of cell.
     pub fn iter(&self) -> impl Iterator<Item = (&LostDisk, &Finding)> {
@@ -80,7 +86,7 @@ impl LostDisks {
     /// Those that are missing from the others, or differ there.
     pub(super) fn beyond(&self, others: &Self) -> Self {
         let news = self.iter().filter(|(disk, finding)| others.0.get(disk) != Some(finding));
-        Self(news.map(|(disk, finding)| (disk.clone(), finding.clone())).collect())
+        news.map(|(disk, finding)| (disk.clone(), finding.clone())).collect()
     }
 
     /// Adds one that this cell has found, as its cell's latest whatever the clocks say. No map says what a

@@ -1,6 +1,10 @@
 //! What `WAIT` follows once the writes are old: across restarts, and after their disk is lost.
 
+use std::sync::Arc;
+
+use cellmesh_crdt::Spans;
 use cellmesh_map::{Change, DiskId};
+use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
 use cellmesh_replica::memory::MemoryDisk;
 
 use crate::world::{FIELD, World};
@@ -41,7 +45,7 @@ fn a_repeat_after_a_restart_hides_no_later_write() {
 }
 
 #[test]
-fn a_write_counts_for_as_long_as_its_home_is_dead_and_for_a_while_once_its_disk_is_lost() {
+fn a_write_counts_for_as_long_as_its_home_is_dead_and_until_the_loss_of_its_disk_is_accepted() {
     let mut world = World::new();
     let [first, _] = world.homes("k");
     assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
@@ -55,7 +59,15 @@ fn a_write_counts_for_as_long_as_its_home_is_dead_and_for_a_while_once_its_disk_
     world.map.apply(&Change::Announce { spec: cell.spec, disk: DiskId(2), replaces: cell.announced }).unwrap();
     world.activate_all();
     world.start(first, MemoryDisk::default(), Vec::new());
-    assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0");
-    let_writes_age(&mut world);
-    assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "1");
+    for (is_accepted, copies) in [(false, "0"), (true, "1")] {
+        let disk = LostDisk { cell: first.into(), fate: Fate::Replaced(world.map.version()) };
+        let finding = Finding { spans: Spans::new(), found_ms: 0, heard_ms: None, is_accepted };
+        let lost_disks = Arc::new(LostDisks::from_iter([(disk, finding)]));
+        for cell in [first, FIELD] {
+            world.tell_view(cell, View { lost_disks: lost_disks.clone(), ..View::clone(&world.cells[cell].view) });
+        }
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), copies);
+        let_writes_age(&mut world);
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), copies);
+    }
 }
