@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, ReplyExt, Shape, command, render};
-use itertools::Itertools;
+use cellmesh_harness::{Cluster, Cut, ReplyExt, Shape, command};
 use serde_json::Value;
 
-use crate::data::{Crates, noise, placement, run_all, start_unbalanced};
+use crate::data::{Crates, placement, start_unbalanced};
+use crate::tearing::kill_in_mid_upload;
 use crate::{complaint_of, output_of, start};
 
-const SLOW: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(50) };
+pub const SLOW: Shape = Shape { bytes_per_second: Some(250e3), round_trip: Duration::from_millis(50) };
 
 /// Runs a subcommand of the program against `cell`.
 pub async fn at<T>(
@@ -131,11 +131,11 @@ async fn a_disk_that_is_lost_in_the_dark_is_listed_everywhere_until_an_operator_
     Ok(())
 }
 
-/// Waits until each cell reports a loss of `field-1`'s writes around this key.
-async fn wait_for_loss_at(cluster: &Cluster, cells: &[&str], key: &str) -> Result<()> {
+/// Waits until each cell reports a loss of the loser's writes around this key.
+pub async fn wait_for_loss_at(cluster: &Cluster, loser: &str, cells: &[&str], key: &str) -> Result<()> {
     let position = cluster.connect(cells[0]).await?.locate(key).await?.position;
     let is_around = |loss: &Value| {
-        loss["cell"] == "field-1" && (loss["start"].as_str()..=loss["end"].as_str()).contains(&Some(&position))
+        loss["cell"] == loser && (loss["start"].as_str()..=loss["end"].as_str()).contains(&Some(&position))
     };
     for cell in cells {
         let is_reported = || async { lost_writes(cluster, cell).await?.into_iter().find(is_around).context("no loss") };
@@ -153,7 +153,7 @@ async fn a_ship_with_unsent_writes_is_retired_only_by_force_and_the_loss_ends_wi
     let refusal = cluster.connect("core-2").await?.show("MESH RETIRE field-1").await?;
     assert!(refusal.starts_with("ERR field-1 has saved writes that no other cell has"), "{refusal}");
     at(&cluster, "core-2", &["retire", "field-1", "--force"], output_of).await?;
-    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3"], &Crates::key(0)).await?;
+    wait_for_loss_at(&cluster, "field-1", &["core-1", "core-2", "core-3"], &Crates::key(0)).await?;
 
     cluster.relay.shape("field-1", Shape::default());
     cluster.change_map("core-1", "MESH ADMIT field-1").await?;
@@ -165,59 +165,19 @@ async fn a_ship_with_unsent_writes_is_retired_only_by_force_and_the_loss_ends_wi
     cluster.change_map("core-3", "MESH RETIRE field-1").await
 }
 
-/// Has the dark ship make transfers, and kills it when the core has a part of them.
-async fn kill_in_mid_upload(cluster: &Cluster) -> Result<()> {
-    cluster.relay.isolate("field-1", Cut::Reset);
-    let transfer = |index| -> [Command; 4] {
-        let side = |name| command!["SET", format!("{{bank}}{name}:{index}"), noise(index, 2500)];
-        ["MULTI".into(), side("from"), side("to"), "EXEC".into()]
-    };
-    run_all(cluster, "field-1", (0..1000).flat_map(transfer)).await?;
-    cluster.relay.shape("field-1", SLOW);
-    cluster.relay.heal();
-    let has_some = || async {
-        ensure!(cluster.connect_local("core-1").await?.show("DBSIZE").await? != "0");
-        Ok(())
-    };
-    cluster.wait_for("the upload to begin", has_some).await?;
-    cluster.kill("field-1").await?;
-    cluster.relay.shape("field-1", Shape::default());
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_disk_that_is_lost_in_mid_upload_is_reported_everywhere_and_across_restarts() -> Result<()> {
     let cluster = start(3, 1).await?;
-    kill_in_mid_upload(&cluster).await?;
+    kill_in_mid_upload(&cluster, "field-1", "{bank}").await?;
     assert!(lost_writes(&cluster, "core-1").await?.is_empty());
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
-    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3", "field-1"], "{bank}").await?;
+    wait_for_loss_at(&cluster, "field-1", &["core-1", "core-2", "core-3", "field-1"], "{bank}").await?;
     for cell in cluster.names() {
         cluster.stop(&cell).await?;
     }
     cluster.serve("core-2").await?;
-    wait_for_loss_at(&cluster, &["core-2"], "{bank}").await
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_is_lost_in_mid_upload_leaves_each_transaction_whole_or_absent() -> Result<()> {
-    for has_synced_before in [false, true] {
-        let cluster = start(3, 1).await?;
-        if has_synced_before {
-            run_all(&cluster, "core-1", ["SET {bank}opened 1".into(), "DEL {bank}opened".into()]).await?;
-            cluster.wait_until_caught_up().await?;
-        }
-        kill_in_mid_upload(&cluster).await?;
-        cluster.wipe("field-1")?;
-        cluster.serve("field-1").await?;
-        cluster.wait_until_caught_up().await?;
-        let sides =
-            (0..1000).map(|index| command!["EXISTS", format!("{{bank}}from:{index}"), format!("{{bank}}to:{index}")]);
-        let counts = cluster.connect("core-2").await?.pipeline(&sides.collect_vec()).await?.iter().map(render).counts();
-        assert_eq!(counts.keys().sorted().collect_vec(), ["0", "2"], "{counts:?}");
-    }
-    Ok(())
+    wait_for_loss_at(&cluster, "field-1", &["core-2"], "{bank}").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -225,18 +185,18 @@ async fn a_disk_that_is_restored_in_mid_upload_is_reported() -> Result<()> {
     let cluster = start(3, 1).await?;
     let old = cluster.back_up("field-1").await?;
     cluster.wait_until_caught_up().await?;
-    kill_in_mid_upload(&cluster).await?;
+    kill_in_mid_upload(&cluster, "field-1", "{bank}").await?;
     cluster.relay.isolate("field-1", Cut::Reset);
     cluster.serve("field-1").await?;
     cluster.restore("field-1", &old).await?;
     cluster.relay.heal();
-    wait_for_loss_at(&cluster, &["core-1", "core-2", "core-3"], "{bank}").await
+    wait_for_loss_at(&cluster, "field-1", &["core-1", "core-2", "core-3"], "{bank}").await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_replaced_later() -> Result<()> {
     let cluster = start(3, 1).await?;
-    kill_in_mid_upload(&cluster).await?;
+    kill_in_mid_upload(&cluster, "field-1", "{bank}").await?;
     cluster.serve("field-1").await?;
     cluster.wait_for_reply_everywhere("DBSIZE", "2000").await?;
     cluster.kill("field-1").await?;

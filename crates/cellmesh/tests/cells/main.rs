@@ -33,6 +33,7 @@ mod returns;
 mod slow_homes;
 mod stock;
 mod stolen;
+mod tearing;
 mod tokens;
 mod transfer;
 mod up;

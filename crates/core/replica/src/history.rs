@@ -48,6 +48,8 @@ pub struct Record {
     pub keys: Vec<KeyDelta>,
     /// Whether one of its writes, made at this cell, changed several keys. Such a record is kept short.
     pub has_transaction: bool,
+    /// Whether the next record may have more of such a write.
+    pub is_continued: bool,
     /// Which of the change's writes removed from which items.
     pub removals: Removals,
 }
@@ -77,6 +79,8 @@ impl Record {
 pub struct Published {
     /// The knowledge after the last record.
     pub knowledge: Arc<Knowledge>,
+    /// For each range, how far this run's writes went when it last had one that changed several keys.
+    pub transactions: Arc<Knowledge>,
     /// The positions of the records that history still has.
     pub history: Range<u64>,
     /// The place in the log that this reflects.

@@ -17,6 +17,8 @@ use crate::{Config, Event, Origin, Record, Refusal, Replica, StorageError};
 
 /// A record with a transaction ends at about this size, so that a slow link can carry it in one piece.
 const TRANSACTIONS_BYTES_MAX: usize = 16 << 10;
+/// The same for the records of all the ranges that transactions have joined. More would fill a slow link for seconds.
+const JOINED_BYTES_MAX: usize = 64 << 10;
 
 /// Local writes to one map range that will share a record.
 struct Writes {
@@ -39,6 +41,10 @@ pub(crate) struct Publisher {
     is_followed: bool,
     /// By the first position of their range.
     writes: BTreeMap<u64, Writes>,
+    /// What `writes` have gained since a transaction crossed ranges. They then all end together.
+    joined_bytes: Option<usize>,
+    /// The last record with a transaction in each range.
+    transactions: Arc<Knowledge>,
     /// The last write to each shattered range, by which its untouched stretches are still to be raised.
     deferred: BTreeMap<(WrittenRange, Actor), u64>,
     /// A range with more stretches of knowledge than this is shattered.
@@ -66,6 +72,9 @@ impl Publisher {
                 Head::Write { actor, ranges, .. } => {
                     let is_transaction = ranges.len() > 1;
                     ranges.iter().for_each(|range| self.keep_transactions_short(*range, is_transaction));
+                    if is_transaction && !ranges.iter().all_equal() {
+                        self.joined_bytes.get_or_insert(0);
+                    }
                     for range in ranges {
                         let delta =
                             if self.discards_history && !self.is_followed { None } else { keys.next().transpose()? };
@@ -73,8 +82,10 @@ impl Publisher {
                         let writes = self.writes_to(range, dot);
                         writes.removals.extend(delta.iter().flat_map(|delta| Removal::of_write(delta, dot)));
                         writes.has_transaction |= is_transaction;
-                        writes.bytes += delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
+                        let bytes = delta.as_ref().map_or(0, |delta| size_of::<KeyDelta>() + delta.content_bytes());
+                        writes.bytes += bytes;
                         writes.keys.extend(delta);
+                        self.joined_bytes.iter_mut().for_each(|joined| *joined += bytes);
                     }
                 }
                 Head::MergeWithoutRemovals { .. } => unreachable!("only earlier releases log it"),
@@ -111,7 +122,7 @@ impl Publisher {
     fn keep_transactions_short(&mut self, range: WrittenRange, is_transaction: bool) {
         let is_long =
             |writes: &Writes| (is_transaction || writes.has_transaction) && writes.bytes > TRANSACTIONS_BYTES_MAX;
-        if self.writes.get(&range.first).is_some_and(is_long) {
+        if self.writes.get(&range.first).is_some_and(is_long) || self.joined_bytes > Some(JOINED_BYTES_MAX) {
             self.end_writes(&range.span());
         }
     }
@@ -134,7 +145,10 @@ impl Publisher {
         let end = span.end.position().map_or(u64::MAX, |end| end.0);
         let reaching = self.writes.range(..=end).rev().take_while(|(_, writes)| writes.last >= start.0);
         let overlapping = reaching.map(|(first, _)| *first).filter(|first| Border::before(Position(*first)) < span.end);
-        for first in overlapping.collect_vec() {
+        let overlapping = overlapping.collect_vec();
+        let are_joined = !overlapping.is_empty() && self.joined_bytes.take().is_some();
+        let mut ending = if are_joined { self.writes.keys().copied().collect() } else { overlapping }.into_iter();
+        while let Some(first) = ending.next() {
             let Writes { last, dot, keys, removals, has_transaction, .. } =
                 self.writes.remove(&first).expect("it was just found");
             let (range, keys) = (WrittenRange { first, last }, coalesce(keys));
@@ -156,7 +170,14 @@ impl Publisher {
             self.record(pieces, &Origin::Local, (keys, Removals::new(removals, Vector::default())), |before| {
                 before.with(dot)
             });
-            self.records[first_new..].iter_mut().for_each(|record| record.has_transaction = has_transaction);
+            if has_transaction {
+                Arc::make_mut(&mut self.transactions).raise(&range.span(), &Vector::from_iter([dot]));
+            }
+            for (later_count, record) in self.records[first_new..].iter_mut().rev().enumerate() {
+                record.has_transaction = has_transaction || are_joined;
+                record.is_continued =
+                    (has_transaction && later_count > 0) || (are_joined && later_count + ending.len() > 0);
+            }
         }
     }
 
@@ -188,7 +209,16 @@ impl Publisher {
                 continue;
             }
             self.knowledge.set(span.clone(), after.clone());
-            let record = Record { span, before, after, origin: origin.clone(), keys, removals, has_transaction: false };
+            let record = Record {
+                span,
+                before,
+                after,
+                origin: origin.clone(),
+                keys,
+                removals,
+                has_transaction: false,
+                is_continued: false,
+            };
             match self.records[self.sealed..].last_mut() {
                 Some(last) if continues(last, &record) => {
                     last.span.end = record.span.end;
@@ -271,7 +301,7 @@ impl Replica {
         let is_unread = publisher.discards_history && !publisher.is_followed;
         let expelled = history.extend(records, if is_unread { 0 } else { self.config.history_bytes });
         let outdated = knowledge.map(|knowledge| std::mem::replace(&mut history.published.knowledge, knowledge));
-        history.published.lsn = lsn;
+        (history.published.lsn, history.published.transactions) = (lsn, publisher.transactions.clone());
         drop(history);
         self.health.announce(Event::Published);
         drop((expelled, outdated));

@@ -22,7 +22,7 @@ pub struct Config {
     /// How many receipts are read at a time, which is also the most in a message.
     pub receipts_per_read: usize,
     /// Whether history that has transactions is sent in their order, in frames that are not cut. The peer then has each
-    /// whole or not at all, should this cell's disk be lost in mid-upload.
+    /// whole or not at all, should this cell's disk be lost in mid-upload. It is also told of them ahead of their frames.
     pub keeps_transactions_whole: bool,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
     pub batch_time: Duration,
@@ -98,7 +98,14 @@ impl Config {
             (Tier::Core, Tier::Core) => {
                 // Homes pass on all that field cells bring, so their shares stay larger.
                 let (share_bytes_min, oversize_bytes) = (2 << 20, 512 << 10);
-                Self { pace: core_pace, is_in_core: true, share_bytes_min, oversize_bytes, ..Self::default() }
+                Self {
+                    pace: core_pace,
+                    is_in_core: true,
+                    keeps_transactions_whole: true,
+                    share_bytes_min,
+                    oversize_bytes,
+                    ..Self::default()
+                }
             }
             _ => Self {
                 pace: Pace::FIELD,

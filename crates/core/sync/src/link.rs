@@ -268,6 +268,10 @@ impl Link {
                 peer.has_batches_waiting = are_waiting;
                 return Ok(None);
             }
+            ToSender::Transactions(transactions) => {
+                peer.transactions.join(&transactions);
+                return Ok(None);
+            }
             ToSender::HoldWriters(time) if self.config.is_in_core => send::Event::HoldWriters(time),
             ToSender::HoldWriters(_) => return Err(Malformed("only a core cell may hold another's writers")),
             ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
@@ -385,6 +389,11 @@ impl Link {
     /// [`Self::poll_receive`].
     pub fn confirmed(&self) -> Knowledge {
         self.peer.lock().confirmed.clone()
+    }
+
+    /// The peer's own writes, in any range, without which the frames that it has sent may leave a transaction torn.
+    pub fn transactions(&self) -> Knowledge {
+        self.peer.lock().transactions.clone()
     }
 
     /// Whether the peer is known to have this on its disk, all over the span.

@@ -62,6 +62,8 @@ pub(crate) struct Peer {
     pub confirmed: Knowledge,
     /// Whether that may have grown since the replica was last told of it.
     pub has_risen: bool,
+    /// How far its transactions have gone, also in ranges that this link does not sync.
+    pub transactions: Knowledge,
     /// The spans that the peer wants.
     pub wanted: Spans,
     /// The field cells that it may pass data on to.

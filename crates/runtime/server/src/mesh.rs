@@ -412,6 +412,7 @@ impl Driver {
     fn note_confirmed(&mut self, cell: &CellId) {
         if let Some(connection) = self.syncing.remove(cell) {
             self.mesh.handle_confirmed(cell, connection.link.confirmed());
+            self.mesh.handle_transactions(cell, &connection.link.transactions());
         }
     }
 

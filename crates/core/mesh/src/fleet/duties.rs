@@ -25,6 +25,11 @@ impl Mesh {
         self.note_known_to(cell, confirmed);
     }
 
+    /// The link to this cell is about to end or be replaced, and may have brought parts of these transactions.
+    pub fn handle_transactions(&mut self, cell: &CellId, transactions: &Knowledge) {
+        self.with_roster(|roster, around| roster.note_transactions(cell, transactions, around));
+    }
+
     /// The link to this cell is about to end, and has brought nothing for this long.
     pub fn handle_silence(&mut self, cell: &CellId, silence: Duration, now: Now) {
         self.set_time(now);

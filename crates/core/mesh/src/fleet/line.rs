@@ -26,7 +26,7 @@ pub(super) struct Line {
     waiting: Knowledge,
     is_overdue: bool,
     /// The version that announced its disk, once the map has that.
-    announced: Option<Version>,
+    pub announced: Option<Version>,
 }
 
 impl Line {

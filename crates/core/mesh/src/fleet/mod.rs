@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Actor, CellId, Knowledge, Now, Packed};
-use cellmesh_map::{Cell, Map, Version};
+use cellmesh_map::{Cell, Map, Member, Range, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,7 @@ pub use self::report::{Contact, Fleet, Loss, Objection};
 pub(crate) use self::roster::Roster;
 pub use self::roster::UNSENT_WRITES_KNOWN_AFTER;
 pub use self::rows::Row;
+use self::unsent::Hearsay;
 use crate::peers::{Dials, Peer};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,12 @@ pub(crate) enum Message {
     Facts(Facts),
     /// The sender has saved these writes of its own.
     Saved(#[serde(with = "Packed")] Knowledge),
+    /// At the start of a link: all the writes of its own that the sender has.
+    Own(#[serde(with = "Packed")] Knowledge),
+    /// From a field cell: the writes that it knows its neighbours to have saved, and does not have.
+    Hearsay(Hearsay),
+    /// The sender has noted those.
+    Noted(Hearsay),
     /// You once had these writes of your own, and I lack them.
     Expected(#[serde(with = "Packed")] Knowledge),
     /// The sender no longer has all of those, of these runs.
@@ -67,6 +74,10 @@ struct Surroundings<'a> {
 }
 
 impl Surroundings<'_> {
+    fn is_home_of(&self, range: &Range) -> bool {
+        range.member(self.own.name()).is_some_and(Member::is_staying_home)
+    }
+
     /// The version that announced the disk that the linked cell runs on, if the map has that disk.
     fn announced(&self, cell: &CellId) -> Option<Version> {
         let disk = self.peers.get(cell)?.disk?;

@@ -13,6 +13,7 @@ use super::board::{Board, Facts};
 use super::line::Line;
 use super::links::{Link, Parting};
 use super::lost_disks::dropped_between;
+use super::unsent::{backlog_elsewhere, own_writes_lacked};
 use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
 use crate::NotebookError;
 use crate::notebook::{read, write};
@@ -127,6 +128,19 @@ impl Roster {
         }
     }
 
+    /// The link to this cell has ended, and may have brought parts of these transactions.
+    pub(super) fn note_transactions(&mut self, cell: &CellId, transactions: &Knowledge, around: &Surroundings) {
+        self.note_saved(cell, &own_writes_lacked(cell, transactions, around, |_| true), around);
+    }
+
+    fn note_saved(&mut self, cell: &CellId, writes: &Knowledge, around: &Surroundings) {
+        let of_line = around.announced(cell).or_else(|| self.lines.get(cell)?.announced);
+        if let Some(announced) = of_line.or_else(|| Some(around.map.cell(cell)?.announced)) {
+            self.board.unsent.note_saved(cell, announced, writes, around.now.unix_ms);
+            self.is_changed = true;
+        }
+    }
+
     /// Takes a core cell's facts, which may come before the map does.
     pub fn learn(&mut self, facts: Facts, from: &CellId) {
         self.board.learn(facts, Some(from));
@@ -158,7 +172,7 @@ impl Roster {
                 }
             }
             Message::LostDisks(told) => {
-                let near = neighborhood(map, from);
+                let near = map.neighborhood(from);
                 let is_believed = |disk: &LostDisk| matches!(disk.fate, Fate::Restored(_)) && near.contains(&disk.cell);
                 told.iter()
                     .filter(|(disk, _)| is_believed(disk))
@@ -166,9 +180,21 @@ impl Roster {
             }
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
+            Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
+            Message::Hearsay(hearsay) => {
+                let near = map.neighborhood(from);
+                for (run, writes) in hearsay.iter().filter(|(run, _)| near.contains(&run.cell)) {
+                    self.board.unsent.note_hearsay(run, writes, around);
+                }
+                self.outbox.push((from.clone(), Message::Noted(hearsay)));
+            }
+            Message::Noted(_) if around.own.is_core() => {}
+            Message::Noted(noted) => {
+                noted.into_iter().for_each(|(run, writes)| self.board.unsent.note_passed_on(run, writes))
+            }
             Message::Forgotten(runs) => self.board.unsent.note_forgotten(from, &runs, around.now.unix_ms),
             Message::Relayed(cells) => {
-                let relayed = &neighborhood(map, from) & &cells;
+                let relayed = &map.neighborhood(from) & &cells;
                 self.lines.get_mut(from).into_iter().for_each(|line| line.relayed.clone_from(&relayed));
             }
             Message::Tags(tags) => {
@@ -191,7 +217,11 @@ impl Roster {
     pub(super) fn poll(&mut self, around: &Surroundings) -> Option<Duration> {
         let uptime = around.now.uptime;
         self.follow_map(around);
-        self.spread_lost_disks(around);
+        self.publish_lost_disks(around);
+        for (cell, line) in &mut self.lines {
+            let urgent = [line.told.own_writes(cell, around), line.told.lost_disks(&self.lost_disks)];
+            self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
+        }
         if self.is_reading_due(uptime) {
             self.read_at = uptime + READING_PERIOD;
             self.take_reading(around);
@@ -227,14 +257,11 @@ impl Roster {
         self.found_disks.find(disk, earlier_map, heard_ms, around.now.unix_ms);
     }
 
-    fn spread_lost_disks(&mut self, around: &Surroundings) {
+    fn publish_lost_disks(&mut self, around: &Surroundings) {
         if self.found_disks != *self.lost_disks {
             self.lost_disks = Arc::new(self.found_disks.clone());
             // A full disk refuses it, and the peers tell it again after a restart.
             write(around.replica, LOST_DISKS_NOTE, &self.found_disks).ok();
-        }
-        for (cell, line) in &mut self.lines {
-            self.outbox.extend(line.told.lost_disks(&self.lost_disks).map(|message| (cell.clone(), message)));
         }
     }
 
@@ -323,24 +350,5 @@ impl Roster {
         // A full disk is tried again in the next period, and the other core cells have the facts meanwhile.
         write(around.replica, NOTE, &facts).ok();
         self.save_at = around.now.uptime + SAVE_PERIOD;
-    }
-}
-
-/// The field cells that chains of neighbours join to this one.
-fn neighborhood(map: &Map, cell: &CellId) -> BTreeSet<CellId> {
-    let mut found = BTreeSet::from([cell.clone()]);
-    loop {
-        let is_next = |other: &&Cell| {
-            let is_named =
-                |near: &CellId| map.cell(near).is_some_and(|near| near.spec.neighbors.contains(other.name()));
-            !other.is_core()
-                && !found.contains(other.name())
-                && found.iter().any(|near| other.spec.neighbors.contains(near) || is_named(near))
-        };
-        let next = map.cells().filter(is_next).map(|other| other.name().clone()).collect_vec();
-        if next.is_empty() {
-            return found;
-        }
-        found.extend(next);
     }
 }

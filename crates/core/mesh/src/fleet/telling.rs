@@ -8,6 +8,7 @@ use itertools::Itertools;
 
 use super::board::{Board, Facts};
 use super::line::Line;
+use super::unsent::{Hearsay, own_writes};
 use super::{Fleet, Loss, LostDisks, Message, Surroundings};
 use crate::view::affinity;
 
@@ -16,6 +17,8 @@ use crate::view::affinity;
 pub(super) struct Told {
     has_board: bool,
     has_tags: bool,
+    has_own_writes: bool,
+    hearsay: Hearsay,
     expected: BTreeSet<Actor>,
     relayed: BTreeSet<CellId>,
     losses: Vec<Loss>,
@@ -38,12 +41,32 @@ pub(super) fn messages(
             (Tier::Field, Tier::Core) => [told.relayed(peer, &relayed, around), told.tags(fleet)],
             (Tier::Field, Tier::Field) => [told.relayed(peer, &relayed, around), None],
         };
-        messages.into_iter().flatten().map(|message| (peer.clone(), message)).collect_vec()
+        messages
+            .into_iter()
+            .chain([told.hearsay(peer, board, around)])
+            .flatten()
+            .map(|message| (peer.clone(), message))
+            .collect_vec()
     };
     lines.iter_mut().flat_map(for_peer).collect()
 }
 
 impl Told {
+    /// It must leave ahead of the link's first frames.
+    pub fn own_writes(&mut self, peer: &CellId, around: &Surroundings) -> Option<Message> {
+        let is_to_holder = around.own.is_core() && around.peers[peer].tier == Tier::Field;
+        let writes =
+            (!std::mem::replace(&mut self.has_own_writes, true) && !is_to_holder).then(|| own_writes(around))?;
+        (writes.stretch_count() > 0).then_some(Message::Own(writes))
+    }
+
+    fn hearsay(&mut self, peer: &CellId, board: &Board, around: &Surroundings) -> Option<Message> {
+        let hearsay =
+            (!around.own.is_core() && is_nearer_to_core(peer, around)).then(|| board.unsent.hearsay_for(peer))?;
+        let is_news = std::mem::replace(&mut self.hearsay, hearsay.clone()) != hearsay && !hearsay.is_empty();
+        is_news.then_some(Message::Hearsay(hearsay))
+    }
+
     pub fn lost_disks(&mut self, known: &Arc<LostDisks>) -> Option<Message> {
         let told = std::mem::replace(&mut self.lost_disks, known.clone());
         let news = (!Arc::ptr_eq(&told, known)).then(|| known.beyond(&told))?;

@@ -2,12 +2,15 @@
 //!
 //! A home that has waited for a cell's writes tells the other core cells their dots. Any home that gets them, by
 //! whatever way, says that they have arrived. What is still missing when their disk is gone is lost.
+//!
+//! A transaction may have parts for homes that never hear of it. So a cell that may get any part is first told of the
+//! writes in all ranges, and notes those too. A neighbour passes that on towards the core.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Spans, Vector};
-use cellmesh_map::{Member, Range, Version};
+use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Span, Spans, Vector};
+use cellmesh_map::{Range, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
@@ -55,21 +58,48 @@ impl Awaited {
 }
 
 /// A peer's own writes among what it knows, in the ranges that list it and that this home does not have them in.
+pub(super) fn own_writes_beyond(peer: &CellId, theirs: &Knowledge, around: &Surroundings) -> Knowledge {
+    own_writes_lacked(peer, theirs, around, |range| around.is_home_of(range))
+}
+
+/// The same in any chosen ranges.
 ///
 /// A write raises its author's knowledge of the whole range, so the least that is known there says it all.
-pub(super) fn own_writes_beyond(peer: &CellId, theirs: &Knowledge, around: &Surroundings) -> Knowledge {
+pub(super) fn own_writes_lacked(
+    peer: &CellId,
+    theirs: &Knowledge,
+    around: &Surroundings,
+    is_chosen: impl Fn(&Range) -> bool,
+) -> Knowledge {
     let (known, is_own) = (&around.known, |dot: &Dot| dot.actor.is_of(peer));
     let gains = known.gains(theirs).filter(|(_, known, theirs)| theirs.beyond(known).any(|dot| is_own(&dot)));
     let gains: Spans = gains.map(|(span, ..)| span).collect();
-    let is_shared = |range: &&Range| {
-        range.member(peer).is_some() && range.member(around.own.name()).is_some_and(Member::is_staying_home)
-    };
+    let is_shared = |range: &&Range| range.member(peer).is_some() && is_chosen(range);
     let beyond = |span| {
         let dots = Vector::from_iter(theirs.least(&span).beyond(&known.least(&span)).filter(is_own).take(RUNS_MAX));
         (span, dots)
     };
     Vec::from_iter(around.map.ranges_over(&gains).filter(is_shared).map(Range::span).map(beyond)).into()
 }
+
+/// How far this cell's own runs have come in the ranges that list it.
+pub(super) fn own_writes(around: &Surroundings) -> Knowledge {
+    let name = around.own.name();
+    let own = |span| Vector::from_iter(around.known.least(&span).dots().filter(|dot| dot.actor.is_of(name)));
+    Vec::from_iter(around.map.ranges_of(name).map(|(range, _)| (range.span(), own(range.span())))).into()
+}
+
+/// The peer's runs that it has still to send some of to this cell, where no reading of the link follows them.
+pub(super) fn backlog_elsewhere(peer: &CellId, theirs: &Knowledge, around: &Surroundings) -> Knowledge {
+    let here = own_writes_lacked(peer, theirs, around, |range| range.member(around.own.name()).is_some());
+    let runs: BTreeSet<_> = here.iter().flat_map(|(_, vector)| vector.dots()).map(|dot| dot.actor).collect();
+    let of_runs = |vector: &Vector| vector.dots().filter(|dot| runs.contains(&dot.actor)).collect();
+    let elsewhere = own_writes_lacked(peer, theirs, around, |range| !around.is_home_of(range));
+    Vec::from_iter(elsewhere.iter().map(|(span, vector)| (span.clone(), of_runs(vector)))).into()
+}
+
+/// The writes that a field cell passes on the news of.
+pub(crate) type Hearsay = Vec<(Run, Knowledge)>;
 
 /// One run of a cell, on one disk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -124,7 +154,9 @@ impl Unsent {
                 }
             }
             let is_gone = map.cell(&run.cell).is_some_and(|cell| cell.is_retired() || cell.announced > run.announced);
-            if is_gone && !later.has_arrived() {
+            // Only a current home can tell that they have not arrived.
+            let is_own = |range: &Range| range.active_homes().any(|home| home == around.own.name());
+            if is_gone && map.ranges_over(&later.missing()).any(is_own) {
                 later.lost_ms.get_or_insert(now_ms);
             }
             changes.extend((later != *awaited).then(|| (run.clone(), later)));
@@ -147,6 +179,31 @@ impl Unsent {
             expected.join(&awaited.saved.over(awaited.missing().iter()));
         }
         own_writes_beyond(peer, &expected, around)
+    }
+
+    /// What this field cell knows to be missing of cells other than the peer.
+    pub fn hearsay_for(&self, peer: &CellId) -> Hearsay {
+        let awaited = self.iter().filter(|(run, awaited)| run.cell != *peer && !awaited.has_arrived());
+        awaited.map(|(run, awaited)| (run.clone(), awaited.saved.over(awaited.missing().iter()))).collect()
+    }
+
+    /// Notes what a field cell says of one of its neighbours.
+    pub fn note_hearsay(&mut self, run: &Run, writes: &Knowledge, around: &Surroundings) {
+        if let Some(cell) =
+            around.map.cell(&run.cell).filter(|cell| run.announced <= cell.announced && run.actor.is_of(&run.cell))
+        {
+            let ranges = around.map.ranges_over(&cell.granted).map(Range::span);
+            let dot = |span: &Span| Dot { actor: run.actor, sequence: writes.least(span).get(run.actor) };
+            let saved = Vec::from_iter(ranges.map(|span| (span.clone(), Vector::from_iter([dot(&span)]))));
+            self.note_saved(&run.cell, run.announced, &saved.into(), around.now.unix_ms);
+        }
+    }
+
+    /// A cell nearer to the core has noted these, so this field cell need not keep them.
+    pub fn note_passed_on(&mut self, run: Run, writes: Knowledge) {
+        if let Some(awaited) = self.get(&run) {
+            self.learn(run, Awaited { arrived: writes, ..awaited.clone() }, None);
+        }
     }
 
     /// The cell says that its disk lacks writes of these actors that it once had.

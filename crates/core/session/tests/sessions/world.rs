@@ -85,7 +85,7 @@ pub struct Cell {
     pub users: Vec<UserPlan>,
     /// Whether its log is kept from syncing.
     pub is_disk_stuck: bool,
-    view: Arc<View>,
+    pub view: Arc<View>,
     homes: BTreeMap<&'static str, Home>,
     own_home: OwnHome,
 }

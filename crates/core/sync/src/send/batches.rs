@@ -1,5 +1,6 @@
 //! Fills a link's next batch from the tail or the sweep, and sends it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::planted::{self, Bug};
@@ -12,7 +13,7 @@ use super::outlet::{Load, Sealed};
 use super::unpacked::Asked;
 use super::{Sender, expected};
 use crate::spans::overlay;
-use crate::wire::{Effort, Patches};
+use crate::wire::{Effort, Message, Patches, ToSender};
 use crate::{Error, Lane, Path, Step, weight};
 
 /// How many times as long a batch may be when the cell is short of processors.
@@ -108,7 +109,7 @@ impl Sender {
     /// Takes queued frames down to this priority.
     fn load_tail(&mut self, weight_max: usize, priority_min: Option<i64>) -> Load {
         let mut load = Load::default();
-        while load.weight() < weight_max
+        while (load.weight() < weight_max || self.tail.queue.is_in_mid_window())
             && self.tail.queue.priority() >= priority_min
             && let Some((frame, weight)) = self.tail.queue.pop(weight_max)
         {
@@ -197,6 +198,18 @@ impl Sender {
             .flatten()
     }
 
+    /// Should this disk be lost after a part of a transaction has arrived, the peer then knows that the rest is missing.
+    fn announce_transactions(&mut self, replica: &Replica, step: &mut Step) {
+        let transactions = replica.published().transactions;
+        if !Arc::ptr_eq(&self.announced, &transactions) {
+            let news = transactions.over(self.announced.lacks(&transactions).iter());
+            self.announced = transactions;
+            if news.stretch_count() > 0 {
+                step.send(Lane::Control, &Message::ToSender(ToSender::Transactions(news)));
+            }
+        }
+    }
+
     /// Packs and sends the next batch, and does something else meanwhile.
     pub(super) fn send<T>(
         &mut self,
@@ -206,6 +219,9 @@ impl Sender {
         step: &mut Step,
         meanwhile: impl FnOnce(&mut Self, &mut Step) -> T,
     ) -> T {
+        if self.config.keeps_transactions_whole {
+            self.announce_transactions(replica, step);
+        }
         let Sealed { number, mut parcels, piece, weight, is_sweep } = batch;
         let is_backlog = self.has_backlog() || parcels.iter().any(|parcel| parcel.frame.swept);
         let is_large = weight as f64 * self.outlet.wire_bytes_per_weight() >= self.config.heavy_wire_bytes as f64;

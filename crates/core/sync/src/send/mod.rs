@@ -76,6 +76,8 @@ pub(crate) struct Sender {
     running: Spans,
     /// What the frames so far tell the peer.
     told: Knowledge,
+    /// The transactions that it has been told of.
+    announced: Arc<Knowledge>,
     first_known: FirstKnown,
     tail: Tail,
     sweep: Sweep,
@@ -107,6 +109,7 @@ impl Sender {
             wanted_at: RangeMap::new(),
             running: Spans::new(),
             told: Knowledge::default(),
+            announced: Arc::default(),
             first_known: FirstKnown::default(),
             sweep: Sweep::default(),
             oversize: Oversize::default(),

@@ -14,6 +14,8 @@ pub(super) enum Cutting {
     Allowed,
     /// It has transactions, and is cut only if it would take too much memory.
     Avoided,
+    /// The same, and the next frame is of its window, so the two share a batch.
+    Joined,
 }
 
 /// The most that a frame weighs which is not cut for the sake of its transactions.
@@ -24,9 +26,26 @@ pub(super) struct Queue {
     /// No level is empty.
     levels: BTreeMap<i64, VecDeque<(Frame, usize, Cutting)>>,
     weight: usize,
+    is_in_mid_window: bool,
 }
 
 impl Queue {
+    /// Whether the last frame that was taken may share transactions with the next.
+    pub fn is_in_mid_window(&self) -> bool {
+        self.is_in_mid_window
+    }
+
+    /// Adds a window's frames. Those of one priority are joined, if it has transactions and is not too heavy for that.
+    pub fn push_window(&mut self, frames: Vec<Frame>, cutting: Cutting, priorities: &Priorities) {
+        let joins =
+            cutting == Cutting::Avoided && frames.iter().map(weight::of_frame).sum::<usize>() <= UNCUT_WEIGHT_MAX;
+        frames
+            .into_iter()
+            .for_each(|frame| self.push(frame, if joins { Cutting::Joined } else { cutting }, priorities));
+        let lasts = self.levels.values_mut().filter_map(VecDeque::back_mut).filter(|_| joins);
+        lasts.filter(|last| last.2 == Cutting::Joined).for_each(|last| last.2 = Cutting::Avoided);
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }
@@ -69,7 +88,8 @@ impl Queue {
                 frames.push_front((piece, weight, Cutting::Allowed));
             }
         }
-        let (frame, weight, _) = frames.pop_front()?;
+        let (frame, weight, cutting) = frames.pop_front()?;
+        self.is_in_mid_window = cutting == Cutting::Joined;
         self.weight -= weight;
         if frames.is_empty() {
             level.remove();
@@ -96,11 +116,14 @@ impl Queue {
     }
 
     pub fn reorder(&mut self, priorities: &Priorities) {
-        std::mem::take(self)
-            .levels
-            .into_values()
-            .flatten()
-            .for_each(|(frame, _, cutting)| self.push(frame, cutting, priorities));
+        let mut window = Vec::new();
+        for (frame, _, cutting) in std::mem::take(self).levels.into_values().flatten() {
+            window.push(frame);
+            if cutting != Cutting::Joined {
+                self.push_window(std::mem::take(&mut window), cutting, priorities);
+            }
+        }
+        self.push_window(window, Cutting::Avoided, priorities);
     }
 }
 

@@ -24,6 +24,8 @@ pub(super) struct Tail {
     pub window: Window,
     /// That of the open window's frames.
     cutting: Cutting,
+    /// Whether the next record may have the rest of a transaction, so that the window must stay open for it.
+    is_in_transaction: bool,
     pub queue: Queue,
     pub priorities: Priorities,
 }
@@ -31,7 +33,7 @@ pub(super) struct Tail {
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
         let (cursors, window, cutting, queue, priorities) = Default::default();
-        Self { source, peer, cursors, window, cutting, queue, priorities }
+        Self { source, peer, cursors, window, cutting, is_in_transaction: false, queue, priorities }
     }
 
     pub fn weight(&self) -> usize {
@@ -60,7 +62,7 @@ impl Tail {
     }
 
     fn close_window_over(&mut self, span: &Span) {
-        self.window.take(span).into_iter().for_each(|frame| self.queue.push(frame, self.cutting, &self.priorities));
+        self.queue.push_window(self.window.take(span), self.cutting, &self.priorities);
         if self.window.is_empty() {
             self.cutting = Cutting::Allowed;
         }
@@ -69,8 +71,8 @@ impl Tail {
     /// A window's frames are in the order of their keys. So one with transactions closes while a batch can hold it.
     fn keep_transactions_whole(&mut self, record: &Record, config: &Config) {
         if record.has_transaction || self.cutting == Cutting::Avoided {
-            if self.window.weight() + record.keys.iter().map(weight::of_key).sum::<usize>() > 2 * config.batch_bytes_min
-            {
+            let weight = self.window.weight() + record.keys.iter().map(weight::of_key).sum::<usize>();
+            if weight > 2 * config.batch_bytes_min && !self.is_in_transaction {
                 self.close_window();
             }
             if record.has_transaction {
@@ -92,18 +94,20 @@ impl Tail {
             };
             let mut reached = from;
             for record in &records {
-                if self.weight() >= weight_max {
+                if self.weight() >= weight_max && !self.is_in_transaction {
                     break;
                 }
                 for (span, cursor) in entries_within(&self.cursors, &record.span) {
                     if cursor <= reached && config.keeps_transactions_whole {
                         self.keep_transactions_whole(record, config);
+                        self.is_in_transaction = record.has_transaction;
                     }
                     if cursor <= reached && !self.take(record, &span, weight_max) {
                         self.abandon(&span);
                         lost.push(span);
                     }
                 }
+                self.is_in_transaction &= record.is_continued;
                 reached += 1;
             }
             if reached == from {

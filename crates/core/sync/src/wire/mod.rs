@@ -180,6 +180,8 @@ pub(crate) enum ToSender {
     Response(u64, Response),
     /// The answer to the [`Question`] about this batch.
     Answer(u64, Answer),
+    /// My next batches may have parts of transactions, which are whole where all this is known.
+    Transactions(#[serde(with = "Packed")] Knowledge),
 }
 
 /// What a sending half says, besides batches.
