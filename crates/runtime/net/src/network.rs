@@ -16,9 +16,9 @@ use tokio::time::timeout;
 
 use crate::beat::Beat;
 use crate::buffers::Buffers;
+use crate::connector::{Connector, Incoming};
 use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
-use crate::peer::{Incoming, Peer};
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
 use crate::{Handler, Lane, Link, LinkId, NetError};
@@ -292,7 +292,8 @@ impl Shared {
             let (wants, wants_receiver) = watch::channel(0);
             let (incoming, incoming_receiver) = mpsc::channel(INCOMING_PER_PEER_MAX);
             let (joining, joining_receiver) = mpsc::channel(INCOMING_PER_PEER_MAX);
-            let peer = Peer::new(self.clone(), cell.clone(), wants_receiver, [incoming_receiver, joining_receiver]);
+            let peer =
+                Connector::new(self.clone(), cell.clone(), wants_receiver, [incoming_receiver, joining_receiver]);
             let mut started = self.started.subscribe();
             self.runtime.spawn(async move {
                 if started.wait_for(|&started| started).await.is_ok() {

@@ -13,11 +13,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::connection::{Connection, Role};
+use crate::connector::Incoming;
 use crate::dial::{HANDSHAKE_TIME_MAX, attempt};
 use crate::handshake::{Answer, Hello, Secured, Stamp};
 use crate::link::Carrier;
 use crate::network::{Handlers, Shared};
-use crate::peer::Incoming;
 use crate::{Link, NetError};
 
 pub(crate) struct Second<'a> {

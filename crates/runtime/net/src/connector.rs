@@ -42,7 +42,7 @@ enum Replacement {
     Theirs(Incoming),
 }
 
-pub(crate) struct Peer {
+pub(crate) struct Connector {
     network: Arc<Shared>,
     name: CellId,
     wants: watch::Receiver<usize>,
@@ -74,7 +74,7 @@ impl Inbox {
     }
 }
 
-impl Peer {
+impl Connector {
     pub(crate) fn new(
         network: Arc<Shared>,
         name: CellId,
