@@ -11,8 +11,8 @@ mod machine;
 mod message;
 mod node;
 mod pace;
-mod peer;
 mod propose;
+mod remote_voter;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};

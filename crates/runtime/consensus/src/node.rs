@@ -20,7 +20,7 @@ use crate::log::Log;
 use crate::machine::Machine;
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
 use crate::pace::{Pace, Wait};
-use crate::peer::Peers;
+use crate::remote_voter::RemoteVoters;
 use crate::types::{MapState, Raft, VoterId};
 use crate::{Options, Transport};
 
@@ -139,7 +139,7 @@ impl Node {
         // Nobody may hear of this disk's id in a Raft message before the disk has it.
         let place = self.options.place;
         ledger.update(move |saved| saved.place = Some(place)).await?;
-        let peers = Peers { node: Arc::downgrade(self), ledger: ledger.clone() };
+        let peers = RemoteVoters { node: Arc::downgrade(self), ledger: ledger.clone() };
         let machine = Machine::new(ledger.clone(), self.committed.clone());
         let raft = Raft::new(ledger.saved().id.clone(), Arc::new(config), peers, Log(ledger.clone()), machine).await;
         let raft = raft.map_err(io::Error::other)?;

@@ -19,25 +19,25 @@ const CALL_WAIT: Wait = Wait(Duration::from_secs(3), 3);
 
 /// The other voters, as one life of the Raft node reaches them.
 #[derive(Clone)]
-pub struct Peers {
+pub struct RemoteVoters {
     pub node: Weak<Node>,
     pub ledger: Arc<Ledger>,
 }
 
-pub struct Peer {
-    peers: Peers,
+pub struct RemoteVoter {
+    peers: RemoteVoters,
     id: VoterId,
 }
 
-impl RaftNetworkFactory<Types> for Peers {
-    type Network = Peer;
+impl RaftNetworkFactory<Types> for RemoteVoters {
+    type Network = RemoteVoter;
 
-    async fn new_client(&mut self, id: VoterId, _: &EmptyNode) -> Peer {
-        Peer { peers: self.clone(), id }
+    async fn new_client(&mut self, id: VoterId, _: &EmptyNode) -> RemoteVoter {
+        RemoteVoter { peers: self.clone(), id }
     }
 }
 
-impl Peer {
+impl RemoteVoter {
     async fn call(&self, request: RaftRequest) -> Option<Answer> {
         let request = Request::Raft(self.id.clone(), request);
         self.peers.node.upgrade()?.call_as(&self.peers.ledger, &self.id.cell, request, CALL_WAIT).await
@@ -55,7 +55,7 @@ impl Peer {
     }
 }
 
-impl RaftNetworkV2<Types> for Peer {
+impl RaftNetworkV2<Types> for RemoteVoter {
     type SnapshotData = MapState;
 
     async fn append_entries(
