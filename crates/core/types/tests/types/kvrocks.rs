@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
 
-use crate::peer::{Peer, as_read, expand};
+use crate::reference::{Reference, as_read, expand};
 
 const TEMPLATES: &[&str] = &[
     "json.get|json.type|json.arrlen|json.objkeys|json.objlen|json.strlen d $path|$..a",
@@ -56,7 +56,7 @@ fn comparable(reply: &Reply) -> String {
     }
 }
 
-fn compare(cell: &mut Cell, kvrocks: &mut Peer, line: &str, seed: u64) {
+fn compare(cell: &mut Cell, kvrocks: &mut Reference, line: &str, seed: u64) {
     let args = line.split(' ').map(str::as_bytes).collect_vec();
     assert_eq!(
         comparable(&as_read(&cell.call(&args), Protocol::Resp2)),
@@ -68,7 +68,7 @@ fn compare(cell: &mut Cell, kvrocks: &mut Peer, line: &str, seed: u64) {
 #[test]
 #[ignore = "needs kvrocks 2.14"]
 fn documents_match_a_live_kvrocks() {
-    let mut kvrocks = Peer::start("kvrocks", &[]);
+    let mut kvrocks = Reference::start("kvrocks", &[]);
     let mut compared = 0;
     for seed in 0..5_000 {
         let ([mut cell], mut random) = (cells(), StdRng::seed_from_u64(seed));

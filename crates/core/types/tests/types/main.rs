@@ -10,7 +10,7 @@ mod histories;
 mod kvrocks;
 mod longer_lives;
 mod merges;
-mod peer;
+mod reference;
 mod repeats;
 mod script;
 mod stock;

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::peer::{Peer, as_read, expand};
+use crate::reference::{Reference, as_read, expand};
 
 const TRANSCRIPT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/types/valkey-transcript.txt");
 const SEPARATOR: &str = " => ";
@@ -154,7 +154,7 @@ fn replies_match_the_recorded_transcript() {
 #[test]
 #[ignore = "needs valkey-server 9.1 on x86-64"]
 fn replies_match_a_live_valkey() {
-    let mut valkey = Peer::start("valkey-server", &["--port", "0", "--save", ""]);
+    let mut valkey = Reference::start("valkey-server", &["--port", "0", "--save", ""]);
     let mut differences = Vec::new();
     for seed in 0..400 {
         let (protocol, hello) = [(Protocol::Resp2, "hello 2"), (Protocol::Resp3, "hello 3")][seed as usize % 2];

@@ -31,13 +31,13 @@ pub fn as_read(reply: &Reply, protocol: Protocol) -> Reply {
     parse_reply(&bytes).unwrap().unwrap().0
 }
 
-pub struct Peer {
+pub struct Reference {
     process: Child,
     socket: UnixStream,
     _folder: TempDir,
 }
 
-impl Peer {
+impl Reference {
     pub fn start(program: &str, options: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("socket");
@@ -70,7 +70,7 @@ impl Peer {
     }
 }
 
-impl Drop for Peer {
+impl Drop for Reference {
     fn drop(&mut self) {
         self.process.kill().and_then(|()| self.process.wait()).unwrap();
     }
