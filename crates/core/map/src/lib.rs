@@ -18,7 +18,7 @@ mod rounds;
 mod slots;
 mod stretch;
 
-pub use balance::{BalanceConfig, Reason, Report, Step, Survey};
+pub use balance::{BalanceConfig, Observations, Reason, Report, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};

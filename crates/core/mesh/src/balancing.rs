@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier, probe};
-use cellmesh_map::{Change, Map, Reason, Report, Stretch, Survey, Version};
+use cellmesh_map::{Change, Map, Observations, Reason, Report, Stretch, Version};
 use cellmesh_replica::Replica;
 
 use crate::Mesh;
@@ -141,8 +141,8 @@ impl Mesh {
         state.missing = absent.map(|cell| (cell.clone(), state.missing.get(cell).copied().unwrap_or(now))).collect();
         let lost = state.missing.iter().filter(|(_, since)| now >= **since + self.config.lost_after);
         let lost = lost.map(|(cell, _)| cell.clone()).collect();
-        let survey = Survey { reports: state.reports.clone(), lost, rested: state.rested };
-        let step = map.plan(&survey, &self.config.balance);
+        let observations = Observations { reports: state.reports.clone(), lost, rested: state.rested };
+        let step = map.plan(&observations, &self.config.balance);
         let is_for_heat = step.as_ref().is_some_and(|step| matches!(step.reason, Reason::Hot(..)));
         state.hot_looks = if is_for_heat { state.hot_looks + 1 } else { 0 };
         let is_due = !is_for_heat || state.hot_looks >= self.config.hot_looks_min;

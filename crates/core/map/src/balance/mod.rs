@@ -74,7 +74,7 @@ pub struct Report {
 
 /// All that the balancer knows besides the map.
 #[derive(Clone, Debug, Default)]
-pub struct Survey {
+pub struct Observations {
     /// The latest report of each core cell in reach. Nothing is moved to or from any other, unless it is lost.
     pub reports: BTreeMap<CellId, Report>,
     /// The core cells that have been out of reach for so long that their copies should be made anew.
@@ -129,8 +129,8 @@ pub struct Step {
 
 impl Map {
     /// The balancer's next step, if it has one. Copies come first, then a new cell, then load, then bytes.
-    pub fn plan(&self, survey: &Survey, config: &BalanceConfig) -> Option<Step> {
-        let mut planner = Planner::new(self, survey, config);
+    pub fn plan(&self, observations: &Observations, config: &BalanceConfig) -> Option<Step> {
+        let mut planner = Planner::new(self, observations, config);
         // A cell that hears only a minority may be the one that is cut off.
         let has_majority = planner.burdens.len() * 2 > self.cells().filter(|cell| cell.takes_slots()).count();
         if !self.is_balancing() || !has_majority {

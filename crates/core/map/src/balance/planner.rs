@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cellmesh_crdt::{CellId, Position};
 use itertools::Itertools;
 
-use super::{BalanceConfig, Survey};
+use super::{BalanceConfig, Observations};
 use crate::{Change, Map, Slot, Stretch};
 
 /// The bytes that the empty ring counts as, so that a cluster with no data is still shared out evenly.
@@ -23,7 +23,7 @@ pub(super) struct Burden {
 
 pub(super) struct Planner<'a> {
     pub map: Map,
-    pub survey: &'a Survey,
+    pub observations: &'a Observations,
     pub config: &'a BalanceConfig,
     pub changes: Vec<Change>,
     /// The cells in service that have reported.
@@ -36,10 +36,10 @@ pub(super) struct Planner<'a> {
 }
 
 impl<'a> Planner<'a> {
-    pub fn new(map: &Map, survey: &'a Survey, config: &'a BalanceConfig) -> Self {
+    pub fn new(map: &Map, observations: &'a Observations, config: &'a BalanceConfig) -> Self {
         let mut samples = Vec::new();
         let mut sizes = BTreeMap::new();
-        for report in survey.reports.values() {
+        for report in observations.reports.values() {
             let seconds = f64::from(report.period_ms.max(1)) / 1000.0;
             samples.extend(report.heat.iter().map(|(position, count)| (*position, f64::from(*count) / seconds)));
             for &(stretch, bytes) in &report.sizes {
@@ -56,14 +56,15 @@ impl<'a> Planner<'a> {
         });
         let heat_before = std::iter::once(0.0).chain(sums).collect();
         let (changes, burdens) = (Vec::new(), BTreeMap::new());
-        let mut planner = Self { map: map.clone(), survey, config, changes, burdens, samples, heat_before, sizes };
+        let mut planner =
+            Self { map: map.clone(), observations, config, changes, burdens, samples, heat_before, sizes };
         planner.weigh();
         planner
     }
 
     fn weigh(&mut self) {
         let cells = self.map.cells().filter(|cell| cell.takes_slots() && cell.disk.is_some());
-        let cells = cells.filter(|cell| self.survey.reports.contains_key(cell.name()));
+        let cells = cells.filter(|cell| self.observations.reports.contains_key(cell.name()));
         let mut burdens: BTreeMap<_, _> = cells.map(|cell| (cell.name().clone(), Burden::default())).collect();
         for slot in self.map.slots() {
             let (heat, bytes) = (self.heat(slot), self.bytes(slot));
@@ -136,7 +137,7 @@ impl<'a> Planner<'a> {
     /// A slot moves one copy at a time, so that its other homes stay current and take the requests meanwhile. One that
     /// an operator has just placed stays.
     pub fn may_move(&self, slot: &Slot) -> bool {
-        !self.map.is_filling(slot) && slot.moved_by_hand <= self.survey.rested
+        !self.map.is_filling(slot) && slot.moved_by_hand <= self.observations.rested
     }
 
     /// How many of the slot's other homes would share a zone with this cell, were it to replace `from`.
@@ -147,7 +148,7 @@ impl<'a> Planner<'a> {
     /// Whether the cell has the disk and the time for a copy of the slot.
     pub fn has_room(&self, slot: &Slot, cell: &CellId) -> bool {
         !slot.homes.contains(cell)
-            && !self.survey.reports[cell].is_full
+            && !self.observations.reports[cell].is_full
             && self.burdens[cell].incoming < self.config.incoming_max
     }
 

@@ -9,17 +9,17 @@ use crate::Slot;
 /// The cell in the best zone to replace `from`, and of those the emptiest. It may have no room just now.
 fn best_heir(planner: &Planner, slot: &Slot, from: &CellId) -> Option<CellId> {
     let others = planner.ranked(|burden| burden.bytes).into_iter().map(|(cell, _)| cell);
-    let others = others.filter(|cell| !slot.homes.contains(cell) && !planner.survey.reports[cell].is_full);
+    let others = others.filter(|cell| !slot.homes.contains(cell) && !planner.observations.reports[cell].is_full);
     others.min_by_key(|cell| (planner.clashes(slot, from, cell), !planner.has_room(slot, cell)))
 }
 
 pub(super) fn replace_lost(planner: &mut Planner) -> Option<Reason> {
     let mut reason = None;
-    for lost in &planner.survey.lost {
+    for lost in &planner.observations.lost {
         let slots: Vec<_> = planner.map.slots().filter(|slot| slot.homes.contains(lost)).cloned().collect();
         for slot in slots {
             // With no copy in reach, a new home could only wait.
-            let is_source = |home: &CellId| planner.survey.reports.contains_key(home);
+            let is_source = |home: &CellId| planner.observations.reports.contains_key(home);
             let has_source = planner.map.ranges_in(slot.stretch).all(|range| range.active_homes().any(is_source));
             if let Some(heir) =
                 best_heir(planner, &slot, lost).filter(|heir| has_source && planner.has_room(&slot, heir))

@@ -58,7 +58,7 @@ fn halve_largest(planner: &mut Planner, cell: &CellId) -> bool {
 }
 
 fn halve(planner: &mut Planner, cell: &CellId, bytes_min: f64) -> Option<Slot> {
-    let report = &planner.survey.reports[cell];
+    let report = &planner.observations.reports[cell];
     let median = report.median?;
     let (slot, at) = (planner.map.slot_at(median).clone(), planner.atom(median).start);
     let is_fresh = report.sizes.iter().any(|(stretch, _)| *stretch == slot.stretch);

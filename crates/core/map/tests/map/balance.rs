@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::{CellId, Position, Tier};
-use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Reason, Report, Slot, Step, Stretch, Survey};
+use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Observations, Reason, Report, Slot, Step, Stretch};
 
 use crate::{announce, core, finish_moves, formed, slot_count};
 
@@ -20,7 +20,7 @@ fn keys(prefix: &str, count: usize, heat: u32) -> Vec<(Position, u32)> {
 }
 
 impl Load {
-    fn survey(&self, map: &Map) -> Survey {
+    fn observations(&self, map: &Map) -> Observations {
         let report = |cell: &CellId| {
             let slots: Vec<&Slot> = map.slots().filter(|slot| slot.homes.contains(cell)).collect();
             Report {
@@ -36,7 +36,7 @@ impl Load {
             }
         };
         let reports = map.cells().map(|cell| (cell.name().clone(), report(cell.name()))).collect();
-        Survey { reports, ..Survey::default() }
+        Observations { reports, ..Observations::default() }
     }
 
     /// The busiest cell's load over the mean.
@@ -49,14 +49,14 @@ impl Load {
     }
 
     fn balance(&self, map: &mut Map) -> Vec<Step> {
-        balance(map, |map| self.survey(map))
+        balance(map, |map| self.observations(map))
     }
 }
 
 /// Takes steps until there are none.
-fn balance(map: &mut Map, survey: impl Fn(&Map) -> Survey) -> Vec<Step> {
+fn balance(map: &mut Map, observations: impl Fn(&Map) -> Observations) -> Vec<Step> {
     let mut steps = Vec::new();
-    while let Some(step) = map.plan(&survey(map), &BalanceConfig::default()) {
+    while let Some(step) = map.plan(&observations(map), &BalanceConfig::default()) {
         assert!(steps.len() < 60, "it never stops: {step:?}");
         let change = Change::Rebalance(step.clone());
         let version = map.apply(&change).unwrap();
@@ -95,7 +95,7 @@ fn a_hot_tag_is_spread_over_forty_cells_in_a_few_steps() {
 fn a_tag_on_which_multi_has_run_stays_whole() {
     let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
     let (mut map, tag) = (formed(3, (0..10).map(core)), Position::of_tag(b"hot"));
-    let planned_before = map.plan(&load.survey(&map), &BalanceConfig::default()).unwrap();
+    let planned_before = map.plan(&load.observations(&map), &BalanceConfig::default()).unwrap();
     map.apply(&Change::Pin(vec![tag.start().hash_slot()])).unwrap();
     map.apply(&Change::Rebalance(planned_before)).unwrap();
     load.balance(&mut map);
@@ -137,7 +137,7 @@ fn an_operators_moves_rest_before_bytes_are_levelled_again() {
     moves.collect::<Vec<_>>().iter().for_each(|change| _ = map.apply(change));
     finish_moves(&mut map);
     assert_eq!((load.balance(&mut map).len(), slot_count(&map, "c0")), (0, 16));
-    balance(&mut map, |map| Survey { rested: map.version(), ..load.survey(map) });
+    balance(&mut map, |map| Observations { rested: map.version(), ..load.observations(map) });
     assert_eq!(slot_count(&map, "c0"), 5);
 }
 
@@ -145,10 +145,10 @@ fn an_operators_moves_rest_before_bytes_are_levelled_again() {
 fn a_dark_cell_is_left_out_until_it_counts_as_lost() {
     let (mut map, load) = (formed(3, (0..6).map(core)), Load { heat: keys("key", 10_000, 10), bytes: GIB });
     let without_c0 = |map: &Map, lost: &[CellId]| {
-        let mut survey = Survey { lost: lost.iter().cloned().collect(), ..load.survey(map) };
-        let heat = survey.reports.remove(&"c0".into()).unwrap().heat;
-        survey.reports.get_mut(&"c1".into()).unwrap().heat.extend(heat);
-        survey
+        let mut observations = Observations { lost: lost.iter().cloned().collect(), ..load.observations(map) };
+        let heat = observations.reports.remove(&"c0".into()).unwrap().heat;
+        observations.reports.get_mut(&"c1".into()).unwrap().heat.extend(heat);
+        observations
     };
     assert_eq!(balance(&mut map, |map| without_c0(map, &[])), []);
     let steps = balance(&mut map, |map| without_c0(map, &["c0".into()]));
@@ -190,10 +190,10 @@ fn a_small_tag_has_homes_for_as_long_as_its_holders_need_them() {
 
     let mut grown = map.clone();
     balance(&mut grown, |map| {
-        let mut survey = load.survey(map);
-        let sizes = survey.reports.values_mut().flat_map(|report| &mut report.sizes);
+        let mut observations = load.observations(map);
+        let sizes = observations.reports.values_mut().flat_map(|report| &mut report.sizes);
         sizes.for_each(|(_, bytes)| *bytes = 3 << 30);
-        survey
+        observations
     });
     assert_eq!(wide_slots(&grown), []);
 
