@@ -13,7 +13,7 @@ use crate::health::Health;
 use crate::history::History;
 use crate::journal::{EpochRemovals, Journals};
 use crate::log::commit::LogWriter;
-use crate::log::lanes::Lanes;
+use crate::log::inlets::Inlets;
 use crate::log::segments::Segments;
 use crate::log::tail::{Commit, Tail};
 use crate::notes::UnstoredNotes;
@@ -42,8 +42,8 @@ pub struct Replica {
     pub(crate) receipts: RwLock<ReceiptIndex>,
     /// Held while repeats are settled, since no merge may bring their writes before that is done.
     pub(crate) settling: Mutex<()>,
-    pub(crate) lanes: Lanes,
-    /// It lacks what is still in the lanes: use [`Replica::lock_tail`] for anything but its counts of bytes.
+    pub(crate) inlets: Inlets,
+    /// It lacks what is still in the inlets: use [`Replica::lock_tail`] for anything but its counts of bytes.
     pub(crate) tail: CachePadded<Mutex<Tail>>,
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) segments: Segments,
@@ -112,7 +112,7 @@ impl Replica {
             removals: Mutex::default(),
             receipts: RwLock::default(),
             settling: Mutex::default(),
-            lanes: Lanes::default(),
+            inlets: Inlets::default(),
             tail: Mutex::new(Tail::new(actor, lsn)).into(),
             log_writer: Mutex::default(),
             segments,

@@ -3,7 +3,7 @@
 pub(crate) mod block;
 pub(crate) mod commit;
 pub(crate) mod entry;
-pub(crate) mod lanes;
+pub(crate) mod inlets;
 pub(crate) mod segments;
 pub(crate) mod tail;
 

@@ -10,7 +10,7 @@ use parking_lot::MutexGuard;
 use super::Lsn;
 use super::block::Block;
 use super::entry::{Head, PREFIX_BYTES};
-use super::lanes::{Held, Place, Taken};
+use super::inlets::{Held, Place, Taken};
 use crate::{Event, Origin, Positions, Replica};
 
 /// A buffer above this size is freed after use instead of being filled again.
@@ -155,7 +155,7 @@ impl Tail {
 
 /// The tail with every write in it, and no other to come until this is dropped.
 pub(crate) struct LockedTail<'a> {
-    lanes: Held<'a>,
+    inlets: Held<'a>,
     tail: MutexGuard<'a, Tail>,
 }
 
@@ -175,7 +175,7 @@ impl DerefMut for LockedTail<'_> {
 
 impl Drop for LockedTail<'_> {
     fn drop(&mut self) {
-        self.lanes.go_on_after(Place { lsn: self.tail.lsn(), sequence: self.tail.last_dot.sequence });
+        self.inlets.go_on_after(Place { lsn: self.tail.lsn(), sequence: self.tail.last_dot.sequence });
     }
 }
 
@@ -195,17 +195,17 @@ impl Drop for Appended<'_> {
 
 impl Replica {
     pub(crate) fn lock_tail(&self) -> LockedTail<'_> {
-        // The first round does nearly all the copying, while the lanes are free again.
+        // The first round does nearly all the copying, while the inlets are free again.
         let mut tail = self.gather();
-        let lanes = self.lanes.hold(&mut tail.taken);
+        let inlets = self.inlets.hold(&mut tail.taken);
         self.move_taken(&mut tail);
-        LockedTail { lanes, tail }
+        LockedTail { inlets, tail }
     }
 
-    /// The tail with every write that was made before the call. The lanes go on.
+    /// The tail with every write that was made before the call. The inlets go on.
     pub(super) fn gather(&self) -> MutexGuard<'_, Tail> {
         let mut tail = self.tail.lock();
-        drop(self.lanes.hold(&mut tail.taken));
+        drop(self.inlets.hold(&mut tail.taken));
         self.move_taken(&mut tail);
         tail
     }
@@ -244,16 +244,16 @@ impl Replica {
         [was_cut.then_some(Event::Changed), (!was_due && tail.dirty_bytes > due_bytes).then_some(Event::WriteBackDue)]
     }
 
-    /// Puts a write to one served range in the log, by way of a lane. Returns its sequence number too.
+    /// Puts a write to one served range in the log, by way of an inlet. Returns its sequence number too.
     pub(crate) fn append_write(
         &self,
         range: usize,
         dirtied_bytes: usize,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> (Appended<'_>, u64) {
-        let entered = self.lanes.enter(range, dirtied_bytes, encode);
-        // Only the tail can tell that the disk is behind, so a lane must not hold much.
-        if entered.lane_bytes > self.config.unwritten_bytes_max.min(self.config.unpublished_bytes_max) / 8 {
+        let entered = self.inlets.enter(range, dirtied_bytes, encode);
+        // Only the tail can tell that the disk is behind, so an inlet must not hold much.
+        if entered.inlet_bytes > self.config.unwritten_bytes_max.min(self.config.unpublished_bytes_max) / 8 {
             drop(self.gather());
         }
         let due = [entered.is_first.then_some(Event::LogPending), None, None];
