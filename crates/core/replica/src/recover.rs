@@ -16,9 +16,9 @@ use crate::{Config, LogDevice, Lsn, Readers, Refusal, Replica, StorageError, Sto
 
 /// How many changes a replay gathers before it applies them.
 const UNAPPLIED_MAX: usize = 32_768;
-/// The most lanes that it applies them in, and the fewest changes that are worth a lane.
-const LANES_MAX: usize = 64;
-const LANE_KEYS_MIN: usize = 64;
+/// The most groups that it applies them in, and the fewest changes that are worth a group.
+const GROUPS_MAX: usize = 64;
+const GROUP_KEYS_MIN: usize = 64;
 
 impl Replica {
     /// Opens what a disk holds. Every start needs a new random actor. Nothing is served or accepted at first.
@@ -191,15 +191,15 @@ impl Replay<'_> {
         keys.try_for_each(|delta| delta.map(|delta| self.unapplied.push((span.clone(), delta))))
     }
 
-    /// Most changes first read their key from the disk, so they go in lanes that run at once. A key keeps to one lane.
+    /// Most changes first read their key from the disk, so they go in groups that run at once. A key keeps to one group.
     fn apply_all(&mut self) -> Result<(), StorageError> {
         let unapplied = take(&mut self.unapplied);
-        let mut lanes = vec![Vec::new(); (unapplied.len() / LANE_KEYS_MIN).next_power_of_two().min(LANES_MAX)];
-        let count = lanes.len();
-        unapplied.iter().for_each(|change| lanes[change.1.position.0 as usize % count].push(change));
+        let mut groups = vec![Vec::new(); (unapplied.len() / GROUP_KEYS_MIN).next_power_of_two().min(GROUPS_MAX)];
+        let count = groups.len();
+        unapplied.iter().for_each(|change| groups[change.1.position.0 as usize % count].push(change));
         let failure = OnceLock::new();
-        self.replica.cache.backing.readers.for_each(count, &|lane| {
-            let applied = lanes[lane].iter().map(|(span, delta)| self.apply(span.as_deref().unwrap_or(&RING), delta));
+        self.replica.cache.backing.readers.for_each(count, &|group| {
+            let applied = groups[group].iter().map(|(span, delta)| self.apply(span.as_deref().unwrap_or(&RING), delta));
             match applied.sum::<Result<usize, _>>() {
                 Ok(dirtied_bytes) => self.replica.tail.lock().dirty_bytes += dirtied_bytes,
                 Err(error) => _ = failure.set(error),
