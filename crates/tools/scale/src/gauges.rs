@@ -21,13 +21,13 @@ pub struct Gauges {
     pub moving_slots: usize,
     pub map_version: u64,
     pub balancer: String,
-    links: Vec<Link>,
+    links: Vec<LinkGauges>,
     pub cpu_seconds: f64,
     pub memory_bytes: u64,
 }
 
 #[derive(Deserialize)]
-struct Link {
+struct LinkGauges {
     up: bool,
 }
 
