@@ -92,6 +92,12 @@ impl Host {
                     let figures =
                         LoadFigures::of(&format!("{name} {passed}"), std::slice::from_ref(&period), self.layout.core);
                     self.announce(&figures);
+                    for findings in period.tallies.iter().flat_map(|tally| [&tally.refusals, &tally.wrong]) {
+                        findings
+                            .examples
+                            .first()
+                            .inspect(|example| self.announce(&format_args!("  such as {example}")));
+                    }
                     self.report.lock().periods.push(figures);
                     self.count(period.tallies.clone());
                     periods.push(period);
