@@ -105,6 +105,8 @@ pub struct Load {
     pub watched_tags: BTreeSet<Tag>,
     /// Whether its reads are held to [`FRESH_AFTER`].
     pub must_be_fresh: bool,
+    /// A home will fail after the return, upon which the cell may close the connections that have seen its last writes.
+    pub may_be_closed: bool,
 }
 
 struct Pending {
@@ -127,7 +129,7 @@ struct Session {
 impl Load {
     pub fn new(oracle: Arc<Oracle>, cell: u16, name: &str, holds_its_keys: bool) -> Self {
         let (name, routing, watched_tags) = (name.to_owned(), Routing::Sessions, BTreeSet::new());
-        Self { oracle, cell, name, holds_its_keys, routing, watched_tags, must_be_fresh: false }
+        Self { oracle, cell, name, holds_its_keys, routing, watched_tags, must_be_fresh: false, may_be_closed: false }
     }
 
     /// Sends `requests` on a schedule of `per_second`, or else as fast as they are answered.

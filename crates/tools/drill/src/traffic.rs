@@ -10,6 +10,7 @@ use cellmesh_harness::Command;
 use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio::time::error::Elapsed;
 
 use crate::cells::Cells;
 use crate::load::{Load, Routing, Tally};
@@ -89,7 +90,7 @@ impl Running {
     fn spawn(
         &mut self,
         Clients { cells, load, .. }: Clients,
-        requests: impl Iterator<Item = (Operation, Command)> + Send + 'static,
+        mut requests: impl Iterator<Item = (Operation, Command)> + Send + 'static,
         per_second: Option<f64>,
     ) {
         let tally = Arc::<Mutex<Tally>>::default();
@@ -103,7 +104,18 @@ impl Running {
                 true => cells.connect(cell).await,
                 false => cells.connect_local(cell).await,
             };
-            load.run_into(&tally, try_join_all(servers.into_iter().map(connect)).await?, requests, per_second).await
+            let mut sessions = load.clone();
+            loop {
+                let clients = try_join_all(servers.iter().copied().map(connect)).await?;
+                match sessions.run_into(&tally, clients, &mut requests, per_second).await {
+                    Err(fault) if load.may_be_closed && load.oracle.return_ns().is_some() && !fault.is::<Elapsed>() => {
+                        tally.lock().refusals.add(format_args!("{fault:#}"));
+                        // New connections are not owed what the old ones wrote, so they count as another cell's.
+                        sessions.cell = sessions.cell.max(cells.fields.end) + 1;
+                    }
+                    ended => return ended,
+                }
+            }
         });
     }
 

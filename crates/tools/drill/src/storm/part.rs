@@ -26,6 +26,8 @@ use crate::traffic::Clients;
 const WRITERS_PER_CORE_CELL: u32 = 4;
 /// Connections for the reads that may each wait for a slow link.
 const READ_POOL: usize = 32;
+/// How far apart the hosts' clocks may be.
+const CLOCK_SPREAD: Duration = Duration::from_millis(200);
 const LIGHT_BYTES: u64 = 200_000;
 
 pub struct Part {
@@ -62,6 +64,8 @@ impl Part {
 
     fn new(cells: &Arc<Cells>, layout: &Layout, tags: Vec<Tag>, region: Option<u16>) -> Self {
         let oracle = Arc::new(Oracle::of_tags(tags));
+        // The cells that write a key share a clock, or a session. But a cell keeps up with the clocks that it hears of.
+        oracle.note_clocks(&[vec![0; cells.names.len()], vec![CLOCK_SPREAD.as_nanos() as i64]].concat());
         let checker = Checker { cells: Arc::clone(cells), oracle, patience: layout.options.patience };
         Self { checker, clients: Vec::new(), region, homecoming: region.and_then(|region| layout.homecoming(region)) }
     }
@@ -73,6 +77,7 @@ impl Part {
             routing: Routing::FieldPool(READ_POOL),
             watched_tags: dark_tags(cells, layout),
             must_be_fresh: true,
+            may_be_closed: !cells.fields.contains(&cell) && !layout.options.no_outage,
             ..Load::new(Arc::clone(oracle), cell, cells.name(cell), cells.fields.contains(&cell))
         };
         Clients { cells: Arc::clone(cells), mix: Arc::new(Mutex::new(mix)), load }
