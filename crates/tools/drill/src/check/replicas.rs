@@ -16,7 +16,9 @@ use super::Checker;
 use crate::mix::{BATCH_KEYS, Contents, Key, Tag, read_keys};
 use crate::oracle::{Moment, Reader};
 
-const WORKERS_MAX: usize = 8;
+/// A worker mostly waits for the replicas' disks.
+const WORKERS_PER_THREAD: usize = 4;
+const WORKERS_MAX: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// The result of checking keys at all their replicas.
@@ -77,7 +79,8 @@ impl Checker {
     }
 
     async fn check_keys(&self, keys: &[Key]) -> Result<Checked> {
-        let worker_count = std::thread::available_parallelism().map_or(1, NonZero::get).min(WORKERS_MAX);
+        let worker_count =
+            (WORKERS_PER_THREAD * std::thread::available_parallelism().map_or(1, NonZero::get)).min(WORKERS_MAX);
         let mut workers: JoinSet<_> = (0..worker_count)
             .map(|worker| {
                 let share = keys.chunks(BATCH_KEYS).skip(worker).step_by(worker_count).flatten().copied().collect_vec();
