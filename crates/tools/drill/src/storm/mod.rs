@@ -96,6 +96,7 @@ impl Host {
         let has = |step| self.layout.options.steps.contains(&step);
         self.start_cells().await?;
         self.fill().await?;
+        self.balance("ON").await?;
         if self.layout.options.steps == [Step::Fill] {
             return Ok(());
         }
@@ -115,10 +116,13 @@ impl Host {
             self.ride_out_the_blackout().await?;
         }
         self.note(format!("the map changed {} times under load", self.map_version().await? - first_map));
+        // The checks are no load that is worth moving slots for.
+        self.balance("OFF").await?;
         self.check_keys().await?;
         if has(Step::Audit) {
             self.audit().await?;
         }
+        self.balance("ON").await?;
         let _joiner = if has(Step::Join) { self.join(program).await? } else { None };
         if self.layout.regions > 0 {
             let mut wrong = Findings::default();
@@ -174,6 +178,7 @@ impl Host {
             return Ok(());
         }
         self.balance("OFF").await?;
+        self.settle().await?;
         let mut own = Vec::new();
         if let Some(cell) = self.layout.own_core() {
             own = shelves::part_of(&self.cells, cell, shelves).await?;
@@ -186,15 +191,14 @@ impl Host {
         }
         self.settle().await?;
         self.note(format!("the keys were stored in {:.0?}", start.elapsed()));
-        fs::write(mark, "")?;
-        self.balance("ON").await
+        Ok(fs::write(mark, "")?)
     }
 
     async fn balance(&self, state: &str) -> Result<()> {
         if self.meeting.is_first {
             self.cells.cluster.change_map(self.cells.name(0), format!("MESH BALANCE {state}")).await?;
         }
-        self.settle().await
+        self.meeting.wait().await
     }
 
     /// Writes the data that the mix starts with.
@@ -235,6 +239,12 @@ impl Host {
 
     async fn audit(&self) -> Result<()> {
         self.announce(&"Reading the stored keys back");
+        // A home that leaves a slot in mid-scan lists only a part of it.
+        let stands_still = || async {
+            ensure!(self.cells.connect(0).await?.slots().await?.iter().all(|slot| !slot.moving), "some still move");
+            Ok(())
+        };
+        self.wait_long("the slots to stand still", stands_still).await?;
         let (mut keys, mut wrong) = (0, Findings::default());
         if let Some(cell) = self.layout.own_core() {
             let time = self.layout.options.period * JOIN_PERIODS as u32;

@@ -59,8 +59,7 @@ pub async fn audit(cells: &Arc<Cells>, cell: u16, shelves: u32, time: Duration) 
         let homes = cells.connect(cell).await?.locate(&held.prefix).await?.replicas;
         let homes = cells.cores().filter(|core| homes.iter().any(|home| home == cells.name(*core)));
         let (counts, mut wrong) = held.check(cells, homes).await?;
-        // A home that is being filled, or that has just left, lists none.
-        if counts.iter().filter(|count| **count == SHELF_KEYS).count() < cells.copies {
+        if counts.len() < cells.copies || counts.iter().any(|count| *count != SHELF_KEYS) {
             wrong.add(format_args!("the homes of {}* have {counts:?} keys", held.prefix));
         }
         anyhow::Ok(wrong)
