@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Actor, Dot, Knowledge, Vector, probe};
+use cellmesh_crdt::{Dot, Knowledge, Vector, probe};
 use cellmesh_map::Stretch;
 
 use super::debt::Debt;
@@ -43,10 +43,6 @@ pub(super) struct Route {
     pub survey: Survey,
     /// Whether each replica serves, by its own last word. That counts for more than the map.
     pub words: BTreeMap<PeerIndex, bool>,
-    /// The actors that ran writes here before this cell started, and whose cells have yet to say how far they went.
-    pub earlier_writers: Vec<(PeerIndex, Actor)>,
-    /// Whether requests wait until those in reach have said it.
-    pub awaits_writers: bool,
     /// Whether a field cell had paid for the range before the present debt arose. Writes to held keys must not wait on
     /// a link, so they wait for that debt only in a session that has seen it.
     pub spares_writes: bool,
@@ -59,7 +55,7 @@ pub(super) struct Route {
 impl Route {
     /// The only route of a cell with no map.
     pub fn first() -> Self {
-        let (holders, debt, survey, words, earlier_writers) = Default::default();
+        let (holders, debt, survey, words) = Default::default();
         Self {
             stretch: Stretch::RING,
             own: Own::Loading,
@@ -69,8 +65,6 @@ impl Route {
             debt,
             survey,
             words,
-            earlier_writers,
-            awaits_writers: false,
             spares_writes: false,
             last_witness: 0,
             last_local_session: 0,
@@ -78,16 +72,9 @@ impl Route {
     }
 
     /// The route of this range or a part of it, under a new map.
-    pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>, is_field: bool) -> Self {
-        // A cell leaves a replica list only when the homes have all that it wrote.
-        let is_listed = |(writer, _): &&(PeerIndex, Actor)| holders.iter().any(|holder| holder.peer == *writer);
-        let is_held = is_field && own != Own::Nothing;
-        let earlier_writers =
-            Vec::from_iter(self.earlier_writers.iter().filter(is_listed).filter(|_| !is_held).copied());
-        let (debt, awaits_writers) =
-            (self.debt.within(&stretch.span()), self.awaits_writers && !earlier_writers.is_empty());
-        let (survey, words) = Default::default();
-        Self { stretch, own, holders, debt, survey, words, earlier_writers, awaits_writers, ..*self }
+    pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>) -> Self {
+        let (debt, (survey, words)) = (self.debt.within(&stretch.span()), Default::default());
+        Self { stretch, own, holders, debt, survey, words, ..*self }
     }
 
     /// A replica that the range comes back to is filled anew. If disks were lost meanwhile, it gets less than it once showed.
@@ -99,28 +86,12 @@ impl Route {
         }
     }
 
-    /// Notes an actor's last write for this cell's clients from before the start.
-    pub fn recall_write<W: Work>(
-        &mut self,
-        writer: PeerIndex,
-        last: Dot,
-        peers: &mut Peers<W>,
-        writes: &mut Writes,
-        now: Duration,
-    ) {
-        // Writes to held keys must not wait on a link.
-        let is_held = peers.is_field && self.own != Own::Nothing;
-        if is_held || !self.holders.iter().any(|holder| holder.peer == writer) {
-            return;
-        }
+    /// Owes an actor's last write for this cell's clients from before the start. If it is not known how far the actor
+    /// went, that is more than any replica has, until a survey has cut it down to what they do have.
+    pub fn recall_write<W: Work>(&mut self, writer: PeerIndex, last: Dot, peers: &mut Peers<W>, now: Duration) {
         self.debt.sources.insert(writer);
-        if last.sequence == u64::MAX {
-            self.earlier_writers.push((writer, last.actor));
-            self.awaits_writers = true;
-        } else {
-            writes.push_unplaced(last);
-            self.owe(&vec![(self.stretch.span(), Vector::from_iter([last]))].into(), peers, now);
-        }
+        self.owe(&vec![(self.stretch.span(), Vector::from_iter([last]))].into(), peers, now);
+        self.spares_writes = peers.is_field;
     }
 
     /// Whether connections may run its requests themselves.
@@ -161,7 +132,7 @@ impl Route {
         let expects_home = |holder: &Holder| holder.is_home && (serves(&holder) || peers.is_dialing(holder.peer, now));
         let needs_field = here.is_none() && !self.holders.iter().any(expects_home);
         let others = self.holders.iter().filter(serves).filter(|holder| holder.is_home || needs_field);
-        here.into_iter().chain(others.map(|holder| holder.peer)).filter(|_| !self.awaits_writers).collect()
+        here.into_iter().chain(others.map(|holder| holder.peer)).collect()
     }
 
     /// Why it has no server, and whether it may get one without a new link.
@@ -217,7 +188,9 @@ impl Route {
             }
             self.debt.sources.extend(server);
             self.survey.forget_goals();
+            let spares_writes = self.spares_writes && self.left_at == 0;
             self.owe(&shown, peers, now);
+            self.spares_writes = spares_writes;
         }
     }
 
@@ -237,7 +210,7 @@ impl Route {
     }
 
     /// Takes the survey as far as it can go now, and returns what it has found to be lost.
-    pub fn advance<W: Work>(&mut self, peers: &mut Peers<W>, writes: &mut Writes, now: Duration) -> Option<Loss> {
+    pub fn advance<W: Work>(&mut self, peers: &mut Peers<W>, writes: &Writes, now: Duration) -> Option<Loss> {
         if self.is_settled(peers) || !self.survey.is_due(now) {
             self.survey.stop();
             return None;
@@ -273,7 +246,7 @@ impl Route {
         &mut self,
         mut findings: Findings,
         peers: &mut Peers<W>,
-        writes: &mut Writes,
+        writes: &Writes,
         now: Duration,
     ) -> Option<Loss> {
         let span = self.stretch.span();
@@ -281,11 +254,10 @@ impl Route {
             // It also has the keys that it has read ahead.
             peers[*peer].link.iter().for_each(|link| sight.known.join(&link.shown.within(&span)));
         }
-        if std::mem::take(&mut self.awaits_writers) {
-            self.owe_earlier_writes(&findings, peers, writes, now);
-        }
         let candidates = self.candidates(peers, now);
-        let goal = findings.goal.take().or_else(|| self.server.is_none().then(Knowledge::default));
+        // What is owed from before this cell's start is not under way any more, so the first round may judge it.
+        let goal = findings.goal.take().or_else(|| (self.left_at == 0).then(|| self.debt.owed().clone()));
+        let goal = goal.or_else(|| self.server.is_none().then(Knowledge::default));
         let mut loss = None;
         if let (Some(goal), false) = (goal, candidates.is_empty()) {
             let kept = findings.in_reach(&goal);
@@ -310,24 +282,6 @@ impl Route {
             self.credit(&sight.known, peers);
         }
         loss
-    }
-
-    /// The dots of the writes from before the start are not known, so all that their actors have written stands in.
-    fn owe_earlier_writes<W: Work>(
-        &mut self,
-        findings: &Findings,
-        peers: &mut Peers<W>,
-        writes: &mut Writes,
-        now: Duration,
-    ) {
-        let mut written = Knowledge::default();
-        for (span, vector) in findings.sights.values().flat_map(|sight| sight.known.iter()) {
-            let theirs = vector.dots().filter(|dot| self.earlier_writers.iter().any(|(_, actor)| dot.actor == *actor));
-            theirs.clone().for_each(|dot| writes.push_unplaced(dot));
-            written.raise(span, &theirs.collect());
-        }
-        self.earlier_writers.retain(|(writer, _)| !findings.sights.contains_key(writer));
-        self.owe(&written, peers, now);
     }
 
     fn waive<W: Work>(&mut self, loss: Loss, findings: &Findings, peers: &mut Peers<W>, writes: &Writes) -> Loss {

@@ -116,7 +116,6 @@ impl<W: Work> Router<W> {
                 route.owe_old(&writes, &mut self.peers, now);
                 self.routes.is_table_stale = true;
             }
-            route.awaits_writers |= route.earlier_writers.iter().any(|(writer, _)| *writer == peer);
             if !route.holders.iter().any(|holder| holder.peer == peer) {
                 continue;
             }
@@ -417,7 +416,7 @@ impl<W: Work> Router<W> {
         let mut has_moved = false;
         for index in self.routes.surveyed.clone() {
             let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
-            if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &mut self.writes, now) {
+            if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &self.writes, now) {
                 self.handle_loss(index, &loss, now);
             }
             if self.routes.list[index].server.is_some() {

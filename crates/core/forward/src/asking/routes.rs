@@ -95,7 +95,10 @@ impl Routes {
             let writer = peers.index_of(&writer);
             let routes =
                 self.list.iter_mut().filter(|it| it.stretch.start <= stretch.end && stretch.start <= it.stretch.end);
-            routes.for_each(|route| route.recall_write(writer, last, peers, writes, now));
+            // A cell leaves a replica list only when the homes have all that it wrote.
+            let is_needed = |route: &&mut Route| route.holders.iter().any(|holder| holder.peer == writer);
+            routes.filter(is_needed).for_each(|route| route.recall_write(writer, last, peers, now));
+            writes.push_unplaced(last);
         }
         self.surveyed.clear();
         for index in 0..self.list.len() {
@@ -311,5 +314,5 @@ fn heir<W: Work>(old: &Route, range: &Range, view: &View, map: &Map, peers: &mut
         _ => Own::Nothing,
     };
     let (start, end) = (range.stretch.start.max(old.stretch.start), range.stretch.end.min(old.stretch.end));
-    old.heir(Stretch { start, end }, own, holders.collect(), peers.is_field)
+    old.heir(Stretch { start, end }, own, holders.collect())
 }

@@ -13,7 +13,7 @@ use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
 use super::ledger::Stamp;
-use super::peers::{PeerIndex, Peers};
+use super::peers::{HERE, PeerIndex, Peers};
 use super::routes::{Routes, Way};
 use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, STREAMS, SessionId, Ticket, Work};
 
@@ -170,8 +170,10 @@ impl<W: Work> Session<W> {
         }
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
-        request.is_spared =
-            request.job.is_write && !self.has_asked_by_name && indexes.iter().all(|it| routes.list[*it].spares_writes);
+        request.is_spared = peer == HERE
+            && request.job.is_write
+            && !self.has_asked_by_name
+            && indexes.iter().all(|it| routes.list[*it].spares_writes);
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);

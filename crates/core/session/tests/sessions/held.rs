@@ -153,3 +153,24 @@ fn a_write_follows_its_sessions_last_one_that_was_answered_after_the_key_came_he
     world.replicate(home, FIELD);
     assert_eq!(world.receive(client, 1), "2");
 }
+
+#[test]
+fn a_cell_that_holds_a_range_at_its_start_shows_the_writes_that_it_forwarded_there_before() {
+    for is_dark in [false, true] {
+        let mut world = World::new();
+        let [home, _] = world.homes("{new}k");
+        assert_eq!(world.run_at(FIELD, "INCR {new}k"), "1");
+        hold(&mut world, "{new}");
+        world.restart(FIELD);
+        is_dark.then(|| world.isolate(FIELD));
+        let (reader, writer) = (world.connect(FIELD), world.connect(FIELD));
+        world.send(reader, "GET {new}k");
+        assert_eq!(run_at_once(&mut world, writer, "INCR {new}j"), "1");
+        world.pass(world.config.forward.wait_max / 2);
+        if !is_dark {
+            assert_eq!(world.take(reader), "");
+            world.replicate(home, FIELD);
+        }
+        assert_eq!(world.receive(reader, 1), if is_dark { "nil" } else { "1" });
+    }
+}
