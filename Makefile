@@ -5,6 +5,8 @@ SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 ARCHIVE := cellmesh-$(VERSION)-$(shell uname -m)-linux
 VENV := target/python
+# ioredis needs it. Debian 12 has only 18.
+NODE_MIN := 20
 install = { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(1); }
 need = @command -v $(1) >/dev/null || $(call install,$(2))
 # For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
@@ -33,7 +35,9 @@ lint: packages
 # Stock Redis clients against real cells, and the linters and type checkers for Python and JavaScript.
 clients: build $(VENV)/ready
 	$(call need,redis-cli,redis-tools)
-	$(call need,npm,nodejs npm)
+	@command -v npm >/dev/null || { $(SUDO) apt-get update && $(SUDO) apt-get satisfy -y 'nodejs (>= $(NODE_MIN)), npm'; } || true
+	@node -e 'process.exit(parseInt(process.versions.node) < $(NODE_MIN) ? 1 : 0)' || \
+		{ echo "These tests need Node $(NODE_MIN) or later, with npm. Get it from https://nodejs.org."; exit 1; }
 	@dpkg -s $(GO_PACKAGES) >/dev/null 2>&1 || $(call install,$(GO_PACKAGES))
 	test -z "$$(gofmt -l tests/clients/*.go)"
 	GO111MODULE=off GOPATH=/usr/share/gocode go build -o target/go-orders tests/clients/orders.go
