@@ -66,7 +66,7 @@ pub struct End {
     pub(crate) fetches_free_at: Duration,
     is_stalled: bool,
     /// When it last received anything.
-    pub(crate) heard_at: Duration,
+    pub heard_at: Duration,
     /// What the sending and the receiving half asked for at their last polls.
     pub(crate) waits: [Step; 2],
     /// What is on its way to this end, and the time before which none of it arrives.
@@ -74,11 +74,6 @@ pub struct End {
 }
 
 impl End {
-    /// Lets nothing arrive here on this lane before that time.
-    pub fn hold_back(&mut self, lane: Lane, until: Duration) {
-        self.incoming[lane as usize].1 = until;
-    }
-
     /// How many messages of this lane are on their way here.
     pub fn awaited(&self, lane: Lane) -> usize {
         self.incoming[lane as usize].0.len()
@@ -119,7 +114,7 @@ pub struct Event {
     pub goes_last: bool,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
     Arrival(Lane),
     Stall,
@@ -194,6 +189,17 @@ impl World {
     pub fn hang_up(&mut self, one: usize, other: usize) {
         self.close_end(one, other);
         self.close_end(other, one);
+    }
+
+    /// Lets nothing arrive on these lanes of a link until that time, in place of any earlier call.
+    pub fn hold_back(&mut self, from: usize, to: usize, lanes: &[Lane], until: Duration) {
+        for &lane in lanes {
+            let end = self.cells[to].ends.get_mut(&from).expect("the cells are linked");
+            let before = std::mem::replace(&mut end.incoming[lane as usize].1, until);
+            let is_held = |_: &_, event: &mut _| matches!(*event, world::Event::Network(it) if (it.peer, it.cell, it.kind) == (from, to, Kind::Arrival(lane)));
+            let held = Vec::from_iter(self.queue.extract_if((before, 0, 0)..=(before, 0, u64::MAX), is_held));
+            held.into_iter().for_each(|(_, event)| _ = self.schedule(until, event));
+        }
     }
 
     /// Lets nothing pass for just these pairs of sender and receiver. Their links end when their cells notice.
@@ -297,12 +303,14 @@ impl World {
         let (connection, rate) = (near.connection, self.limits.bytes_per_second as f64);
         let free_at = match lane {
             Lane::SyncBulk => Some(&mut near.bulk_free_at),
-            Lane::Fetch => Some(&mut near.fetches_free_at),
+            Lane::Goals | Lane::Fetch => Some(&mut near.fetches_free_at),
             _ => None,
         };
         let queued = free_at.filter(|_| rate > 0.0).map_or(Duration::ZERO, |free_at| {
-            *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes.len() as f64 / rate);
-            *free_at - self.now
+            let sending = Duration::from_secs_f64(bytes.len() as f64 / rate);
+            *free_at = self.now.max(*free_at) + sending;
+            // Goals overtake fetches.
+            if lane == Lane::Goals { sending } else { *free_at - self.now }
         });
         // The first stream goes before or after the others by turns.
         let goes_last = (lane == Lane::FirstStream) == self.network.bytes_sent.count_ones().is_multiple_of(2);

@@ -7,13 +7,14 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Border, Position};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, TokenId};
+use cellmesh_sim::Lane;
 use cellmesh_sync::Pace;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::costs::{NO_HISTORY, fill};
 use crate::net::Net;
-use crate::oracle::Change;
+use crate::versions::Change;
 
 pub const SHIP: usize = 0;
 pub const HOME: usize = 1;
@@ -84,7 +85,7 @@ fn wait_for_key(net: &mut Net, cell: usize, key: &str, mode: Mode) -> (Freshness
 pub fn read_in(mode: Mode, net: &mut Net, cell: usize, key: &str) -> (Vec<Blob>, Duration) {
     let (freshness, took) = wait_for_key(net, cell, key, mode);
     assert_eq!(freshness, Freshness::Current);
-    (net.oracle.read(&net.cells[cell], net.clock(), key), took)
+    (net.payloads(cell, key), took)
 }
 
 pub fn read(net: &mut Net, cell: usize, key: &str) -> Vec<Blob> {
@@ -144,10 +145,11 @@ fn token(number: usize) -> TokenId {
 /// Writes a key at the ship with each of these tokens, behind the backlog and its receipts.
 fn write_with_tokens(net: &mut Net, key: &str, numbers: std::ops::Range<usize>) {
     for number in numbers {
-        let written = net.cells[SHIP].replica.execute(&[key.as_bytes()], Access::Write, net.clock(), |keys, notes| {
-            keys[0].put(b"", b"", 1, number.to_string().as_bytes().into());
-            notes.put_receipt(token(number), Vec::new());
-        });
+        let written =
+            net.cells[SHIP].replica.execute(&[key.as_bytes()], Access::Write, net.clock(SHIP), |keys, notes| {
+                keys[0].put(b"", b"", 1, number.to_string().as_bytes().into());
+                notes.put_receipt(token(number), Vec::new());
+            });
         written.expect("the ship takes writes");
     }
 }
@@ -288,7 +290,7 @@ fn keys_that_writes_have_merged_cost_the_link_nothing_later() {
     net.run(Duration::from_secs(10));
     net.take_bytes();
     net.run(Duration::from_secs(20));
-    assert!(pieces(&net, HOME) > 1000 && net.carried[&(HOME, SHIP)] < 30_000, "{:?}", net.carried);
+    assert!(pieces(&net, HOME) > 1000 && net.network.carried[&(HOME, SHIP)] < 30_000, "{:?}", net.network.carried);
 }
 
 #[test]
@@ -323,10 +325,10 @@ fn what_was_read_ahead_stays_when_the_ship_goes_dark_again() {
 #[test]
 fn a_key_that_did_not_change_costs_few_bytes() {
     let mut net = returning_ship(|_| ());
-    net.fetch_bytes = 0;
+    net.network.fetch_bytes = 0;
     start_fetches(&net, HOME, &late::<40>(), 0);
     net.run(Duration::from_secs(1));
-    assert!(net.fetch_bytes < 40 * 40 + 500, "{} bytes", net.fetch_bytes);
+    assert!(net.network.fetch_bytes < 40 * 40 + 500, "{} bytes", net.network.fetch_bytes);
 }
 
 #[test]
@@ -341,10 +343,14 @@ fn a_large_collection_brings_only_what_differs() {
     net.bytes_per_second = 100_000;
     net.connect(SHIP, HOME);
     net.run(Duration::from_secs(1));
-    net.fetch_bytes = 0;
+    net.network.fetch_bytes = 0;
     let (payloads, took) = read_in(Mode::Strict, &mut net, HOME, &key);
     assert_eq!(payloads.len(), 24_999);
-    assert!(took < Duration::from_millis(1500) && net.fetch_bytes < 1000, "{took:?}, {} bytes", net.fetch_bytes);
+    assert!(
+        took < Duration::from_millis(1500) && net.network.fetch_bytes < 1000,
+        "{took:?}, {} bytes",
+        net.network.fetch_bytes
+    );
 }
 
 #[test]
@@ -395,7 +401,7 @@ fn replaying_ship(key: &str, keys_between: usize) -> Net {
 fn is_replayed(net: &Net, key: &str) -> bool {
     let replica = &net.cells[HOME].replica;
     let local =
-        replica.execute(&[key.as_bytes()], Access::Read, net.clock(), |keys, _| keys[0].unit(&[0; 4]).is_some());
+        replica.execute(&[key.as_bytes()], Access::Read, net.clock(HOME), |keys, _| keys[0].unit(&[0; 4]).is_some());
     local.expect("the key is served").value
 }
 
@@ -419,7 +425,8 @@ fn an_answer_that_the_replay_has_overtaken_is_not_believed() {
     assert!(net.poll_read(HOME, &key, Mode::Strict, (0, net.now)).is_pending());
     while !is_replayed(&net, &key) {
         assert!(!net.is_caught_up(), "the past was never replayed");
-        net.ends.get_mut(&(SHIP, HOME)).expect("they are linked").hold_back_fetches(crate::net::TICK);
+        let until = net.now + 2 * crate::net::TICK;
+        net.hold_back(SHIP, HOME, &[Lane::Fetch], until);
         net.tick();
     }
     assert!(read(&mut net, HOME, &key).is_empty());
@@ -434,7 +441,7 @@ fn what_a_session_saw_at_one_home_is_fetched_by_another() {
     net.run(Duration::from_secs(4));
     let seen = net.cells[HOME].ahead.knowledge_of(key.as_bytes());
     let (seen, since) = (seen.least(&Border::around_key(Position::of(key.as_bytes()), key.as_bytes())), net.now);
-    while net.cells[FAR].ahead.poll_cover(key.as_bytes(), &seen, 0, Waker::noop(), net.clock()).is_pending() {
+    while net.cells[FAR].ahead.poll_cover(key.as_bytes(), &seen, 0, Waker::noop(), net.clock(FAR)).is_pending() {
         net.tick();
     }
     assert!(net.now < since + Duration::from_secs(1));

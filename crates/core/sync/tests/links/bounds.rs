@@ -8,8 +8,8 @@ use cellmesh_crdt::{Blob, Spans};
 
 use crate::ahead::{FAR, HOME, SHIP, SHORT_HISTORY, add_camp, late, read, read_in, returning_ship, ship_just_linked};
 use crate::costs::fill;
-use crate::net::{Net, everything, tag};
-use crate::oracle::Change;
+use crate::net::{LANES, Net, everything, tag};
+use crate::versions::Change;
 
 fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -170,7 +170,8 @@ fn a_restart_does_not_start_the_minute_again() {
 fn a_cell_that_was_held_up_does_not_take_its_links_for_down() {
     let (mut net, [key]) = overdue();
     net.now += seconds(10);
-    net.ends.get_mut(&(SHIP, HOME)).expect("it is listed").hold_back(seconds(11));
+    let until = net.now + seconds(1);
+    net.hold_back(SHIP, HOME, &LANES, until);
     net.tick();
     assert_eq!(net.poll_read(HOME, &key, Mode::Merged, (0, net.now)), Poll::Pending);
 }

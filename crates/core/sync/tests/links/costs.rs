@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::net::{Net, tag};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 pub const NO_HISTORY: usize = 20_000;
 pub const LONG_HISTORY: usize = 64 << 20;
@@ -123,8 +123,8 @@ fn nothing_is_echoed_and_chunks_stream_on() {
     net.connect(0, 1);
     let took = net.catch_up();
     assert!(took < Duration::from_millis(4600), "two hops of 4 s each took {took:?}");
-    assert!(net.carried[&(1, 2)] < floor_bytes * 102 / 100);
-    assert!(net.carried[&(1, 0)] + net.carried[&(2, 1)] < 2000);
+    assert!(net.network.carried[&(1, 2)] < floor_bytes * 102 / 100);
+    assert!(net.network.carried[&(1, 0)] + net.network.carried[&(2, 1)] < 2000);
 }
 
 #[test]
@@ -201,7 +201,11 @@ fn priorities_hold_across_links_that_share_a_line() {
     }
     net.run(Duration::from_millis(2500));
     // The low link gets out its first batches before the other has heard what its peer wants.
-    assert!(net.carried[&(0, 1)] < 300_000 && net.carried[&(0, 2)] > 2_000_000, "{:?}", net.carried);
+    assert!(
+        net.network.carried[&(0, 1)] < 300_000 && net.network.carried[&(0, 2)] > 2_000_000,
+        "{:?}",
+        net.network.carried
+    );
     net.catch_up();
 }
 
@@ -212,7 +216,7 @@ fn a_rate_limit_holds_and_the_time_left_is_told() {
     net.connect(0, 1);
     net.link(0, 1).set_rate_limit(Some(100_000));
     net.run(Duration::from_secs(10));
-    assert!((950_000..1_050_000).contains(&net.carried[&(0, 1)]));
-    let left = net.ends[&(1, 0)].link.status(&net.cells[1].replica).incoming;
+    assert!((950_000..1_050_000).contains(&net.network.carried[&(0, 1)]));
+    let left = net.cells[1].ends[&0].link.status(&net.cells[1].replica).incoming;
     assert!((900_000..1_200_000).contains(&left.bytes) && (9_000..12_000).contains(&left.milliseconds), "{left:?}");
 }

@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::costs::SMALL_JOURNALS;
 use crate::net::{Net, TICK, everything};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 const CELLS: usize = 4;
 
@@ -76,7 +76,7 @@ fn write(net: &mut Net, random: &mut StdRng, cell: usize) {
 fn read(net: &Net, random: &mut StdRng, cell: usize) {
     for key in [0..2, 2..60, 2..60].map(|keys| format!("key-{}", random.random_range(keys))) {
         let _ = net.poll_read(cell, &key, Mode::Strict, (0, net.now));
-        net.oracle.read(&net.cells[cell], net.clock(), &key);
+        net.payloads(cell, &key);
     }
 }
 
@@ -92,7 +92,7 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
     for _ in 0..400 {
         let cell = random.random_range(0..CELLS);
         let other = (cell + random.random_range(1..CELLS)) % CELLS;
-        let linked = net.ends.contains_key(&(cell, other));
+        let linked = net.is_linked(cell, other);
         (0..CELLS).filter(|_| reads_ahead).for_each(|cell| read(&net, random, cell));
         match random.random_range(0..100) {
             0..35 => (0..random.random_range(1..10)).for_each(|_| write(&mut net, random, cell)),
@@ -118,11 +118,9 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
         }
     }
     net.cells.iter().for_each(|cell| cell.replica.set_accepted(everything()));
-    Vec::from_iter(net.ends.keys().copied())
-        .into_iter()
-        .for_each(|(from, to)| net.link(from, to).set_spans(everything()));
+    Vec::from_iter(net.links()).into_iter().for_each(|(from, to)| net.link(from, to).set_spans(everything()));
     for cell in 1..CELLS {
-        if !net.ends.contains_key(&(cell - 1, cell)) {
+        if !net.is_linked(cell - 1, cell) {
             net.connect(cell - 1, cell);
         }
     }

@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use crate::costs::fill;
 use crate::faults::run_seeds;
 use crate::net::{Net, TICK};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 /// Two homes, with two ships each.
 const TREE: [(usize, usize); 5] = [(0, 1), (0, 2), (0, 3), (1, 4), (1, 5)];
@@ -72,12 +72,12 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
     let (mut reads, mut counts) = (Vec::new(), (0, 0));
     for _ in 0..1000 {
         let (left, right) = *TREE.choose(random).expect("there are links");
-        match (net.ends.contains_key(&(left, right)), random.random_range(0..300)) {
+        match (net.is_linked(left, right), random.random_range(0..300)) {
             (true, 0) => net.cut(left, right),
             (false, 0..100) => net.connect(left, right),
             _ => (0..random.random_range(0..2)).for_each(|_| write(&mut net, random)),
         }
-        cut_at = (net.ends.len() < 2 * TREE.len()).then(|| cut_at.unwrap_or(net.now));
+        cut_at = (net.links().count() < 2 * TREE.len()).then(|| cut_at.unwrap_or(net.now));
         linked_at = cut_at.map_or(linked_at, |_| net.now);
         joined_at = cut_at.filter(|at| net.now >= *at + STRICT).map_or(joined_at, |_| net.now);
         net.run(6 * TICK);
@@ -87,13 +87,13 @@ fn run(seed: u64, is_in_core: bool) -> (usize, usize) {
         }
         reads.extend([0, 1, 1].map(|mode| (random.random_range(0..CELLS), some_key(random), BOUNDS[mode], net.now)));
         reads.retain(|(cell, key, (mode, bound), since)| {
-            let (poll, cell) = (net.poll_read(*cell, key, *mode, (0, *since)), &net.cells[*cell]);
+            let poll = net.poll_read(*cell, key, *mode, (0, *since));
             let is_promised =
                 *since >= linked_at + ANNOUNCED && (*mode == Mode::Strict || *since >= joined_at + MERGED);
             let due = history.iter().rfind(|(at, _)| *at + *bound <= *since);
             if let Some((_, due)) = due.filter(|_| is_promised && poll == Poll::Ready(Freshness::Current)) {
-                net.oracle.check_shows(cell, net.clock(), key, due);
-                counts.1 += usize::from(cell.ahead.is_active());
+                net.check_shows(*cell, key, due);
+                counts.1 += usize::from(net.cells[*cell].ahead.is_active());
             }
             counts.0 += usize::from(poll.is_ready());
             poll.is_pending()

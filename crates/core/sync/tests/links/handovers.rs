@@ -13,7 +13,7 @@ use crate::ahead::{FAR, HOME, SHIP, late, read, read_in, ship_just_linked};
 use crate::costs::fill;
 use crate::faults::run_seeds;
 use crate::net::{Net, TICK, everything};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 /// The home that the ship goes to. Like its first, it is attached to the far cell.
 const NEW: usize = 3;
@@ -46,10 +46,6 @@ fn sync(net: &mut Net, ends: &[(usize, usize)], is_synced: bool) {
     }
 }
 
-fn congest(net: &mut Net, from: usize, to: usize, time: Duration) {
-    net.ends.get_mut(&(from, to)).expect("they are linked").congested_until = net.now + time;
-}
-
 fn leave_home(net: &mut Net) {
     sync(net, &[(SHIP, HOME), (HOME, SHIP)], false);
 }
@@ -79,7 +75,7 @@ fn assert_new(net: &mut Net, cells: &[usize], key: &str) {
 fn reads_wait_for_as_long_as_congestion_keeps_the_ship_from_speaking_at_its_new_home() {
     let [key] = late();
     let mut net = overdue(std::slice::from_ref(&key));
-    congest(&mut net, SHIP, NEW, LONG);
+    net.congest(SHIP, NEW, LONG);
     leave_home(&mut net);
     attach(&mut net);
     assert_waits(&mut net, Mode::Merged, &[HOME, FAR, NEW], &key, LONG);
@@ -102,7 +98,7 @@ fn so_they_do_while_the_new_home_has_not_heard_of_the_ship_and_the_old_one_has_l
 fn so_they_do_while_the_new_home_has_no_cpu() {
     let [key] = late();
     let mut net = overdue(std::slice::from_ref(&key));
-    net.cells[NEW].starved_until = net.now + LONG;
+    net.starve(NEW, LONG);
     leave_home(&mut net);
     attach(&mut net);
     assert_waits(&mut net, Mode::Merged, &[HOME, FAR, NEW], &key, LONG);
@@ -117,7 +113,7 @@ fn so_they_do_at_the_ship_while_its_new_home_cannot_be_heard() {
     net.run(seconds(5));
     net.set(FAR, &key, b"new");
     net.run(seconds(60));
-    congest(&mut net, NEW, SHIP, LONG);
+    net.congest(NEW, SHIP, LONG);
     leave_home(&mut net);
     attach(&mut net);
     assert_waits(&mut net, Mode::Merged, &[SHIP], &key, LONG);
@@ -130,7 +126,7 @@ fn so_they_do_when_the_ship_is_back_from_a_short_gap_and_slow_to_speak() {
     let mut net = overdue(std::slice::from_ref(&key));
     net.cut(SHIP, HOME);
     net.run(seconds(6));
-    congest(&mut net, SHIP, NEW, LONG);
+    net.congest(SHIP, NEW, LONG);
     attach(&mut net);
     net.run(seconds(1));
     assert_waits(&mut net, Mode::Merged, &[HOME, FAR, NEW], &key, LONG - seconds(1));
@@ -144,11 +140,11 @@ fn a_cell_that_joins_a_new_home_waits_until_that_has_heard() {
     for cell in [joiner, child] {
         net.connect(cell, HOME);
         sync(&mut net, &[(cell, HOME), (HOME, cell)], false);
-        congest(&mut net, HOME, cell, 2 * LONG);
+        net.congest(HOME, cell, 2 * LONG);
     }
     net.run(seconds(60));
     net.connect(joiner, FAR);
-    congest(&mut net, FAR, joiner, LONG);
+    net.congest(FAR, joiner, LONG);
     net.connect(child, joiner);
     net.run(seconds(1));
     assert_waits(&mut net, Mode::Merged, &[child], &key, seconds(30));
@@ -158,7 +154,7 @@ fn a_cell_that_joins_a_new_home_waits_until_that_has_heard() {
 fn strict_reads_wait_at_every_home_while_the_ships_word_is_late() {
     let ([key], mut net) = (late(), overdue(&[]));
     assert_eq!(read(&mut net, NEW, &key), [Blob::from("old")]);
-    congest(&mut net, SHIP, HOME, seconds(30));
+    net.congest(SHIP, HOME, seconds(30));
     net.set(SHIP, &key, b"new");
     net.run(seconds(5));
     assert_waits(&mut net, Mode::Strict, &[HOME, FAR, NEW], &key, seconds(25));
@@ -200,7 +196,7 @@ fn a_list_stays_right_when_its_span_leaves_the_link_and_comes_back() {
         let [key] = late();
         let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
         net.run(seconds(leaves_after) / 2);
-        congest(&mut net, HOME, SHIP, seconds(2));
+        net.congest(HOME, SHIP, seconds(2));
         sync(&mut net, &[(HOME, SHIP)], false);
         net.run(seconds(1));
         sync(&mut net, &[(HOME, SHIP)], true);
@@ -243,9 +239,9 @@ fn no_default_read_is_stale_however_the_ship_moves() {
             let (home, time) = (*homes.choose(random).expect("there are some"), seconds(random.random_range(0..40)));
             match random.random_range(0..25) {
                 0..3 => (parent, heard_at) = (home, homes.map(|_| net.now + seconds(random.random_range(0..30)))),
-                3 => congest(&mut net, SHIP, home, time),
-                4 => congest(&mut net, home, SHIP, time),
-                5 => net.cells[home].starved_until = net.now + time,
+                3 => net.congest(SHIP, home, time),
+                4 => net.congest(home, SHIP, time),
+                5 => net.starve(home, time),
                 _ => (),
             }
             for (home, heard_at) in homes.into_iter().zip(heard_at) {
@@ -254,14 +250,13 @@ fn no_default_read_is_stale_however_the_ship_moves() {
                 sync(&mut net, &ends[..if is_heard { 2 } else { 1 }], home == parent);
                 // Pings keep an idle link from falling silent.
                 for (from, to) in ends {
-                    let end = net.ends.get_mut(&(from, to)).expect("they are linked");
-                    end.congested_until = end.congested_until.max(net.now + 2 * TICK);
+                    (!net.is_congested(from, to)).then(|| net.congest(from, to, 2 * TICK));
                 }
             }
             net.run(seconds(1));
             for home in homes {
                 if net.poll_read(home, key, Mode::Merged, (0, net.now)) == Poll::Ready(Freshness::Current) {
-                    let shown = net.oracle.read(&net.cells[home], net.clock(), key);
+                    let shown = net.payloads(home, key);
                     assert_eq!(shown, [Blob::from("new")], "at cell {home} at {:?}", net.now);
                 }
             }

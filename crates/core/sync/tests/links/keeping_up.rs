@@ -11,8 +11,8 @@ use crate::costs::{LONG_HISTORY, NO_HISTORY, fill};
 use crate::net::{Net, TICK, everything, tag};
 
 fn is_caught_up(net: &Net, from: usize, to: usize) -> bool {
-    let (cell, end) = (&net.cells[from], &net.ends[&(from, to)]);
-    cell.ahead.is_caught_up(end.id, end.link.status(&cell.replica).caught_up, net.clock())
+    let (cell, end) = (&net.cells[from], &net.cells[from].ends[&to]);
+    cell.ahead.is_caught_up(end.connection, end.link.status(&cell.replica).caught_up, net.clock(from))
 }
 
 /// Writes a key at a cell in each tick, and returns at how many of them the link of cell 0 kept up.
@@ -95,7 +95,7 @@ fn a_link_does_not_keep_up_while_it_lacks_what_the_peer_had_in_a_new_span() {
     set_spans(&mut net, Spans::from_iter([tag("east")]));
     assert!(write_for(&mut net, 0, "{east}hot", 5) > 0);
     // The bulk lane from the peer stalls, and the other goes on.
-    net.ends.get_mut(&(1, 0)).expect("it is listed").free_at = net.now + Duration::from_secs(2);
+    net.cells[1].ends.get_mut(&0).expect("it is listed").bulk_free_at = net.now + Duration::from_secs(2);
     set_spans(&mut net, everything());
     net.run(Duration::from_millis(200));
     assert_eq!(write_for(&mut net, 0, "{east}hot", 1), 0);
@@ -128,7 +128,7 @@ impl Background for Starved {
 fn a_link_that_waits_for_a_processor_keeps_its_place_in_history() {
     let mut net = Net::new(2, 1 << 20);
     net.cells[0].budget =
-        Budget::with(64 << 20, Arc::new(Starved(net.cells[0].replica.clone(), net.clock())), Default::default());
+        Budget::with(64 << 20, Arc::new(Starved(net.cells[0].replica.clone(), net.clock(0))), Default::default());
     net.connect(0, 1);
     net.run(Duration::from_secs(1));
     fill(&mut net, 0, "key", 100, 5000);
@@ -145,7 +145,7 @@ fn a_link_that_waits_for_its_turn_keeps_its_place_in_history() {
     net.run(Duration::from_secs(1));
     for index in 0..100 {
         net.set(0, &format!("key{index}"), &[0; 1000]);
-        net.ends[&(0, 1)].link.mind_history(&net.cells[0].replica);
+        net.cells[0].ends[&1].link.mind_history(&net.cells[0].replica);
     }
     net.catch_up();
     assert_eq!(net.counters(0, 1).chunks_sent, 0);

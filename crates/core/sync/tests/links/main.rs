@@ -1,4 +1,4 @@
-//! Real replicas on memory disks, joined by links on a simulated clock.
+//! Links and reading ahead in the simulator's world.
 
 mod ahead;
 mod bounds;
@@ -9,9 +9,9 @@ mod handovers;
 mod keeping_up;
 mod moves;
 mod net;
-mod oracle;
 mod oversize;
 mod patches;
 mod receipts;
 mod recovery;
 mod throttle;
+mod versions;

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::net::{Net, everything};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 /// With the first, history has the writes, and with the second they are swept.
 const HISTORIES: [usize; 2] = [64 << 20, 1];

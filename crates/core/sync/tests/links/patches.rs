@@ -108,7 +108,11 @@ fn a_block_that_matches_falsely_is_caught_and_the_value_is_sent_again() {
     for round in 1.. {
         for index in 0..DOCUMENTS {
             let mut text = document(index, 0);
-            text.iter_mut().skip(30).step_by(3 * 140).for_each(|byte| *byte = byte.wrapping_add(round));
+            // The hash is linear, so a change that is the same everywhere would match falsely in all blocks or in none.
+            let changes = noise(round << 32 | index as u64, DOCUMENT_BYTES);
+            (30..DOCUMENT_BYTES - 4)
+                .step_by(3 * 140)
+                .for_each(|at| text[at..at + 4].copy_from_slice(&changes[at..at + 4]));
             net.set(0, &format!("shipment:{index}"), &text);
         }
         merge(&mut net);

@@ -19,7 +19,7 @@ fn token(taker: usize, number: usize) -> TokenId {
 /// Writes the keys at the home with each of these tokens, 4,000 a second.
 fn write(net: &mut Net, keys: &[&[u8]], taker: usize, numbers: Range<usize>) {
     for number in numbers {
-        let written = net.cells[HOME].replica.execute(keys, Access::Write, net.clock(), |keys, notes| {
+        let written = net.cells[HOME].replica.execute(keys, Access::Write, net.clock(HOME), |keys, notes| {
             keys.iter_mut().for_each(|key| key.put(b"", b"", 1, number.to_string().as_bytes().into()));
             notes.put_receipt(token(taker, number), Vec::new());
         });
@@ -102,7 +102,7 @@ fn a_key_that_was_merged_on_its_own_is_passed_on_with_its_receipts() {
             keys: record.keys.clone(),
             removals: Default::default(),
         };
-        second.accept(&frame, Source(1), net.clock()).unwrap();
+        second.accept(&frame, Source(1), net.clock(SECOND_HOME)).unwrap();
     }
     net.connect(SECOND_HOME, THIRD_HOME);
     net.run(Duration::from_secs(3));

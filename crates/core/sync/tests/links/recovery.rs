@@ -7,7 +7,7 @@ use cellmesh_replica::memory::Fault;
 
 use crate::costs::{LONG_HISTORY, NO_HISTORY, fill, forgetful_pair};
 use crate::net::{Net, everything, tag};
-use crate::oracle::Change;
+use crate::versions::Change;
 
 #[test]
 fn a_catch_up_that_is_cut_again_and_again_never_starts_over() {
