@@ -15,12 +15,14 @@ use rand::RngExt;
 use crate::Action;
 use crate::driver::Task;
 use crate::keys::Key;
+use crate::network::Lane;
 use crate::oracle::{Effect, Operation};
 use crate::world::World;
 
 const STEP: Duration = Duration::from_millis(250);
 const STEPS: usize = 100;
-const TRICKLE_BYTES_PER_SECOND: u64 = 10;
+const TRICKLES_BYTES_PER_SECOND: [u64; 2] = [10, 60];
+const FETCH_DELAY_MAX: Duration = Duration::from_secs(4);
 
 /// A link that works still joins two cells for this long after it has stopped syncing a key.
 const HANDOVER: Duration = Duration::from_secs(1);
@@ -50,21 +52,28 @@ impl World {
         (0..self.cells.len()).for_each(|cell| self.burst(cell, 8));
         self.network.blocked.clear();
         (0..self.cells.len()).for_each(|cell| self.start(cell));
-        let (mut reach, is_core_slow) = (Reach::default(), self.random.random_ratio(1, 4));
+        let (mut reach, is_core_slow) = (Reach::default(), self.random.random_ratio(1, 3));
+        // Frequent reads keep keys fetched, and rare ones leave them to lists.
+        let [change_odds, read_odds] = [[100, 15], [40, 8]].map(|odds| odds[self.random.random_range(0..2)]);
+        let trickle = TRICKLES_BYTES_PER_SECOND[self.random.random_range(0..2)];
         for _ in 0..STEPS {
-            self.limit_links(is_core_slow);
+            self.limit_links(trickle, is_core_slow);
             let [cell, second, third] = [self.cells.len(), 840, 840].map(|most| self.random.random_range(0..most));
-            match ACTIONS.get(self.random.random_range(0..100)) {
+            match ACTIONS.get(self.random.random_range(0..change_odds)) {
                 Some(Action::Reset) => self.inflict(Action::Reset, cell, second, third),
                 Some(action) => self.operate(*action, cell, second, third),
-                None => self.burst(cell, second % 2),
+                None => self.burst(cell, second % 3),
+            }
+            if self.random.random_ratio(1, 4) {
+                let (until, peer) = (self.now + self.up_to(FETCH_DELAY_MAX), third % self.cells.len());
+                self.cells[cell].ends.get_mut(&peer).into_iter().for_each(|end| end.hold_back(Lane::Fetch, until));
             }
             self.run_for(STEP);
             for (cell, key) in (0..self.cells.len()).cartesian_product(0..self.keys.all.len()) {
                 let sample = self.in_reach(&mut reach, cell, key);
                 let samples = reach.samples.entry((cell, key)).or_default();
                 samples.push_back(sample);
-                match self.random.random_range(0..40) {
+                match self.random.random_range(0..read_odds) {
                     0 => self.check_read(cell, key, Mode::Strict, samples),
                     1..3 => self.check_read(cell, key, Mode::Merged, samples),
                     _ => (),
@@ -75,11 +84,11 @@ impl World {
         (0..self.cells.len()).for_each(|cell| self.inflict(Action::Reset, cell, 0, 0));
     }
 
-    fn limit_links(&mut self, in_core_too: bool) {
+    fn limit_links(&mut self, bytes_per_second: u64, in_core_too: bool) {
         for (cell, peer) in (0..self.cells.len()).cartesian_product(0..self.cells.len()) {
             let end = self.cells[cell].process.as_ref().and_then(|process| process.ends.get(&peer));
             if let Some(end) = end.filter(|end| in_core_too || !end.link.is_in_core()) {
-                end.link.set_rate_limit(Some(TRICKLE_BYTES_PER_SECOND));
+                end.link.set_rate_limit(Some(bytes_per_second));
                 self.run_soon(cell, Task::of(Half::Send, peer));
             }
         }
