@@ -118,7 +118,7 @@ impl Model {
     /// Runs the case on one connection for each of these members, and returns how many they were.
     async fn run(
         &self,
-        link: &mut LinkedPair,
+        link: &mut Client,
         case: Case,
         depth: usize,
         mut members: impl Iterator<Item = usize>,
@@ -149,13 +149,13 @@ impl Model {
         }
     }
 
-    async fn run_on_all(&self, links: &mut [LinkedPair], case: Case) -> Result<()> {
+    async fn run_on_all(&self, links: &mut [Client], case: Case) -> Result<()> {
         let share = |first| (first..self.numbers.len()).step_by(CONNECTIONS);
         let runs = links.iter_mut().enumerate().map(|(first, link)| self.run(link, case, FILL_DEPTH, share(first)));
         try_join_all(runs).await.map(drop)
     }
 
-    async fn rate(&self, links: &mut [LinkedPair], case: Case, depth: usize, time: Duration) -> Result<f64> {
+    async fn rate(&self, links: &mut [Client], case: Case, depth: usize, time: Duration) -> Result<f64> {
         let started = Instant::now();
         let runs = links.iter_mut().enumerate().map(|(first, link)| {
             let (mut random, share) =
@@ -167,7 +167,7 @@ impl Model {
     }
 }
 
-struct LinkedPair {
+struct Client {
     stream: TcpStream,
     random: SmallRng,
 }
@@ -186,7 +186,7 @@ async fn main() -> Result<()> {
     for _ in 0..CONNECTIONS {
         let stream = TcpStream::connect(("127.0.0.1", options.port)).await?;
         stream.set_nodelay(true)?;
-        links.push(LinkedPair { stream, random: rand::make_rng() });
+        links.push(Client { stream, random: rand::make_rng() });
     }
     let mut model = Model { numbers: vec![Cell::new(0); options.members], ranks: Vec::new() };
     model.run_on_all(&mut links, write).await?;
