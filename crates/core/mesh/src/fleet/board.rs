@@ -7,7 +7,7 @@ use cellmesh_map::{Cell, Map, Range, Status, Stretch};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::links::{Link, Parting, Sighting, Sightings};
+use super::links::{LinkState, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
 use super::table::{Fact, Table};
 use super::unsent::{Awaited, Run, Unsent};
@@ -137,7 +137,7 @@ impl Board {
     }
 }
 
-fn add(contact: &mut Contact, Link { is_merging, backlog }: Link) {
+fn add(contact: &mut Contact, LinkState { is_merging, backlog }: LinkState) {
     contact.is_merging |= is_merging;
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);

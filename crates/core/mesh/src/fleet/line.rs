@@ -6,7 +6,7 @@ use cellmesh_crdt::{CellId, Knowledge};
 use cellmesh_map::Version;
 
 use super::Surroundings;
-use super::links::{Link, LinkBacklog};
+use super::links::{LinkBacklog, LinkState};
 use super::telling::Told;
 use super::unsent::{Unsent, own_writes_beyond};
 
@@ -31,8 +31,11 @@ pub(super) struct Line {
 
 impl Line {
     /// A new link has yet to show that it has no backlog.
-    pub fn link(&self) -> Link {
-        Link { is_merging: self.readings < 2 || self.is_overdue || self.backlog.seconds > 0, backlog: self.backlog }
+    pub fn link(&self) -> LinkState {
+        LinkState {
+            is_merging: self.readings < 2 || self.is_overdue || self.backlog.seconds > 0,
+            backlog: self.backlog,
+        }
     }
 
     pub fn needs_reading(&self) -> bool {

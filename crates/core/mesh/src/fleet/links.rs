@@ -23,12 +23,12 @@ pub struct LinkBacklog {
 
 /// One link while it is up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Link {
+pub(crate) struct LinkState {
     pub is_merging: bool,
     pub backlog: LinkBacklog,
 }
 
-impl Link {
+impl LinkState {
     /// A merge moves on all the time, and is told in steps of a fiftieth.
     fn says_the_same(self, other: Self) -> bool {
         let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
@@ -43,7 +43,7 @@ impl Link {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sighting {
     version: u64,
-    link: Option<Link>,
+    link: Option<LinkState>,
 }
 
 /// The latest end of a link to a cell.
@@ -71,7 +71,7 @@ pub(super) type Sightings = Table<(CellId, CellId), Sighting>;
 
 impl Sightings {
     /// The links that this cell has last told of as up.
-    pub fn links_of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a CellId, Link)> {
+    pub fn links_of<'a>(&'a self, cell: &'a CellId) -> impl Iterator<Item = (&'a CellId, LinkState)> {
         let own = self.from((cell.clone(), "".into())).take_while(move |((observer, _), _)| observer == cell);
         own.filter_map(|((_, other), sighting)| Some((other, sighting.link?)))
     }
@@ -81,7 +81,7 @@ impl Sightings {
     }
 
     /// Makes the table say these links of this cell. That also corrects what its earlier runs said.
-    pub fn tell(&mut self, own: &CellId, links: &BTreeMap<CellId, Link>) {
+    pub fn tell(&mut self, own: &CellId, links: &BTreeMap<CellId, LinkState>) {
         let ended = self.links_of(own).map(|(cell, _)| cell.clone()).filter(|cell| !links.contains_key(cell));
         for cell in Vec::from_iter(ended.chain(links.keys().cloned())) {
             let (link, key) = (links.get(&cell).copied(), (own.clone(), cell));

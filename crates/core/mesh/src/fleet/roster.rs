@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::board::{Board, Facts};
 use super::line::Line;
-use super::links::{Link, Parting};
+use super::links::{LinkState, Parting};
 use super::lost_disks::dropped_between;
 use super::unsent::{backlog_elsewhere, own_writes_lacked};
 use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
@@ -322,7 +322,8 @@ impl Roster {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
         let direct = in_service.map(|(cell, line)| (cell.clone(), line.link()));
-        let relayed = self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), Link::default()));
+        let relayed =
+            self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
     }
 
