@@ -53,8 +53,6 @@ async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_aft
         ensure!(
             row["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4) && row["seconds_left"].as_u64() > Some(10)
         );
-        // The size may come first, since a cell tells which writes it has saved only once a second.
-        ensure!(row["unsent_writes"] == true, "{row}");
         Ok(())
     };
     cluster.wait_for("the backlog's size", has_figures).await?;
@@ -85,6 +83,25 @@ async fn every_core_cell_knows_who_is_dark_since_when_and_with_how_much_also_aft
     cluster.relay.shape("ship", Shape::default());
     cluster.relay.heal();
     wait_for_fleet(&cluster, &[]).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_that_is_cut_as_soon_as_its_backlog_shows_is_dark_with_that_backlog() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50e3), round_trip: Duration::ZERO });
+    // The home hears of this write at once, and of the next ones with the next mark.
+    cluster.run("field-1", "SET first 1").await?;
+    cluster.wait_for_reply("core-1", "GET first", "1").await?;
+    let crates = Crates { count: 100, size_bytes: 50_000 };
+    let cut = cluster.wait_for("the backlog's size", || async {
+        ensure!(fleet(&cluster, "core-1").await?[1]["backlog_bytes"].as_u64() > Some(100_000));
+        cluster.relay.isolate("field-1", Cut::Reset);
+        Ok(())
+    });
+    tokio::try_join!(crates.write(&cluster, "field-1"), cut)?;
+    let dark = wait_for_fleet(&cluster, &[("field-1", "dark")]).await?.remove(0);
+    assert!(dark["backlog_bytes"].as_u64() > Some(100_000) && dark["unsent_writes"] == true, "{dark}");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,6 +25,10 @@ pub(super) struct Line {
     fresh: Knowledge,
     waiting: Knowledge,
     is_overdue: bool,
+    /// A backlog's size may come before the peer has said which of its writes are in it, if any. Shown that early, it
+    /// would vanish if the link ended.
+    is_incoming_known: bool,
+    had_incoming: bool,
     /// The version that announced its disk, once the map has that.
     pub announced: Option<Version>,
 }
@@ -32,10 +36,9 @@ pub(super) struct Line {
 impl Line {
     /// A new link has yet to show that it has no backlog.
     pub fn link(&self) -> LinkState {
-        LinkState {
-            is_merging: self.readings < 2 || self.is_overdue || self.backlog.seconds > 0,
-            backlog: self.backlog,
-        }
+        let is_merging = self.readings < 2 || self.is_overdue || self.backlog.seconds > 0;
+        let incoming_bytes = if self.is_incoming_known { self.backlog.incoming_bytes } else { 0 };
+        LinkState { is_merging, backlog: LinkBacklog { incoming_bytes, ..self.backlog } }
     }
 
     pub fn needs_reading(&self) -> bool {
@@ -56,6 +59,8 @@ impl Line {
         self.is_overdue = overdue.stretch_count() > 0;
         self.waiting = std::mem::take(&mut self.fresh);
         self.waiting.join(&overdue);
+        let had_incoming = std::mem::replace(&mut self.had_incoming, self.backlog.incoming_bytes > 0);
+        self.is_incoming_known = had_incoming || own_writes_beyond(peer, &self.waiting, around).stretch_count() > 0;
     }
 
     /// The link has ended, so all that is still missing stays so.
