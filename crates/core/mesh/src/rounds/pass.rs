@@ -214,7 +214,8 @@ impl Mesh {
                 if pass.next_member.is_some() {
                     return Ok(());
                 }
-                pass.deletions += usize::from(written.dot.is_some());
+                // A key stays due while it waits for expired writes that have not come, and may have been lost.
+                pass.deletions += usize::from(written.dot.is_some() && next_ms != deadline_ms(&expiry));
             }
         }
         pass.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < pass.settled_ms).is_some();

@@ -16,7 +16,7 @@ const UNITS_PER_DELETION_MAX: usize = 8;
 /// How many such walks may take the place of one survey.
 const BUSY_WALKS_PER_GAP: u32 = 6;
 
-/// Roll calls that delete nothing come ever more seldom, down to one in this many surveys.
+/// Roll calls for keys that earlier ones could not delete come ever more seldom, down to one in this many surveys.
 const GAPS_PER_CALL_MAX: u32 = 1_024;
 
 /// What a roll call says of longer lives: the keeper has every one that was set before a time.
@@ -33,6 +33,9 @@ pub(super) struct Surveys {
     pub findings: Option<Findings>,
     next_at: Duration,
     next_call_at: Duration,
+    /// When the last settlement came, and when to call again for keys that were due by then.
+    tried_ms: u64,
+    next_retry_at: Duration,
     gaps_per_call: u32,
     /// The time of the last settlement. Keys that had expired by then and are still there wait for a dark cell.
     settled_ms: u64,
@@ -45,6 +48,8 @@ impl Surveys {
             findings: None,
             next_at: first_at,
             next_call_at: Duration::ZERO,
+            tried_ms: 0,
+            next_retry_at: Duration::ZERO,
             gaps_per_call: 1,
             settled_ms: 0,
         }
@@ -56,8 +61,8 @@ impl Surveys {
             let is_in_vain = pass.deletions == 0 && settlement.exposed.is_none();
             self.gaps_per_call = if is_in_vain { (self.gaps_per_call * 2).min(GAPS_PER_CALL_MAX) } else { 1 };
             let is_busy = pass.units > config.units_per_step && pass.deletions * UNITS_PER_DELETION_MAX >= pass.units;
-            self.next_call_at =
-                uptime + config.survey_gap * self.gaps_per_call / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
+            let gap = config.survey_gap / if is_busy { BUSY_WALKS_PER_GAP } else { 1 };
+            (self.next_call_at, self.next_retry_at) = (uptime + gap, uptime + gap * self.gaps_per_call);
             self.next_at = uptime + config.survey_gap;
         }
         self.findings = Some(pass.findings);
@@ -87,7 +92,10 @@ impl Mesh {
     pub(super) fn wants_roll_call(&mut self, surveys: &mut Surveys, is_calling: bool) -> bool {
         let is_deleting = surveys.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey);
         let is_due = self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && !is_calling);
-        let wants = is_due && !is_deleting && self.has_passed(surveys.next_call_at);
+        let deadline_ms = surveys.findings.as_ref().and_then(|findings| findings.deadline_ms);
+        let is_untried = deadline_ms.is_some_and(|at_ms| (surveys.tried_ms..self.now.unix_ms).contains(&at_ms));
+        let call_at = if is_untried { surveys.next_call_at } else { surveys.next_call_at.max(surveys.next_retry_at) };
+        let wants = is_due && !is_deleting && self.has_passed(call_at);
         if wants {
             surveys.next_call_at = self.now.uptime + self.config.rounds.survey_gap;
         }
@@ -97,7 +105,7 @@ impl Mesh {
     /// Begins to delete what a roll call has settled, if there is any.
     pub(super) fn settle(&self, surveys: &mut Surveys, range: &Range, settlement: Settlement) {
         if self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && settlement.exposed.is_none()) {
-            surveys.settled_ms = settlement.before_ms;
+            (surveys.settled_ms, surveys.tried_ms) = (settlement.before_ms, self.now.unix_ms);
             surveys.pass = Some(self.begin_pass(range, Work::Expire(settlement), surveys.settled_ms));
         }
     }

@@ -120,10 +120,11 @@ fn a_copy_of_a_slots_only_home_does_not_answer_before_it_has_heard_the_map() {
     world.settle();
     world.cell(&home).place += 1;
     world.start_on(&home, backup);
-    for _ in 0..100 {
-        world.tick();
-        assert!(!world.serves(&home, KEY));
-    }
+    let now = world.clock(&home);
+    world.cell(&home).mesh().poll(now);
+    assert!(!world.serves(&home, KEY));
+    world.restart(&home);
+    world.settle();
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod disks;
+mod expiry;
 mod moves;
 mod random;
 mod routes;

@@ -1,0 +1,54 @@
+//! The roll calls that delete expired keys.
+
+use std::time::Duration;
+
+use cellmesh_crdt::{Border, Frame, KeyDelta, Position, Vector};
+use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_replica::{Access, Source};
+use cellmesh_types::{Command, EXPIRY_UNIT};
+
+use crate::world::{World, field};
+
+const KEY: &[u8] = b"{east}lease";
+const OTHER_KEY: &[u8] = b"{east}other";
+
+fn set_for_a_second(world: &mut World, cell: &str, key: &[u8]) {
+    let (now, cell) = (world.clock(cell), world.cell(cell));
+    for args in [[b"SET", key, b"text"], [b"PEXPIRE", key, b"1000"]] {
+        let (command, site) = (Command::find(args[0]).unwrap(), &**cell.view());
+        cell.replica.execute(&[key], Access::Write, now, |keys, _| command.run_at(site, &args, keys)).unwrap();
+    }
+    cell.replica.settle().unwrap();
+}
+
+/// The key's deadlines as a frame that ends before its value, if it has any.
+fn deadlines(world: &mut World, cell: &str, key: &[u8]) -> Option<Frame> {
+    let (now, replica, position) = (world.clock(cell), &world.cell(cell).replica, Position::of(key));
+    let unit = replica.execute(&[key], Access::Relay, now, |keys, _| keys[0].unit(EXPIRY_UNIT).cloned());
+    let units = [unit.unwrap().value?].into();
+    let span = Border::around_key(position, key).start..Border::at(position, key, &[EXPIRY_UNIT, &[0]].concat());
+    let delta = KeyDelta { position, key: key.into(), whole: true, units };
+    let upto = replica.published().knowledge.least(&span);
+    Some(Frame { keys: vec![delta], ..Frame::rise(span, Vector::default(), upto) })
+}
+
+#[test]
+fn calls_die_down_for_a_key_that_waits_for_lost_writes_and_hold_up_no_other() {
+    let mut world = World::new(1, 1, &[field("ship", &["{east}"])]);
+    world.dark.insert("ship".into());
+    world.tick();
+    set_for_a_second(&mut world, "ship", KEY);
+    let (frame, now) = (deadlines(&mut world, "ship", KEY).unwrap(), world.clock("c0"));
+    world.cell("c0").replica.accept(&frame, Source(0), now).unwrap();
+    world.start_on("ship", MemoryDisk::default());
+    world.dark.clear();
+    let [before, after] = [10, 10].map(|minutes| {
+        world.run_for(Duration::from_mins(minutes));
+        world.map.version()
+    });
+    assert!(after - before <= 2, "the map went from {before} to {after}");
+
+    set_for_a_second(&mut world, "c0", OTHER_KEY);
+    world.run_for(Duration::from_mins(3));
+    assert!(deadlines(&mut world, "c0", OTHER_KEY).is_none());
+}
