@@ -11,10 +11,14 @@ use cellmesh_crdt::{CellId, Position, Spans, Tier, probe};
 use cellmesh_map::{Map, Member, Range, Status};
 use itertools::Itertools;
 
+use crate::catch_up::CatchUp;
+use crate::handover::Handovers;
+use crate::local::Local;
 use crate::message::Message;
 use crate::spread::Spread;
+use crate::stock::Stock;
 use crate::view::affinity;
-use crate::{Effect, Mesh};
+use crate::{Effect, handover, homecoming};
 
 /// The longest chain of neighbours that counts as a link to a home.
 const HOPS_MAX: u8 = 4;
@@ -26,8 +30,7 @@ const SCOUTS: usize = 2;
 pub(crate) struct Tree {
     /// The home that each range is attached to, by the range's first position.
     pub parents: BTreeMap<Position, CellId>,
-    pub spread: Spread,
-    pub has_backlog: bool,
+    spread: Spread,
     /// Since when no link has had a backlog.
     pub calm_since: Option<Duration>,
     /// Over how many links this cell reaches a home for all that it holds.
@@ -36,48 +39,46 @@ pub(crate) struct Tree {
     pub cut_off_at: Option<Duration>,
 }
 
-/// The links and attachments that one poll arrives at.
-#[derive(Default)]
-struct Plan {
-    dials: BTreeSet<CellId>,
-    parents: BTreeMap<Position, CellId>,
-    attachments: BTreeMap<CellId, Spans>,
-    /// What a cell that is no home reaches no home for.
-    orphaned: Spans,
-}
+impl Tree {
+    pub fn cut_off_at(uptime: Duration) -> Self {
+        Self { cut_off_at: Some(uptime), ..Self::default() }
+    }
 
-impl Mesh {
-    pub(crate) fn attach(&mut self) {
+    pub fn poll(&mut self, handovers: &mut Handovers, stock: &Stock, local: &mut Local) {
         let mut plan = Plan::default();
-        self.tree.calm_since = (!self.tree.has_backlog).then(|| self.tree.calm_since.unwrap_or(self.now.uptime));
-        if let Some(map) = self.map().cloned() {
-            for stretch in self.listed.clone() {
-                self.plan_range(&map, map.range_at(stretch.start), &mut plan);
+        self.calm_since = (!local.has_backlog).then(|| self.calm_since.unwrap_or(local.now.uptime));
+        if let Some(map) = local.map().cloned() {
+            for stretch in local.listed.clone() {
+                self.plan_range(&map, map.range_at(stretch.start), &mut plan, handovers, local);
             }
-            self.plan_neighbors(&map, &mut plan);
-            plan.dials.extend(self.stock_witnesses(&map).cloned());
+            self.plan_neighbors(&map, &mut plan, local);
+            plan.dials.extend(stock.witnesses(&map, local).cloned());
         }
-        self.plan_way_to_voters(&mut plan.dials);
-        plan.dials.extend(self.retired.hearing.iter().cloned());
-        plan.dials.remove(self.name());
-        if self.dials.set(&plan.dials, self.now.uptime) {
-            self.effects.push(Effect::Dial(plan.dials));
+        self.plan_way_to_voters(&mut plan.dials, local);
+        plan.dials.extend(local.hearing.iter().cloned());
+        plan.dials.remove(local.name());
+        if local.dials.set(&plan.dials, local.now.uptime) {
+            local.effects.push(Effect::Dial(plan.dials));
         }
-        self.tree.parents = plan.parents;
-        for cell in self.peers.keys().cloned().collect_vec() {
+        self.parents = plan.parents;
+        for cell in local.peers.keys().cloned().collect_vec() {
             // Only neighbours route by distance.
-            let hops = self.tree.hops.filter(|_| !self.is_core() && self.peers[&cell].tier == Tier::Field);
+            let hops = self.hops.filter(|_| !local.is_core() && local.peers[&cell].tier == Tier::Field);
             let attached = (plan.attachments.remove(&cell).unwrap_or_default(), hops);
-            if attached != self.peers[&cell].attached_out {
-                self.send_after_map(&cell, &Message::Attach { spans: attached.0.clone(), hops });
-                self.peer_mut(&cell).attached_out = attached;
+            if attached != local.peers[&cell].attached_out {
+                local.send_after_map(&cell, &Message::Attach { spans: attached.0.clone(), hops });
+                local.peer_mut(&cell).attached_out = attached;
             }
         }
     }
 
-    fn plan_range(&mut self, map: &Map, range: &Range, plan: &mut Plan) {
-        let own = range.member(self.name()).expect("the range lists this cell");
-        let parent = if own.home { self.parent_of_home(map, range) } else { self.parent_of_holder(map, range, plan) };
+    fn plan_range(&mut self, map: &Map, range: &Range, plan: &mut Plan, handovers: &mut Handovers, local: &mut Local) {
+        let own = range.member(local.name()).expect("the range lists this cell");
+        let parent = if own.home {
+            parent_of_home(map, range, local)
+        } else {
+            self.parent_of_holder(map, range, plan, handovers, local)
+        };
         // A leaver needs every home's own word. A starting home asks them all.
         if own.home || own.status == Status::Leaving {
             plan.dials.extend(range.members().iter().filter(|m| m.is_staying_home()).map(|m| m.cell.clone()));
@@ -88,40 +89,37 @@ impl Mesh {
         }
     }
 
-    /// The first home in reach. One that reaches none before it takes a later one, which may reach those.
-    fn parent_of_home(&self, map: &Map, range: &Range) -> Option<CellId> {
-        let homes = map.homes(range);
-        if homes.first().is_some_and(|root| root.cell == *self.name()) {
-            return None;
-        }
-        let is_usable = |home: &&Member| home.is_staying_home() && self.may_attach(map, range, &home.cell);
-        homes.into_iter().find(is_usable).map(|home| home.cell.clone())
-    }
-
     /// The present home while it lasts, or else the preferred one if it answers soon, or else the best that is linked.
-    fn parent_of_holder(&mut self, map: &Map, range: &Range, plan: &mut Plan) -> Option<CellId> {
-        let mut homes = self.tree.spread.ranked_homes(map, range, &self.identity.spec.name);
+    fn parent_of_holder(
+        &mut self,
+        map: &Map,
+        range: &Range,
+        plan: &mut Plan,
+        handovers: &mut Handovers,
+        local: &mut Local,
+    ) -> Option<CellId> {
+        let mut homes = self.spread.ranked_homes(map, range, &local.identity.spec.name);
         if homes.is_empty() {
             // The range has lost its homes' disks, and its holders are all that can fill the new ones.
             homes.extend(range.members().iter().filter(|m| m.is_staying_home()).map(|m| m.cell.clone()));
         }
         let preferred = homes.first()?.clone();
-        let is_awaited = self.is_worth_waiting_for(&preferred, self.config.dial_stagger);
-        let usable = homes.iter().filter(|home| self.may_attach(map, range, home)).collect_vec();
-        let present = self.tree.parents.range(..=range.stretch.start).next_back().map(|(_, home)| home);
+        let is_awaited = local.is_worth_waiting_for(&preferred, local.config.dial_stagger);
+        let usable = homes.iter().filter(|home| may_attach(map, range, home, local)).collect_vec();
+        let present = self.parents.range(..=range.stretch.start).next_back().map(|(_, home)| home);
         let present = present.filter(|home| usable.contains(home));
-        let present = present.filter(|home| self.peers[*home].attached_out.0.contains(&range.span().start));
+        let present = present.filter(|home| local.peers[*home].attached_out.0.contains(&range.span().start));
         let mut parent = present.or(usable.first().copied().filter(|home| **home == preferred || !is_awaited)).cloned();
-        let is_staying = range.member(self.name()).is_some_and(|own| own.status != Status::Leaving);
+        let is_staying = range.member(local.name()).is_some_and(|own| own.status != Status::Leaving);
         let is_away = parent.as_ref() != Some(&preferred) && usable.contains(&&preferred);
-        if is_away && is_staying && self.may_return_to(&preferred, range) {
+        if is_away && is_staying && homecoming::may_return_to(&preferred, range, handovers, self, local) {
             probe!("mesh: went back to the preferred home");
             parent = Some(preferred.clone());
         }
         if parent.is_none() {
             plan.orphaned.insert(range.span());
             // An old disk must hear of any home in reach before it gives up and serves.
-            if self.is_suspect() || !is_awaited {
+            if local.is_suspect() || !is_awaited {
                 plan.dials.extend(homes);
             }
         }
@@ -130,26 +128,11 @@ impl Mesh {
         parent
     }
 
-    /// Whether the first dial to this cell has neither failed nor outlasted the patience.
-    pub(crate) fn is_worth_waiting_for(&mut self, cell: &CellId, patience: Duration) -> bool {
-        self.dials.deadline(cell, patience, self.now.uptime).is_some_and(|deadline| !self.has_passed(deadline))
-    }
-
-    /// Whether the home is linked and will sync the range. One whose hello is still on its way is taken on trust,
-    /// which saves a round trip.
-    fn may_attach(&self, map: &Map, range: &Range, home: &CellId) -> bool {
-        let Some(peer) = self.peers.get(home) else { return false };
-        let listed_at = [self.name(), home].map(|cell| range.member(cell).map_or(0, |member| member.since));
-        // A core cell is sent this cell's map if it is behind, unless this is a field cell.
-        let has_heard = self.is_core() || listed_at.iter().all(|since| peer.version() >= *since);
-        peer.disk.is_none() || (has_heard && map.cell(home).is_some_and(|cell| cell.disk == peer.disk))
-    }
-
-    fn plan_neighbors(&mut self, map: &Map, plan: &mut Plan) {
+    fn plan_neighbors(&mut self, map: &Map, plan: &mut Plan, local: &Local) {
         let is_in_service = |cell: &&CellId| map.cell(cell).is_some_and(|cell| !cell.is_retired());
-        plan.dials.extend(self.identity.spec.neighbors.iter().filter(is_in_service).cloned());
+        plan.dials.extend(local.identity.spec.neighbors.iter().filter(is_in_service).cloned());
         let mut hops = 1;
-        let neighbors = self.peers.iter().filter(|(_, peer)| !self.is_core() && peer.tier == Tier::Field);
+        let neighbors = local.peers.iter().filter(|(_, peer)| !local.is_core() && peer.tier == Tier::Field);
         let neighbors = neighbors.collect_vec();
         for range in map.ranges_over(&plan.orphaned) {
             let mut nearest = HOPS_MAX;
@@ -162,112 +145,125 @@ impl Mesh {
             }
             hops = hops.max(nearest + 1);
         }
-        self.tree.hops = (hops <= HOPS_MAX).then_some(hops);
+        self.hops = (hops <= HOPS_MAX).then_some(hops);
     }
 
     /// Keeps a link over which the map comes: from a core cell to each voter, and from a field cell to a core cell.
-    fn plan_way_to_voters(&mut self, dials: &mut BTreeSet<CellId>) {
-        let voters = self.map().map_or(&[][..], |map| map.voters());
-        if self.is_core() {
+    fn plan_way_to_voters(&mut self, dials: &mut BTreeSet<CellId>, local: &mut Local) {
+        let voters = local.map().map_or(&[][..], |map| map.voters());
+        if local.is_core() {
             dials.extend(voters.iter().cloned());
         }
-        let uplinks = self.uplinks();
+        let uplinks = local.uplinks();
         if let Some(uplink) = uplinks.first() {
-            self.tree.cut_off_at = None;
+            self.cut_off_at = None;
             if !uplinks.iter().any(|cell| dials.contains(cell)) {
                 dials.insert(uplink.clone());
             }
             return;
         }
-        if self.tree.cut_off_at.is_none() {
+        if self.cut_off_at.is_none() {
             // The hearing of retired cells counts from here.
-            self.wake_by(self.now.uptime);
+            local.wake_by(local.now.uptime);
         }
-        let cut_off_at = *self.tree.cut_off_at.get_or_insert(self.now.uptime);
-        let cores = self.cores_to_try();
-        if self.is_core() || dials.is_empty() {
+        let cut_off_at = *self.cut_off_at.get_or_insert(local.now.uptime);
+        let cores = cores_to_try(local);
+        if local.is_core() || dials.is_empty() {
             dials.extend(cores.first().cloned());
         }
         // Its map may be so old that none of the cells that it would ask is still there.
-        if !cores.is_empty() && self.has_passed(cut_off_at + self.config.dial_stagger) {
-            let batch = (self.now.uptime - cut_off_at).div_duration_f64(self.config.scout_period) as u32;
+        if !cores.is_empty() && local.has_passed(cut_off_at + local.config.dial_stagger) {
+            let batch = (local.now.uptime - cut_off_at).div_duration_f64(local.config.scout_period) as u32;
             let spare = cores.iter().filter(|cell| !dials.contains(*cell)).collect_vec();
             let first = batch as usize * SCOUTS % spare.len().max(1);
             dials.extend(spare.iter().cycle().skip(first).take(SCOUTS).map(|cell| (*cell).clone()));
             if spare.len() > SCOUTS {
-                self.wake_by(cut_off_at + self.config.scout_period * (batch + 1));
-            }
-        }
-    }
-
-    /// The other core cells in this cell's own order, but for a core cell the voters first.
-    fn cores_to_try(&self) -> Vec<CellId> {
-        let (mut cores, voters) = match self.map() {
-            Some(map) => {
-                let cores = map.cells().filter(|cell| cell.is_core() && !cell.is_retired());
-                (cores.map(|cell| cell.name().clone()).collect(), map.voters())
-            }
-            None => (self.identity.seeds.clone(), &[][..]),
-        };
-        cores.retain(|cell| cell != self.name());
-        cores.sort_by_cached_key(|cell| (self.is_core() && !voters.contains(cell), affinity(self.name(), cell)));
-        cores
-    }
-
-    /// The linked cells that are a step nearer to the voters, or are voters.
-    pub(crate) fn uplinks(&self) -> Vec<CellId> {
-        let leads_on = |cell: &CellId| !self.is_core() || self.map().is_some_and(|map| map.voters().contains(cell));
-        let cores = self.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core && peer.map.is_some());
-        let uplinks = cores.map(|(cell, _)| cell).filter(|cell| leads_on(cell) && !self.retired.hearing.contains(cell));
-        uplinks.cloned().sorted_by_cached_key(|cell| affinity(self.name(), cell)).collect()
-    }
-
-    /// Whether frames may pass: the peer runs on the disk that the map has for it, and any newer map of its has come.
-    pub(crate) fn is_trusted(&self, map: &Map, cell: &CellId) -> bool {
-        self.peers.get(cell).is_some_and(|peer| {
-            peer.disk.is_some()
-                && map.cell(cell).is_some_and(|cell| cell.disk == peer.disk)
-                && (map.version() >= peer.first_version || !self.takes_maps_from(cell))
-        })
-    }
-
-    /// Has each link sync what either end attaches for, as far as this cell's map lists them both.
-    pub(crate) fn sync_links(&mut self) {
-        let map = self.own_map();
-        for cell in self.peers.keys().cloned().collect_vec() {
-            let peer = &self.peers[&cell];
-            let mut spans = Spans::new();
-            if let Some(map) = map.as_ref().filter(|map| self.is_trusted(map, &cell)) {
-                let attached = &peer.attached_in.0 | &peer.attached_out.0;
-                let lists_both = |range: &&Range| range.member(&cell).is_some() && range.member(self.name()).is_some();
-                spans = &map.ranges_over(&attached).filter(lists_both).map(Range::span).collect::<Spans>() & &attached;
-            }
-            if spans != peer.synced {
-                self.effects.push(Effect::Sync(cell.clone(), spans.clone()));
-                self.peer_mut(&cell).synced = spans;
+                local.wake_by(cut_off_at + local.config.scout_period * (batch + 1));
             }
         }
     }
 
     /// Whether every listing is settled, and linked to another home if there is one.
-    pub(crate) fn is_attached(&self) -> bool {
-        let Some(map) = self.own_map() else { return false };
+    pub fn is_attached(&self, catch_up: &CatchUp, local: &Local) -> bool {
+        let Some(map) = local.own_map() else { return false };
         let is_settled = |range: &Range| {
-            let own = range.member(self.name()).expect("the range lists this cell");
+            let own = range.member(local.name()).expect("the range lists this cell");
             let start = range.span().start;
-            let syncs = |cell: &CellId| self.peers.get(cell).is_some_and(|peer| peer.synced.contains(&start));
+            let syncs = |cell: &CellId| local.peers.get(cell).is_some_and(|peer| peer.synced.contains(&start));
             let is_linked = if own.home {
                 let others = range.members().iter().filter(|other| other.is_staying_home() && *other != own);
                 others.map(|other| syncs(&other.cell)).reduce(|any, next| any || next).unwrap_or(true)
             } else {
-                self.tree.hops.is_some() && self.peers.keys().any(syncs)
+                self.hops.is_some() && local.peers.keys().any(syncs)
             };
-            let is_served = own.status == Status::Active && self.catch_up.serves(range.stretch);
+            let is_served = own.status == Status::Active && catch_up.serves(range.stretch);
             is_linked && (is_served || own.status == Status::Leaving)
         };
-        let has_a_link = self.is_core() || !self.listed.is_empty() || !self.uplinks().is_empty();
+        let has_a_link = local.is_core() || !local.listed.is_empty() || !local.uplinks().is_empty();
         has_a_link
-            && self.strays(&map).is_empty()
-            && self.listed.iter().all(|stretch| is_settled(map.range_at(stretch.start)))
+            && handover::strays(&map, local).is_empty()
+            && local.listed.iter().all(|stretch| is_settled(map.range_at(stretch.start)))
+    }
+}
+
+/// The links and attachments that one poll arrives at.
+#[derive(Default)]
+struct Plan {
+    dials: BTreeSet<CellId>,
+    parents: BTreeMap<Position, CellId>,
+    attachments: BTreeMap<CellId, Spans>,
+    /// What a cell that is no home reaches no home for.
+    orphaned: Spans,
+}
+
+/// The first home in reach. One that reaches none before it takes a later one, which may reach those.
+fn parent_of_home(map: &Map, range: &Range, local: &Local) -> Option<CellId> {
+    let homes = map.homes(range);
+    if homes.first().is_some_and(|root| root.cell == *local.name()) {
+        return None;
+    }
+    let is_usable = |home: &&Member| home.is_staying_home() && may_attach(map, range, &home.cell, local);
+    homes.into_iter().find(is_usable).map(|home| home.cell.clone())
+}
+
+/// Whether the home is linked and will sync the range. One whose hello is still on its way is taken on trust,
+/// which saves a round trip.
+fn may_attach(map: &Map, range: &Range, home: &CellId, local: &Local) -> bool {
+    let Some(peer) = local.peers.get(home) else { return false };
+    let listed_at = [local.name(), home].map(|cell| range.member(cell).map_or(0, |member| member.since));
+    // A core cell is sent this cell's map if it is behind, unless this is a field cell.
+    let has_heard = local.is_core() || listed_at.iter().all(|since| peer.version() >= *since);
+    peer.disk.is_none() || (has_heard && map.cell(home).is_some_and(|cell| cell.disk == peer.disk))
+}
+
+/// The other core cells in this cell's own order, but for a core cell the voters first.
+fn cores_to_try(local: &Local) -> Vec<CellId> {
+    let (mut cores, voters) = match local.map() {
+        Some(map) => {
+            let cores = map.cells().filter(|cell| cell.is_core() && !cell.is_retired());
+            (cores.map(|cell| cell.name().clone()).collect(), map.voters())
+        }
+        None => (local.identity.seeds.clone(), &[][..]),
+    };
+    cores.retain(|cell| cell != local.name());
+    cores.sort_by_cached_key(|cell| (local.is_core() && !voters.contains(cell), affinity(local.name(), cell)));
+    cores
+}
+
+/// Has each link sync what either end attaches for, as far as this cell's map lists them both.
+pub(crate) fn sync_links(local: &mut Local) {
+    let map = local.own_map();
+    for cell in local.peers.keys().cloned().collect_vec() {
+        let peer = &local.peers[&cell];
+        let mut spans = Spans::new();
+        if let Some(map) = map.as_ref().filter(|map| local.is_trusted(map, &cell)) {
+            let attached = &peer.attached_in.0 | &peer.attached_out.0;
+            let lists_both = |range: &&Range| range.member(&cell).is_some() && range.member(local.name()).is_some();
+            spans = &map.ranges_over(&attached).filter(lists_both).map(Range::span).collect::<Spans>() & &attached;
+        }
+        if spans != peer.synced {
+            local.effects.push(Effect::Sync(cell.clone(), spans.clone()));
+            local.peer_mut(&cell).synced = spans;
+        }
     }
 }

@@ -9,9 +9,9 @@ use cellmesh_crdt::{CellId, Position, Tier, probe};
 use cellmesh_map::{Change, Map, Observations, Reason, Report, Stretch, Version};
 use cellmesh_replica::Replica;
 
-use crate::Mesh;
+use crate::local::Local;
 use crate::message::Message;
-use crate::proposals::Origin;
+use crate::proposals::{Origin, Proposals};
 
 #[derive(Default)]
 pub(crate) struct Balancing {
@@ -35,6 +35,72 @@ impl Balancing {
     pub fn forget(&mut self, cell: &CellId) {
         self.reports.remove(cell);
         self.sent.take_if(|(to, _)| to == cell);
+    }
+
+    pub fn pin_change(&mut self, local: &mut Local) -> Option<Change> {
+        let is_due = !local.notebook.state.pins.is_empty() && local.has_passed(self.next_pin_at);
+        is_due.then(|| {
+            self.next_pin_at = local.now.uptime + local.config.balance_period;
+            Change::Pin(local.notebook.state.pins.iter().copied().collect())
+        })
+    }
+
+    pub fn on_report(&mut self, from: &CellId, report: Option<Report>, local: &Local) {
+        match report.filter(|_| local.peers[from].tier == Tier::Core) {
+            Some(report) => self.reports.insert(from.clone(), report),
+            None => self.reports.remove(from),
+        };
+    }
+
+    pub fn poll(&mut self, proposals: &mut Proposals, local: &mut Local) {
+        let Some(map) = local.own_map().filter(|map| local.is_core() && map.is_balancing()) else { return };
+        let Some(since) = self.take_turn(local) else { return };
+        let report = measure(&map, since, local);
+        let in_reach = |voter: &&CellId| *voter == local.name() || local.is_trusted(&map, voter);
+        let Some(balancer) = map.voters().iter().find(in_reach).cloned() else { return };
+        // A cell that reported elsewhere meanwhile must not count as hot here for ever.
+        if let Some((former, _)) = self.sent.take_if(|(to, _)| *to != balancer) {
+            local.send(&former, &Message::Report(None));
+        }
+        if balancer == *local.name() {
+            self.reports.insert(balancer, report);
+            return self.run_balancer(&map, proposals, local);
+        }
+        self.missing.clear();
+        if self.sent.as_ref().is_none_or(|(_, sent)| !says_the_same(sent, &report)) {
+            local.send(&balancer, &Message::Report(Some(report.clone())));
+            self.sent = Some((balancer, report));
+        }
+    }
+
+    /// The time since the last look, if the next is due.
+    fn take_turn(&mut self, local: &mut Local) -> Option<Duration> {
+        let (period, now) = (local.config.balance_period, local.now.uptime);
+        local.has_passed(self.looked_at + period).then(|| {
+            local.wake_by(now + period);
+            now - std::mem::replace(&mut self.looked_at, now)
+        })
+    }
+
+    fn run_balancer(&mut self, map: &Map, proposals: &mut Proposals, local: &Local) {
+        let now = local.now.uptime;
+        if now >= self.resting.1 + local.config.rest_after_move {
+            self.rested = std::mem::replace(&mut self.resting, (map.version(), now)).0;
+        }
+        let cores = map.cells().filter(|cell| cell.takes_slots()).map(|cell| cell.name());
+        let absent = cores.filter(|cell| !local.peers.contains_key(*cell) && **cell != local.identity.spec.name);
+        self.missing = absent.map(|cell| (cell.clone(), self.missing.get(cell).copied().unwrap_or(now))).collect();
+        let lost = self.missing.iter().filter(|(_, since)| now >= **since + local.config.lost_after);
+        let lost = lost.map(|(cell, _)| cell.clone()).collect();
+        let observations = Observations { reports: self.reports.clone(), lost, rested: self.rested };
+        let step = map.plan(&observations, &local.config.balance);
+        let is_for_heat = step.as_ref().is_some_and(|step| matches!(step.reason, Reason::Hot(..)));
+        self.hot_looks = if is_for_heat { self.hot_looks + 1 } else { 0 };
+        let is_due = !is_for_heat || self.hot_looks >= local.config.hot_looks_min;
+        if let Some(step) = step.filter(|_| is_due && !proposals.has_open(&Origin::Balancer)) {
+            probe!("mesh: the balancer took a step");
+            proposals.open(Change::Rebalance(step), Origin::Balancer, local);
+        }
     }
 }
 
@@ -61,94 +127,21 @@ fn rough_median(replica: &Replica, stretch: Stretch, bytes: u64) -> Option<Posit
     None
 }
 
-impl Mesh {
-    /// `MULTI` has run on a key with a hash tag at this position, so the balancer must keep that tag whole.
-    pub fn handle_transaction(&mut self, position: Position) {
-        self.notebook.state.pins.insert(position.hash_slot());
+pub(crate) fn forget_taken_pins(local: &mut Local) {
+    if let Some(map) = &local.notebook.map {
+        local.notebook.state.pins.retain(|hash_slot| !map.is_pinned(*hash_slot));
     }
+}
 
-    pub(crate) fn forget_taken_pins(&mut self) {
-        if let Some(map) = &self.notebook.map {
-            self.notebook.state.pins.retain(|hash_slot| !map.is_pinned(*hash_slot));
-        }
-    }
-
-    pub(crate) fn pin_change(&mut self) -> Option<Change> {
-        let is_due = !self.notebook.state.pins.is_empty() && self.has_passed(self.balancing.next_pin_at);
-        is_due.then(|| {
-            self.balancing.next_pin_at = self.now.uptime + self.config.balance_period;
-            Change::Pin(self.notebook.state.pins.iter().copied().collect())
-        })
-    }
-
-    pub(crate) fn on_report(&mut self, from: &CellId, report: Option<Report>) {
-        match report.filter(|_| self.peers[from].tier == Tier::Core) {
-            Some(report) => self.balancing.reports.insert(from.clone(), report),
-            None => self.balancing.reports.remove(from),
-        };
-    }
-
-    pub(crate) fn balance(&mut self) {
-        let Some(map) = self.own_map().filter(|map| self.is_core() && map.is_balancing()) else { return };
-        let Some(since) = self.take_turn() else { return };
-        let report = self.measure(&map, since);
-        let in_reach = |voter: &&CellId| *voter == self.name() || self.is_trusted(&map, voter);
-        let Some(balancer) = map.voters().iter().find(in_reach).cloned() else { return };
-        // A cell that reported elsewhere meanwhile must not count as hot here for ever.
-        if let Some((former, _)) = self.balancing.sent.take_if(|(to, _)| *to != balancer) {
-            self.send(&former, &Message::Report(None));
-        }
-        if balancer == *self.name() {
-            self.balancing.reports.insert(balancer, report);
-            return self.run_balancer(&map);
-        }
-        self.balancing.missing.clear();
-        if self.balancing.sent.as_ref().is_none_or(|(_, sent)| !says_the_same(sent, &report)) {
-            self.send(&balancer, &Message::Report(Some(report.clone())));
-            self.balancing.sent = Some((balancer, report));
-        }
-    }
-
-    /// The time since the last look, if the next is due.
-    fn take_turn(&mut self) -> Option<Duration> {
-        let (period, now) = (self.config.balance_period, self.now.uptime);
-        self.has_passed(self.balancing.looked_at + period).then(|| {
-            self.wake_by(now + period);
-            now - std::mem::replace(&mut self.balancing.looked_at, now)
-        })
-    }
-
-    fn measure(&self, map: &Map, period: Duration) -> Report {
-        let slots = map.slots().filter(|slot| slot.homes.contains(self.name()) && map.is_current(slot, self.name()));
-        let sizes: Vec<_> = slots.map(|slot| (slot.stretch, self.replica.bytes_in(slot.stretch.positions()))).collect();
-        let largest = sizes.iter().max_by_key(|(stretch, bytes)| (*bytes, stretch.end.0 - stretch.start.0));
-        Report {
-            heat: self.replica.take_heat(),
-            period_ms: period.as_millis().try_into().unwrap_or(u32::MAX),
-            median: largest.and_then(|(stretch, bytes)| rough_median(&self.replica, *stretch, *bytes)),
-            sizes,
-            is_full: self.replica.health().is_err(),
-        }
-    }
-
-    fn run_balancer(&mut self, map: &Map) {
-        let (state, now) = (&mut self.balancing, self.now.uptime);
-        if now >= state.resting.1 + self.config.rest_after_move {
-            state.rested = std::mem::replace(&mut state.resting, (map.version(), now)).0;
-        }
-        let cores = map.cells().filter(|cell| cell.takes_slots()).map(|cell| cell.name());
-        let absent = cores.filter(|cell| !self.peers.contains_key(*cell) && **cell != self.identity.spec.name);
-        state.missing = absent.map(|cell| (cell.clone(), state.missing.get(cell).copied().unwrap_or(now))).collect();
-        let lost = state.missing.iter().filter(|(_, since)| now >= **since + self.config.lost_after);
-        let lost = lost.map(|(cell, _)| cell.clone()).collect();
-        let observations = Observations { reports: state.reports.clone(), lost, rested: state.rested };
-        let step = map.plan(&observations, &self.config.balance);
-        let is_for_heat = step.as_ref().is_some_and(|step| matches!(step.reason, Reason::Hot(..)));
-        state.hot_looks = if is_for_heat { state.hot_looks + 1 } else { 0 };
-        let is_due = !is_for_heat || state.hot_looks >= self.config.hot_looks_min;
-        if let Some(step) = step.filter(|_| is_due && !self.proposals.has_open(&Origin::Balancer)) {
-            probe!("mesh: the balancer took a step");
-            self.open_proposal(Change::Rebalance(step), Origin::Balancer);
-        }
+fn measure(map: &Map, period: Duration, local: &Local) -> Report {
+    let slots = map.slots().filter(|slot| slot.homes.contains(local.name()) && map.is_current(slot, local.name()));
+    let sizes: Vec<_> = slots.map(|slot| (slot.stretch, local.replica.bytes_in(slot.stretch.positions()))).collect();
+    let largest = sizes.iter().max_by_key(|(stretch, bytes)| (*bytes, stretch.end.0 - stretch.start.0));
+    Report {
+        heat: local.replica.take_heat(),
+        period_ms: period.as_millis().try_into().unwrap_or(u32::MAX),
+        median: largest.and_then(|(stretch, bytes)| rough_median(&local.replica, *stretch, *bytes)),
+        sizes,
+        is_full: local.replica.health().is_err(),
     }
 }

@@ -11,7 +11,7 @@ use cellmesh_crdt::{CellId, Now, Tier, probe};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
+use crate::local::Local;
 use crate::message::Message;
 
 /// A clock that is off by less is trusted. An answer that took longer is asked for again, so it errs by half at most.
@@ -86,86 +86,84 @@ impl Clocks {
         let possible = || clocks.into_iter().filter(|clock| *clock >= EARLIEST_UNIX_MS).exactly_one().ok();
         clocks.into_iter().filter(is_steady).exactly_one().ok().or_else(possible)
     }
-}
 
-impl Mesh {
     /// Takes a reading of the cell's own clocks.
-    pub(crate) fn set_time(&mut self, now: Now) {
+    pub fn set_time(&mut self, now: Now, local: &mut Local) {
         // A clock before 1970 reads as 0 all the time. Taken as it is, it would seem to jump back every few seconds.
-        self.clocks.own = origin(now.unix_ms, now.uptime).max(0);
-        self.now = now.corrected(self.clocks.corrected);
+        self.own = origin(now.unix_ms, now.uptime).max(0);
+        local.now = now.corrected(self.corrected);
     }
 
-    pub(crate) fn ask_time(&mut self, cell: &CellId) {
-        if self.peers[cell].tier == Tier::Core {
-            self.send(cell, &Message::AskTime(self.now.uptime));
-        }
-    }
-
-    pub(crate) fn on_ask_time(&mut self, from: &CellId, asked_at: Duration) {
-        let agreed_ms = self.clocks.told.1.map(|agreed| self.now.corrected(Some(agreed)).unix_ms);
-        self.send(
+    pub fn on_ask_time(&self, from: &CellId, asked_at: Duration, local: &mut Local) {
+        let agreed_ms = self.told.1.map(|agreed| local.now.corrected(Some(agreed)).unix_ms);
+        local.send(
             from,
-            &Message::Time(asked_at, Reading { own_ms: self.now.corrected(Some(self.clocks.own)).unix_ms, agreed_ms }),
+            &Message::Time(asked_at, Reading { own_ms: local.now.corrected(Some(self.own)).unix_ms, agreed_ms }),
         );
     }
 
-    pub(crate) fn on_time(&mut self, from: &CellId, asked_at: Duration, reading: Reading) {
-        if self.peers[from].tier != Tier::Core {
+    pub fn on_time(&mut self, from: &CellId, asked_at: Duration, reading: Reading, local: &mut Local) {
+        if local.peers[from].tier != Tier::Core {
             return;
         }
-        let round_trip = self.now.uptime.saturating_sub(asked_at);
+        let round_trip = local.now.uptime.saturating_sub(asked_at);
         if round_trip > Duration::from_millis(TOLERANCE_MS) {
-            return self.ask_time(from);
+            return ask_time(from, local);
         }
-        let origin = |unix_ms| (from.clone(), origin(unix_ms, self.now.uptime - round_trip / 2));
-        self.clocks.forget(from);
-        if self.is_core() {
-            self.clocks.heard.extend([origin(reading.own_ms)]);
-            self.clocks.agreed_by.extend(reading.agreed_ms.map(origin));
+        let origin = |unix_ms| (from.clone(), origin(unix_ms, local.now.uptime - round_trip / 2));
+        self.forget(from);
+        if local.is_core() {
+            self.heard.extend([origin(reading.own_ms)]);
+            self.agreed_by.extend(reading.agreed_ms.map(origin));
         } else {
-            self.clocks.heard.extend(reading.agreed_ms.map(origin));
+            self.heard.extend(reading.agreed_ms.map(origin));
         }
     }
 
     /// The median of what was heard, unless that is too little to go by.
-    fn agreed_clock(&self, own: Origin) -> Option<Origin> {
-        let heard = self.clocks.heard.values().copied();
-        let clocks = heard.chain(self.is_core().then_some(own)).sorted().collect_vec();
+    fn agreed_clock(&self, own: Origin, local: &Local) -> Option<Origin> {
+        let heard = self.heard.values().copied();
+        let clocks = heard.chain(local.is_core().then_some(own)).sorted().collect_vec();
         let middles = clocks.get(clocks.len().saturating_sub(1) / 2..=clocks.len() / 2)?;
-        let is_alone = self.map()?.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none();
+        let is_alone = local.map()?.cells().filter(|cell| cell.is_core() && !cell.is_retired()).nth(1).is_none();
         let is_enough = match clocks[..] {
-            [_] => !self.is_core() || is_alone,
-            [first, second] if !is_near(first, second) => return self.clocks.steady_one([first, second]),
+            [_] => !local.is_core() || is_alone,
+            [first, second] if !is_near(first, second) => return self.steady_one([first, second]),
             _ => true,
         };
         middles.iter().copied().min_by_key(|middle| middle.abs_diff(own)).filter(|_| is_enough)
     }
 
     /// With nothing to go by, an earlier correction stays.
-    pub(crate) fn correct_clock(&mut self) {
-        let own = self.clocks.own;
-        let agreed = self.agreed_clock(own).map(|agreed| if is_near(agreed, own) { own } else { agreed });
+    pub fn correct(&mut self, local: &mut Local) {
+        let own = self.own;
+        let agreed = self.agreed_clock(own, local).map(|agreed| if is_near(agreed, own) { own } else { agreed });
         if let Some(agreed) = agreed
-            && (!is_near(agreed, self.clocks.corrected.unwrap_or(own)) || agreed == own)
+            && (!is_near(agreed, self.corrected.unwrap_or(own)) || agreed == own)
         {
-            self.clocks.corrected = (agreed != own).then_some(agreed);
-            self.now = self.now.corrected(Some(agreed));
-            self.notebook.state.correction = self.clocks.corrected.map(|agreed| {
+            self.corrected = (agreed != own).then_some(agreed);
+            local.now = local.now.corrected(Some(agreed));
+            local.notebook.state.correction = self.corrected.map(|agreed| {
                 probe!("mesh: corrected a wrong clock");
-                Correction { shift_ms: agreed.saturating_sub(own), made_at_ms: self.now.unix_ms }
+                Correction { shift_ms: agreed.saturating_sub(own), made_at_ms: local.now.unix_ms }
             });
         }
-        let (told_own, told_agreed) = self.clocks.told;
+        let (told_own, told_agreed) = self.told;
         // A clock that goes from one wrong time to another changes nobody's median.
         let has_jumped =
             !is_near(own, told_own) && agreed.is_none_or(|agreed| agreed == own || is_near(agreed, told_own));
         let is_news = has_jumped || agreed.is_some_and(|new| !told_agreed.is_some_and(|old| is_near(old, new)));
-        if is_news && self.is_core() {
-            self.clocks.told = (own, agreed);
-            for cell in self.peers.keys().cloned().collect_vec() {
-                self.send(&cell, &Message::TimeChanged);
+        if is_news && local.is_core() {
+            self.told = (own, agreed);
+            for cell in local.peers.keys().cloned().collect_vec() {
+                local.send(&cell, &Message::TimeChanged);
             }
         }
+    }
+}
+
+pub(crate) fn ask_time(cell: &CellId, local: &mut Local) {
+    if local.peers[cell].tier == Tier::Core {
+        local.send(cell, &Message::AskTime(local.now.uptime));
     }
 }

@@ -10,8 +10,10 @@ use cellmesh_crdt::{CellId, Knowledge, Position, Spans, probe};
 use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch};
 use itertools::Itertools;
 
-use crate::Mesh;
+use crate::catch_up::CatchUp;
+use crate::local::Local;
 use crate::message::{Bundle, Message};
+use crate::stock::Stock;
 
 #[derive(Default)]
 pub(crate) struct Handovers {
@@ -54,6 +56,57 @@ impl Handovers {
             }
         }
     }
+
+    /// The replica must have stopped serving and accepting these ranges by now.
+    pub fn ask_for_confirmations(&mut self, local: &mut Local) {
+        let mut earlier = std::mem::take(&mut self.open);
+        let Some(map) = local.own_map() else { return };
+        for range in leaving(&map, local) {
+            if is_handed(range, local) {
+                continue;
+            }
+            let claim = claim_on(range);
+            let handover = earlier.remove(&range.stretch.start).filter(|handover| handover.claim == claim);
+            let mut handover =
+                handover.unwrap_or(Handover { claim, asked: BTreeSet::new(), confirmed: BTreeSet::new() });
+            for home in staying_homes(range) {
+                if local.is_trusted(&map, home) && handover.asked.insert(home.clone()) {
+                    self.ask_to_cover(home, claim, &local.replica.latest(&range.span()).0);
+                }
+            }
+            self.open.insert(range.stretch.start, handover);
+        }
+        for (home, goals) in std::mem::take(&mut self.unsent) {
+            local.send_after_map(&home, &Message::Cover(goals));
+        }
+    }
+
+    pub fn note_handovers(&self, local: &mut Local) {
+        let Some(map) = local.own_map() else { return };
+        for range in leaving(&map, local) {
+            let is_confirmed = self.open.get(&range.stretch.start).is_some_and(|handover| {
+                handover.claim == claim_on(range) && staying_homes(range).all(|home| handover.confirmed.contains(home))
+            });
+            if is_confirmed || planted::on(Bug::DropBeforeHandover) {
+                local.notebook.state.handed.insert(range.span(), range.list_version);
+            }
+        }
+    }
+
+    pub fn drop_handed_over(&mut self, catch_up: &mut CatchUp, local: &mut Local) {
+        let Some(map) = local.map() else { return };
+        let handed: Spans = local.notebook.state.handed.iter().map(|(span, _)| span.clone()).collect();
+        let removed = map.ranges_over(&handed).filter(|range| range.member(local.name()).is_none());
+        let removed: Spans = removed.filter(|range| is_handed(range, local)).map(Range::span).collect();
+        for stretch in removed.iter().filter_map(Stretch::around) {
+            if local.notebook.drop_stretch(&local.replica, stretch).is_err() {
+                return local.wake_by(local.now.uptime + local.config.retry_pause_max);
+            }
+            probe!("mesh: dropped a range");
+            self.dropped.insert(stretch.span());
+            catch_up.check_again_before_serving(stretch.span());
+        }
+    }
 }
 
 pub(crate) fn claim_on(range: &Range) -> Claim {
@@ -68,120 +121,62 @@ fn staying_homes(range: &Range) -> impl Iterator<Item = &CellId> {
     range.members().iter().filter(|member| member.is_staying_home()).map(|member| &member.cell)
 }
 
-impl Mesh {
-    fn leaving<'a>(&self, map: &'a Map) -> Vec<&'a Range> {
-        let is_leaving = |range: &&Range| range.member(self.name()).is_some_and(|own| own.status == Status::Leaving);
-        self.listed.iter().map(|stretch| map.range_at(stretch.start)).filter(is_leaving).collect()
-    }
+fn leaving<'a>(map: &'a Map, local: &Local) -> Vec<&'a Range> {
+    let is_leaving = |range: &&Range| range.member(local.name()).is_some_and(|own| own.status == Status::Leaving);
+    local.listed.iter().map(|stretch| map.range_at(stretch.start)).filter(is_leaving).collect()
+}
 
-    fn is_handed(&self, range: &Range) -> bool {
-        self.notebook.state.handed.gaps(&range.span()).next().is_none()
-    }
+fn is_handed(range: &Range, local: &Local) -> bool {
+    local.notebook.state.handed.gaps(&range.span()).next().is_none()
+}
 
-    /// The replica must have stopped serving and accepting these ranges by now.
-    pub(crate) fn ask_for_confirmations(&mut self) {
-        let mut earlier = std::mem::take(&mut self.handovers.open);
-        let Some(map) = self.own_map() else { return };
-        for range in self.leaving(&map) {
-            if self.is_handed(range) {
-                continue;
+/// The leavings that every home has confirmed, and that the map has yet to remove.
+pub(crate) fn handed_over(map: &Map, stock: &Stock, local: &Local) -> Vec<Claim> {
+    leaving(map, local)
+        .into_iter()
+        .filter(|range| is_handed(range, local) && !stock.must_relist(range))
+        .map(claim_on)
+        .collect()
+}
+
+/// The ranges that may have data here but do not list this cell: its disk is old, or it was retired.
+pub(crate) fn strays(map: &Map, local: &Local) -> Vec<Claim> {
+    let unlisted = map.ranges_over(&local.notebook.state.kept).filter(|range| range.member(local.name()).is_none());
+    unlisted.filter(|range| !is_handed(range, local)).map(claim_on).collect()
+}
+
+pub(crate) fn on_cover(from: &CellId, Bundle { items, known }: Bundle<Claim>, local: &mut Local) {
+    // Each claim takes its share of the knowledge, so claims that overlap could take any amount of memory.
+    if !are_apart(items.iter().map(|claim| claim.stretch)) {
+        return local.close(from, "it asked about ranges that overlap".into());
+    }
+    let with_goal = |claim: Claim| (claim.stretch.start, (claim, known.within(&claim.stretch.span())));
+    local.peer_mut(from).covers.extend(items.into_iter().map(with_goal));
+}
+
+/// Tells each asker what is on this disk now. A request under an older list is dropped: the asker asks again.
+pub(crate) fn confirm_covers(local: &mut Local) {
+    let Some(map) = local.own_map() else { return };
+    let (name, known) = (local.name().clone(), local.replica.published().knowledge);
+    let askers = local.peers.iter().filter(|(_, peer)| !peer.covers.is_empty());
+    for cell in askers.map(|(cell, _)| cell.clone()).collect_vec() {
+        let mut covered = Vec::new();
+        local.peer_mut(&cell).covers.retain(|_, (claim, goal)| {
+            let is_home_under_list = |range: &Range| {
+                range.list_version == claim.version
+                    && range.member(&name).is_some_and(Member::is_staying_home)
+                    && range.member(&cell).is_some()
+            };
+            if map.version() < claim.version {
+                return true;
             }
-            let claim = claim_on(range);
-            let handover = earlier.remove(&range.stretch.start).filter(|handover| handover.claim == claim);
-            let mut handover =
-                handover.unwrap_or(Handover { claim, asked: BTreeSet::new(), confirmed: BTreeSet::new() });
-            for home in staying_homes(range) {
-                if self.is_trusted(&map, home) && handover.asked.insert(home.clone()) {
-                    self.handovers.ask_to_cover(home, claim, &self.replica.latest(&range.span()).0);
-                }
-            }
-            self.handovers.open.insert(range.stretch.start, handover);
-        }
-        for (home, goals) in std::mem::take(&mut self.handovers.unsent) {
-            self.send_after_map(&home, &Message::Cover(goals));
-        }
-    }
-
-    pub(crate) fn note_handovers(&mut self) {
-        let Some(map) = self.own_map() else { return };
-        for range in self.leaving(&map) {
-            let is_confirmed = self.handovers.open.get(&range.stretch.start).is_some_and(|handover| {
-                handover.claim == claim_on(range) && staying_homes(range).all(|home| handover.confirmed.contains(home))
-            });
-            if is_confirmed || planted::on(Bug::DropBeforeHandover) {
-                self.notebook.state.handed.insert(range.span(), range.list_version);
-            }
-        }
-    }
-
-    /// The leavings that every home has confirmed, and that the map has yet to remove.
-    pub(crate) fn handed_over(&self, map: &Map) -> Vec<Claim> {
-        self.leaving(map)
-            .into_iter()
-            .filter(|range| self.is_handed(range) && !self.stock.must_relist(range))
-            .map(claim_on)
-            .collect()
-    }
-
-    /// The ranges that may have data here but do not list this cell: its disk is old, or it was retired.
-    pub(crate) fn strays(&self, map: &Map) -> Vec<Claim> {
-        let unlisted = map.ranges_over(&self.notebook.state.kept).filter(|range| range.member(self.name()).is_none());
-        unlisted.filter(|range| !self.is_handed(range)).map(claim_on).collect()
-    }
-
-    pub(crate) fn drop_handed_over(&mut self) {
-        let Some(map) = self.map() else { return };
-        let handed: Spans = self.notebook.state.handed.iter().map(|(span, _)| span.clone()).collect();
-        let removed = map.ranges_over(&handed).filter(|range| range.member(self.name()).is_none());
-        let removed: Spans = removed.filter(|range| self.is_handed(range)).map(Range::span).collect();
-        for stretch in removed.iter().filter_map(Stretch::around) {
-            if self.notebook.drop_stretch(&self.replica, stretch).is_err() {
-                return self.wake_by(self.now.uptime + self.config.retry_pause_max);
-            }
-            probe!("mesh: dropped a range");
-            self.handovers.dropped.insert(stretch.span());
-            self.catch_up.check_again_before_serving(stretch.span());
-        }
-    }
-
-    pub(crate) fn on_cover(&mut self, from: &CellId, Bundle { items, known }: Bundle<Claim>) {
-        // Each claim takes its share of the knowledge, so claims that overlap could take any amount of memory.
-        if !are_apart(items.iter().map(|claim| claim.stretch)) {
-            return self.close(from, "it asked about ranges that overlap".into());
-        }
-        let with_goal = |claim: Claim| (claim.stretch.start, (claim, known.within(&claim.stretch.span())));
-        self.peer_mut(from).covers.extend(items.into_iter().map(with_goal));
-    }
-
-    pub(crate) fn on_covered(&mut self, from: &CellId, claims: &[Claim]) {
-        self.handovers.confirm(from, claims);
-        self.peer_mut(from).trials.confirm(claims);
-    }
-
-    /// Tells each asker what is on this disk now. A request under an older list is dropped: the asker asks again.
-    pub(crate) fn confirm_covers(&mut self) {
-        let Some(map) = self.own_map() else { return };
-        let (name, known) = (self.name().clone(), self.replica.published().knowledge);
-        let askers = self.peers.iter().filter(|(_, peer)| !peer.covers.is_empty());
-        for cell in askers.map(|(cell, _)| cell.clone()).collect_vec() {
-            let mut covered = Vec::new();
-            self.peer_mut(&cell).covers.retain(|_, (claim, goal)| {
-                let is_home_under_list = |range: &Range| {
-                    range.list_version == claim.version
-                        && range.member(&name).is_some_and(Member::is_staying_home)
-                        && range.member(&cell).is_some()
-                };
-                if map.version() < claim.version {
-                    return true;
-                }
-                let is_current = map.ranges_in(claim.stretch).all(is_home_under_list);
-                let is_covered = is_current && known.covers_all(goal);
-                covered.extend(is_covered.then_some(*claim));
-                is_current && !is_covered
-            });
-            if !covered.is_empty() {
-                self.send(&cell, &Message::Covered(covered));
-            }
+            let is_current = map.ranges_in(claim.stretch).all(is_home_under_list);
+            let is_covered = is_current && known.covers_all(goal);
+            covered.extend(is_covered.then_some(*claim));
+            is_current && !is_covered
+        });
+        if !covered.is_empty() {
+            local.send(&cell, &Message::Covered(covered));
         }
     }
 }

@@ -9,8 +9,9 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Claim, Range};
 
-use crate::Mesh;
-use crate::handover::claim_on;
+use crate::attach::Tree;
+use crate::handover::{Handovers, claim_on};
+use crate::local::Local;
 
 /// What one home was asked to cover, by the first position of each range.
 #[derive(Default)]
@@ -30,25 +31,29 @@ impl Trials {
     }
 }
 
-impl Mesh {
-    /// It must not be asked for a range that the cell is leaving, since the handover would take the answer for its own.
-    pub(crate) fn may_return_to(&mut self, home: &CellId, range: &Range) -> bool {
-        // A backlog comes in waves, so a moment without one is not its end.
-        let (now, delay) = (self.now.uptime, self.config.return_delay);
-        if !self.has_passed(self.peers[home].linked_at.max(self.tree.calm_since.unwrap_or(now)) + delay) {
-            return false;
-        }
-        let (claim, trials) = (claim_on(range), &mut self.peer_mut(home).trials.0);
-        match trials.get(&range.stretch.start).filter(|trial| trial.claim == claim) {
-            Some(trial) if !trial.is_covered => false,
-            Some(trial) if now <= trial.asked_at + delay => true,
-            // A late answer says nothing of the writes since.
-            _ => {
-                trials.insert(range.stretch.start, Trial { claim, asked_at: now, is_covered: false });
-                let goal = self.replica.published().knowledge.within(&range.span());
-                self.handovers.ask_to_cover(home, claim, &goal);
-                false
-            }
+/// It must not be asked for a range that the cell is leaving, since the handover would take the answer for its own.
+pub(crate) fn may_return_to(
+    home: &CellId,
+    range: &Range,
+    handovers: &mut Handovers,
+    tree: &Tree,
+    local: &mut Local,
+) -> bool {
+    // A backlog comes in waves, so a moment without one is not its end.
+    let (now, delay) = (local.now.uptime, local.config.return_delay);
+    if !local.has_passed(local.peers[home].linked_at.max(tree.calm_since.unwrap_or(now)) + delay) {
+        return false;
+    }
+    let (claim, trials) = (claim_on(range), &mut local.peer_mut(home).trials.0);
+    match trials.get(&range.stretch.start).filter(|trial| trial.claim == claim) {
+        Some(trial) if !trial.is_covered => false,
+        Some(trial) if now <= trial.asked_at + delay => true,
+        // A late answer says nothing of the writes since.
+        _ => {
+            trials.insert(range.stretch.start, Trial { claim, asked_at: now, is_covered: false });
+            let goal = local.replica.published().knowledge.within(&range.span());
+            handovers.ask_to_cover(home, claim, &goal);
+            false
         }
     }
 }

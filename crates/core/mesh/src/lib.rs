@@ -2,6 +2,9 @@
 //!
 //! [`Mesh`] decides which links a cell needs, what each of them syncs, and what the replica serves and accepts. It
 //! moves no data, does no IO and reads no clock.
+//!
+//! Each duty is a module with its own state. `mesh.rs` runs them in order and hands each the others that it needs, and
+//! `local.rs` has what they all work with.
 
 mod attach;
 mod balancing;
@@ -13,6 +16,7 @@ mod gossip;
 mod handover;
 mod homecoming;
 mod lineage;
+mod local;
 mod lost_maps;
 mod marks;
 mod mesh;
@@ -21,8 +25,8 @@ mod notebook;
 mod peers;
 mod petition;
 mod proposals;
+mod reach;
 mod retired;
-mod round_trip;
 mod rounds;
 mod seal;
 mod spread;
@@ -36,7 +40,7 @@ pub use fleet::{
 pub use mesh::{Effect, Identity, Mesh};
 pub use notebook::NotebookError;
 pub use proposals::Ticket;
-pub use rounds::{RoundStatus, RoundsConfig};
+pub use rounds::{RoundStatus, RoundsConfig, note_courier_file};
 pub use seal::Proof;
 pub use stock::{Proofs, Shortage};
 pub use view::{ProposalError, View};

@@ -12,7 +12,8 @@ use cellmesh_map::{Change, ClusterId, Map, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Mesh;
+use crate::gossip;
+use crate::local::Local;
 use crate::peers::Peer;
 use crate::seal::encode;
 
@@ -38,28 +39,34 @@ impl Stamp {
 #[derive(Default)]
 pub(crate) struct Lineage {
     /// The latest map that this cell's own Raft has committed.
-    pub committed: Option<Stamp>,
+    committed: Option<Stamp>,
     /// The version that the voters must be at if they have lost nothing, and since when that has been in doubt.
     doubt: Option<(Version, Duration)>,
     /// The latest version that they were asked about.
     asked: Version,
 }
 
-impl Mesh {
+impl Lineage {
+    /// Returns the map's stamp, if no later one was committed before.
+    pub fn note_committed(&mut self, map: &Map) -> Option<Stamp> {
+        let is_later = self.committed.is_none_or(|committed| committed.version < map.version());
+        is_later.then(|| *self.committed.insert(Stamp::of(map)))
+    }
+
     /// Has the voters check a version that some cell has had for a while, and that this voter never committed.
-    pub(crate) fn lineage_change(&mut self, map: &Map) -> Option<Change> {
-        let committed = self.lineage.committed.filter(|_| map.voters().contains(self.name()))?;
-        let accounted_for = committed.version.max(self.lineage.asked);
+    pub fn change(&mut self, map: &Map, local: &mut Local) -> Option<Change> {
+        let committed = self.committed.filter(|_| map.voters().contains(local.name()))?;
+        let accounted_for = committed.version.max(self.asked);
         let needs = |stamp: Stamp| Some(stamp.version_needed(committed)).filter(|needed| *needed > accounted_for);
-        let claimed = self.peers.values().filter_map(|peer| peer.map).chain(self.notebook.stamp);
+        let claimed = local.peers.values().filter_map(|peer| peer.map).chain(local.notebook.stamp);
         let Some(least_claimed) = claimed.filter_map(needs).min() else {
-            self.lineage.doubt = None;
+            self.doubt = None;
             return None;
         };
         // Usually the commit is only on its way here.
-        let doubt = self.lineage.doubt.filter(|(version, _)| *version > committed.version);
-        let (_, since) = *self.lineage.doubt.insert(doubt.unwrap_or((least_claimed, self.now.uptime)));
-        if !self.has_passed(since + self.config.lineage_patience) {
+        let doubt = self.doubt.filter(|(version, _)| *version > committed.version);
+        let (_, since) = *self.doubt.insert(doubt.unwrap_or((least_claimed, local.now.uptime)));
+        if !local.has_passed(since + local.config.lineage_patience) {
             return None;
         }
         let is_unproven = |peer: &Peer| {
@@ -67,14 +74,14 @@ impl Mesh {
                 && peer.certain_map().and_then(needs).is_none()
                 && peer.asked_for_map.is_none_or(|(_, asked_about)| asked_about != peer.map)
         };
-        let unproven = self.peers.iter().filter(|(_, peer)| is_unproven(peer)).map(|(cell, _)| cell.clone());
-        Vec::from_iter(unproven).iter().for_each(|cell| self.ask_for_whole_map(cell));
-        let certain = self.peers.values().filter_map(Peer::certain_map).chain(self.notebook.stamp);
+        let unproven = local.peers.iter().filter(|(_, peer)| is_unproven(peer)).map(|(cell, _)| cell.clone());
+        Vec::from_iter(unproven).iter().for_each(|cell| gossip::ask_for_whole_map(cell, local));
+        let certain = local.peers.values().filter_map(Peer::certain_map).chain(local.notebook.stamp);
         certain.filter_map(needs).max().map(Change::Outlive)
     }
 
     /// The voters have dealt with this version, so it need not be asked about again.
-    pub(crate) fn note_outlived(&mut self, version: Version) {
-        self.lineage.asked = self.lineage.asked.max(version);
+    pub fn note_outlived(&mut self, version: Version) {
+        self.asked = self.asked.max(version);
     }
 }

@@ -3,10 +3,12 @@
 //! A cell finds that its map is one when the next that it takes lacks some of its decisions. It then shows that map to
 //! every core cell that it links to. A field cell can be stolen, so its map counts only under the core's seal.
 
+use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{Change, Diff, Map};
 use cellmesh_replica::Replica;
 
 use crate::NotebookError;
+use crate::local::Local;
 use crate::message::Message;
 use crate::notebook::{read, write};
 use crate::seal::Seal;
@@ -24,12 +26,13 @@ impl LostMaps {
     }
 
     /// Keeps the map if it has decisions that neither the present one nor any kept one has, and says whether it did.
-    pub fn offer(&mut self, lost: &Map, seal: Option<&Seal>, present: &Map, replica: &Replica) -> bool {
-        let is_news = self.0.iter().map(|(kept, _)| kept).chain([present]).all(|map| map.lacks_decisions_of(lost));
+    pub fn offer(&mut self, lost: &Map, seal: Option<&Seal>, local: &Local) -> bool {
+        let Some(present) = local.map().filter(|present| present.cluster() == lost.cluster()) else { return false };
+        let is_news = self.0.iter().map(|(kept, _)| kept).chain([&**present]).all(|map| map.lacks_decisions_of(lost));
         if is_news {
             self.0.retain(|(kept, _)| lost.lacks_decisions_of(kept));
             self.0.push((lost.clone(), seal.cloned()));
-            self.save(replica);
+            self.save(&local.replica);
         }
         is_news
     }
@@ -48,12 +51,24 @@ impl LostMaps {
         write(replica, NOTE, &Vec::from_iter(self.0.iter().map(|(map, seal)| (map.diff_since(0), seal)))).ok();
     }
 
-    /// What a core cell is to be shown.
-    pub fn messages(&self) -> Vec<Message> {
-        self.0.iter().map(|(map, seal)| Message::LostMap(map.diff_since(0), seal.clone())).collect()
-    }
-
+    /// The next change that recalls some.
     pub fn change(&self, present: &Map) -> Option<Change> {
         self.0.iter().find_map(|(lost, _)| present.recall(lost))
+    }
+
+    pub fn show(&self, to: &CellId, local: &mut Local) {
+        if local.peers[to].tier == Tier::Core {
+            self.0.iter().for_each(|(map, seal)| local.send(to, &Message::LostMap(map.diff_since(0), seal.clone())));
+        }
+    }
+
+    pub fn on_lost_map(&mut self, from: &CellId, whole: &Diff, seal: Option<&Seal>, local: &mut Local) {
+        let is_sealed = |map: &Map| seal.is_some_and(|seal| local.identity.proof.is_genuine(map, seal, None));
+        match whole.apply_to(None) {
+            Ok(map) if local.is_core() && (local.peers[from].tier == Tier::Core || is_sealed(&map)) => {
+                self.offer(&map, None, local);
+            }
+            _ => local.close(from, "it sent a malformed or forged map".into()),
+        }
     }
 }

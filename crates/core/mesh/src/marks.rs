@@ -12,9 +12,10 @@ use cellmesh_map::{DiskId, Range, Version};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
+use crate::local::Local;
 use crate::message::Message;
 use crate::notebook::{State, encode};
-use crate::{Mesh, Proof, fleet};
+use crate::{Proof, fleet};
 
 /// An old disk's count leaps by this much, past all that any peer may remember of its lost future.
 const LEAP: u64 = 1 << 32;
@@ -47,6 +48,7 @@ pub(crate) struct Marks {
     first_progress: u64,
     earlier_actors: Vec<Actor>,
     was_found_old: bool,
+    is_finding_new: bool,
     /// The knowledge and the map at the last count.
     knowledge: Arc<Knowledge>,
     version: Version,
@@ -71,6 +73,7 @@ impl Marks {
             first_progress: state.progress - 1,
             earlier_actors: std::mem::replace(&mut state.actors, vec![run]),
             was_found_old: false,
+            is_finding_new: false,
             knowledge: replica.published().knowledge,
             version: 0,
             heard: BTreeMap::new(),
@@ -87,191 +90,193 @@ impl Marks {
         self.is_pending
     }
 
+    /// Whether the disk has been found old since the last call.
+    pub fn take_finding(&mut self) -> bool {
+        std::mem::take(&mut self.is_finding_new)
+    }
+
     fn hear(&mut self, cell: CellId, mark: Mark) {
         let mark = later(self.heard.get(&cell).copied(), mark);
         self.heard.insert(cell, mark);
     }
-}
 
-/// The later of two marks. A lower count of the same disk is an old copy, which must not erase the evidence.
-fn later(known: Option<Mark>, heard: Mark) -> Mark {
-    known.filter(|known| known.disk == heard.disk && known.progress >= heard.progress).unwrap_or(heard)
-}
-
-impl Mesh {
-    /// The link to this cell is about to end or be replaced, and the cell has confirmed this as being on its disk.
-    pub fn handle_confirmed(&mut self, cell: &CellId, confirmed: Knowledge) {
-        self.note_known_to(cell, &confirmed);
-        if let Some(disk) = self.peers.get(cell).and_then(|peer| peer.disk)
+    pub fn note_confirmed(&mut self, cell: &CellId, confirmed: Knowledge, local: &Local) {
+        if let Some(disk) = local.peers.get(cell).and_then(|peer| peer.disk)
             && confirmed.iter().next().is_some()
         {
-            self.marks.confirmed.insert(cell.clone(), (disk, confirmed));
+            self.confirmed.insert(cell.clone(), (disk, confirmed));
         }
     }
 
-    pub(crate) fn confirmed_by(&self, cell: &CellId, span: &Span) -> Knowledge {
-        let confirmed = self.marks.confirmed.get(cell).filter(|(disk, _)| Some(*disk) == self.peers[cell].disk);
+    pub fn confirmed_by(&self, cell: &CellId, span: &Span, local: &Local) -> Knowledge {
+        let confirmed = self.confirmed.get(cell).filter(|(disk, _)| Some(*disk) == local.peers[cell].disk);
         confirmed.map(|(_, confirmed)| confirmed.within(span)).unwrap_or_default()
     }
 
     /// A disk that lacks what it once confirmed to a peer has gone back, by however little.
-    pub(crate) fn check_confirmed(&mut self, confirmed: &Knowledge) {
-        if !self.replica.published().knowledge.covers_all(confirmed) {
+    pub fn check_confirmed(&mut self, confirmed: &Knowledge, local: &mut Local) {
+        if !local.replica.published().knowledge.covers_all(confirmed) {
             probe!("mesh: a confirmation showed an old disk");
-            self.found_old(0);
+            self.found_old(0, local);
         }
     }
 
-    pub(crate) fn on_mark(&mut self, from: &CellId, mark: Mark) {
-        self.marks.hear(from.clone(), mark);
-        if self.is_core() && self.peers[from].tier == Tier::Field {
-            let cores = self.peers.values_mut().filter(|peer| peer.tier == Tier::Core);
+    pub fn on_mark(&mut self, from: &CellId, mark: Mark, local: &mut Local) {
+        self.hear(from.clone(), mark);
+        if local.is_core() && local.peers[from].tier == Tier::Field {
+            let cores = local.peers.values_mut().filter(|peer| peer.tier == Tier::Core);
             cores.for_each(|peer| _ = peer.marks_due.insert(from.clone()));
         }
     }
 
     /// A core cell that has just linked may have missed any mark.
-    pub(crate) fn offer_marks(&mut self, to: &CellId) {
-        if self.is_core() && self.peers[to].tier == Tier::Core {
-            let known = self.notebook.state.marks.keys().chain(self.marks.heard.keys());
-            self.peer_mut(to).marks_due = known.cloned().collect();
+    pub fn offer(&self, to: &CellId, local: &mut Local) {
+        if local.is_core() && local.peers[to].tier == Tier::Core {
+            let known = local.notebook.state.marks.keys().chain(self.heard.keys());
+            local.peer_mut(to).marks_due = known.cloned().collect();
         }
     }
 
-    pub(crate) fn on_marks_of_others(&mut self, from: &CellId, marks: Vec<(CellId, Mark)>) {
-        let Some(map) = self.map().cloned().filter(|_| self.peers[from].tier == Tier::Core) else { return };
+    pub fn on_marks_of_others(&mut self, from: &CellId, marks: Vec<(CellId, Mark)>, local: &Local) {
+        let Some(map) = local.map().cloned().filter(|_| local.peers[from].tier == Tier::Core) else { return };
         // A late mark of a disk that is gone must not replace that of the present one.
         let is_present = |(cell, mark): &(CellId, Mark)| map.cell(cell).is_some_and(|it| it.disk == Some(mark.disk));
-        marks.into_iter().filter(is_present).for_each(|(cell, mark)| self.marks.hear(cell, mark));
+        marks.into_iter().filter(is_present).for_each(|(cell, mark)| self.hear(cell, mark));
     }
 
     /// A field cell talks to one home, and may come back at another.
-    fn pass_marks_on(&mut self) {
-        let Some(map) = self.map().cloned() else { return };
+    fn pass_marks_on(&self, local: &mut Local) {
+        let Some(map) = local.map().cloned() else { return };
         let mut homes_of = BTreeMap::new();
-        for home in Vec::from_iter(self.peers.keys().cloned()) {
-            let mut cells = std::mem::take(&mut self.peer_mut(&home).marks_due);
+        for home in Vec::from_iter(local.peers.keys().cloned()) {
+            let mut cells = std::mem::take(&mut local.peer_mut(&home).marks_due);
             cells.retain(|cell| {
                 let homes = || map.ranges_of(cell).flat_map(|(range, _)| range.active_homes()).cloned().collect();
                 map.cell(cell).is_some_and(|cell| !cell.is_core())
                     && BTreeSet::contains(homes_of.entry(cell.clone()).or_insert_with(homes), &home)
             });
-            let marks = Vec::from_iter(cells.into_iter().filter_map(|cell| Some((cell.clone(), self.mark_of(&cell)?))));
+            let marks =
+                Vec::from_iter(cells.into_iter().filter_map(|cell| Some((cell.clone(), self.mark_of(&cell, local)?))));
             if !marks.is_empty() {
-                self.send(&home, &Message::MarksOfOthers(marks));
+                local.send(&home, &Message::MarksOfOthers(marks));
             }
         }
     }
 
-    pub(crate) fn mark_of(&self, cell: &CellId) -> Option<Mark> {
-        let known = self.notebook.state.marks.get(cell).copied();
-        self.marks.heard.get(cell).map(|heard| later(known, *heard)).or(known)
+    pub fn mark_of(&self, cell: &CellId, local: &Local) -> Option<Mark> {
+        let known = local.notebook.state.marks.get(cell).copied();
+        self.heard.get(cell).map(|heard| later(known, *heard)).or(known)
     }
 
     /// Compares what a peer remembers of this disk with what the disk showed at this start.
-    pub(crate) fn check_mark(&mut self, from: &CellId, remembered: Option<Mark>) {
+    pub fn check(&mut self, from: &CellId, remembered: Option<Mark>, local: &mut Local) {
         if let Some(mark) = remembered
-            && mark.disk == self.notebook.state.disk
-            && mark.run != self.marks.run
-            && mark.progress > self.marks.first_progress
-            && (self.peers[from].tier == Tier::Core
-                || mark == Mark::signed(mark.disk, mark.run, mark.progress, &self.identity.proof))
+            && mark.disk == local.notebook.state.disk
+            && mark.run != self.run
+            && mark.progress > self.first_progress
+            && (local.peers[from].tier == Tier::Core
+                || mark == Mark::signed(mark.disk, mark.run, mark.progress, &local.identity.proof))
         {
             probe!("mesh: a mark showed an old disk");
-            self.found_old(mark.progress);
+            self.found_old(mark.progress, local);
         }
     }
 
     /// Marks lag the data by up to a period, and writes may come by way of neighbours or couriers. A peer that has more
     /// of this cell's own writes, from any run but this one, is exact evidence.
-    pub(crate) fn check_own_dots(&mut self, theirs: &Knowledge) {
+    pub fn check_own_dots(&mut self, theirs: &Knowledge, local: &mut Local) {
         let own_dots = theirs.iter().map(|(span, vector)| {
-            let is_own = |dot: &Dot| dot.actor.is_of(self.name()) || self.marks.earlier_actors.contains(&dot.actor);
-            let is_past = |dot: &Dot| !self.notebook.state.actors.contains(&dot.actor);
+            let is_own = |dot: &Dot| dot.actor.is_of(local.name()) || self.earlier_actors.contains(&dot.actor);
+            let is_past = |dot: &Dot| !local.notebook.state.actors.contains(&dot.actor);
             (span.clone(), vector.dots().filter(is_own).filter(is_past).collect())
         });
-        if !self.replica.published().knowledge.covers_all(&own_dots.collect::<Vec<_>>().into()) {
+        if !local.replica.published().knowledge.covers_all(&own_dots.collect::<Vec<_>>().into()) {
             probe!("mesh: a dot showed an old disk");
-            self.found_old(0);
+            self.found_old(0, local);
         }
     }
 
     /// Stops serving until the disk has caught up. Once in a run is enough: that covers what the later peers saw too.
-    fn found_old(&mut self, remembered: u64) {
-        if !std::mem::replace(&mut self.marks.was_found_old, true) {
-            let state = &mut self.notebook.state;
+    fn found_old(&mut self, remembered: u64, local: &mut Local) {
+        if !std::mem::replace(&mut self.was_found_old, true) {
+            let state = &mut local.notebook.state;
             state.progress = state.progress.max(remembered).saturating_add(LEAP);
             state.is_behind = true;
-            self.catch_up.check_again();
-            self.peers.values_mut().for_each(|peer| peer.is_mark_due = true);
+            self.is_finding_new = true;
+            local.peers.values_mut().for_each(|peer| peer.is_mark_due = true);
         }
     }
 
     /// Counts one step if the data or the map has changed, and moves the peers' marks into the notes.
-    pub(crate) fn advance_mark(&mut self) {
-        let knowledge = self.replica.published().knowledge;
-        let has_new_map = self.marks.version != self.notebook.version();
-        let has_advanced = has_new_map || knowledge != self.marks.knowledge;
-        let has_heard = !self.marks.heard.is_empty() || self.peers.values().any(|peer| !peer.marks_due.is_empty());
+    pub fn advance(&mut self, local: &mut Local) {
+        let knowledge = local.replica.published().knowledge;
+        let has_new_map = self.version != local.notebook.version();
+        let has_advanced = has_new_map || knowledge != self.knowledge;
+        let has_heard = !self.heard.is_empty() || local.peers.values().any(|peer| !peer.marks_due.is_empty());
         let is_due = has_advanced || has_heard;
-        self.marks.is_pending = is_due && !self.has_passed(self.marks.next_at);
+        self.is_pending = is_due && !local.has_passed(self.next_at);
         // A home sees a backlog's size at once, and the link may end before the next mark.
-        if self.marks.is_pending && has_advanced && !self.is_core() && self.has_passed(self.marks.tell_at) {
-            self.marks.tell_at = self.now.uptime + self.config.mark_period / TELLINGS_PER_MARK;
-            self.wake_by(self.marks.tell_at);
-            self.tree.has_backlog.then(|| self.tell_saved(&knowledge));
+        if self.is_pending && has_advanced && !local.is_core() && local.has_passed(self.tell_at) {
+            self.tell_at = local.now.uptime + local.config.mark_period / TELLINGS_PER_MARK;
+            local.wake_by(self.tell_at);
+            local.has_backlog.then(|| self.tell_saved(&knowledge, local));
         }
-        if !is_due || self.marks.is_pending {
+        if !is_due || self.is_pending {
             return;
         }
-        self.marks.next_at = self.now.uptime + self.config.mark_period;
-        self.pass_marks_on();
-        let state = &mut self.notebook.state;
-        for (cell, heard) in std::mem::take(&mut self.marks.heard) {
+        self.next_at = local.now.uptime + local.config.mark_period;
+        self.pass_marks_on(local);
+        let state = &mut local.notebook.state;
+        for (cell, heard) in std::mem::take(&mut self.heard) {
             let mark = later(state.marks.get(&cell).copied(), heard);
             state.marks.insert(cell, mark);
         }
         if has_advanced {
             state.progress = state.progress.saturating_add(1);
             // Only links that carried something hear of it, so an idle link to a busy cell stays idle.
-            let changed = self.marks.knowledge.lacks(&knowledge);
-            let (is_core, map) = (self.identity.spec.tier == Tier::Core, self.notebook.map.as_deref());
+            let changed = self.knowledge.lacks(&knowledge);
+            let (is_core, map) = (local.identity.spec.tier == Tier::Core, local.notebook.map.as_deref());
             // Homes that both sync with a third do not sync with each other, yet either may be the only one in reach.
             let homes: BTreeSet<_> =
                 map.iter().flat_map(|map| map.ranges_over(&changed)).flat_map(Range::active_homes).collect();
-            for (cell, peer) in &mut self.peers {
+            for (cell, peer) in &mut local.peers {
                 let is_concerned = is_core && peer.tier == Tier::Core && (has_new_map || homes.contains(cell));
                 peer.is_mark_due |= is_concerned || peer.synced.intersection(&changed).next().is_some();
             }
-            self.tell_saved(&knowledge);
-            (self.marks.knowledge, self.marks.version) = (knowledge, self.notebook.version());
+            self.tell_saved(&knowledge, local);
+            (self.knowledge, self.version) = (knowledge, local.notebook.version());
         }
     }
 
     /// Tells the homes how far this cell's own writes have come. Frames may take far longer.
-    fn tell_saved(&mut self, knowledge: &Arc<Knowledge>) {
-        let (actors, told) = (&self.notebook.state.actors, std::mem::replace(&mut self.marks.told, knowledge.clone()));
+    fn tell_saved(&mut self, knowledge: &Arc<Knowledge>, local: &mut Local) {
+        let (actors, told) = (&local.notebook.state.actors, std::mem::replace(&mut self.told, knowledge.clone()));
         let own = told.gains(knowledge).map(|(span, before, now)| {
             let dots = actors.iter().map(|&actor| Dot { actor, sequence: now.get(actor) });
             (span, dots.filter(|dot| !before.has(*dot)).collect())
         });
         let own = Knowledge::from(Vec::from_iter(own));
-        for (cell, peer) in self.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core) {
-            let saved = own.over(peer.synced.iter());
+        let cores = local.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core);
+        for (cell, saved) in Vec::from_iter(cores.map(|(cell, peer)| (cell.clone(), own.over(peer.synced.iter())))) {
             if saved.stretch_count() > 0 {
-                self.roster.outbox.push((cell.clone(), fleet::Message::Saved(saved)));
+                local.send(&cell, &Message::Fleet(fleet::Message::Saved(saved)));
             }
         }
     }
 
     /// The count must be on disk by now, or a mere crash would look like an old disk.
-    pub(crate) fn send_marks(&mut self) {
-        let state = &self.notebook.state;
-        let mark = Message::Mark(Mark::signed(state.disk, self.marks.run, state.progress, &self.identity.proof));
+    pub fn send(&self, local: &mut Local) {
+        let state = &local.notebook.state;
+        let mark = Message::Mark(Mark::signed(state.disk, self.run, state.progress, &local.identity.proof));
         let due =
-            self.peers.iter_mut().filter_map(|(cell, peer)| std::mem::take(&mut peer.is_mark_due).then_some(cell));
+            local.peers.iter_mut().filter_map(|(cell, peer)| std::mem::take(&mut peer.is_mark_due).then_some(cell));
         for cell in due.cloned().collect::<Vec<_>>() {
-            self.send(&cell, &mark);
+            local.send(&cell, &mark);
         }
     }
+}
+
+/// The later of two marks. A lower count of the same disk is an old copy, which must not erase the evidence.
+fn later(known: Option<Mark>, heard: Mark) -> Mark {
+    known.filter(|known| known.disk == heard.disk && known.progress >= heard.progress).unwrap_or(heard)
 }

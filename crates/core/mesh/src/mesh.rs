@@ -1,13 +1,12 @@
 //! The state machine: what goes in, what comes out, and the order of its duties.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, Spans, Tier};
-use cellmesh_map::{CellSpec, Change, DiskId, Map, Stretch, Version};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, Spans, Tier, Vector};
+use cellmesh_map::{CellSpec, Change, Claim, DiskId, Map, Version};
 use cellmesh_replica::Replica;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::attach::Tree;
 use crate::balancing::Balancing;
@@ -16,18 +15,22 @@ use crate::clock::Clocks;
 use crate::fleet::Roster;
 use crate::gossip::Gossip;
 use crate::handover::Handovers;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, Stamp};
+use crate::local::Local;
 use crate::lost_maps::LostMaps;
-use crate::marks::Marks;
+use crate::marks::{Mark, Marks};
 use crate::message::Message;
 use crate::notebook::Notebook;
-use crate::peers::{Dials, Peer};
-use crate::proposals::Proposals;
+use crate::peers::Peer;
+use crate::proposals::{Origin, Proposals};
+use crate::reach::Reach;
 use crate::retired::Retired;
-use crate::round_trip::RoundTrips;
 use crate::rounds::Collection;
 use crate::stock::Stock;
-use crate::{Config, NotebookError, Proof, ProposalError, Ticket, View};
+use crate::{
+    Config, Fleet, LinkBacklog, NotebookError, Proof, ProposalError, Shortage, Ticket, View, attach, balancing,
+    catch_up, clock, gossip, handover, proposals,
+};
 
 /// Who a cell is, from its settings.
 #[derive(Clone, Debug)]
@@ -70,35 +73,22 @@ pub enum Effect {
 ///
 /// It is always told the time by the cell's own clock. All else in the cell should apply [`View::clock_origin_ms`].
 pub struct Mesh {
-    pub(crate) config: Config,
-    pub(crate) identity: Identity,
-    pub(crate) replica: Arc<Replica>,
-    pub(crate) notebook: Notebook,
-    pub(crate) peers: BTreeMap<CellId, Peer>,
-    pub(crate) dials: Dials,
-    pub(crate) tree: Tree,
-    pub(crate) catch_up: CatchUp,
-    pub(crate) handovers: Handovers,
-    pub(crate) balancing: Balancing,
-    pub(crate) marks: Marks,
-    pub(crate) proposals: Proposals,
-    pub(crate) collection: Collection,
-    pub(crate) stock: Stock,
-    /// The map ranges that list this cell.
-    pub(crate) listed: Vec<Stretch>,
-    pub(crate) clocks: Clocks,
-    pub(crate) gossip: Gossip,
-    pub(crate) lineage: Lineage,
-    pub(crate) lost_maps: LostMaps,
-    pub(crate) retired: Retired,
-    pub(crate) roster: Roster,
-    pub(crate) round_trips: RoundTrips,
-    pub(crate) started_at: Duration,
-    pub(crate) now: Now,
-    pub(crate) effects: Vec<Effect>,
-    view: Arc<View>,
-    draws: u64,
-    wake_at: Option<Duration>,
+    local: Local,
+    tree: Tree,
+    catch_up: CatchUp,
+    handovers: Handovers,
+    balancing: Balancing,
+    marks: Marks,
+    proposals: Proposals,
+    collection: Collection,
+    stock: Stock,
+    clocks: Clocks,
+    gossip: Gossip,
+    lineage: Lineage,
+    lost_maps: LostMaps,
+    retired: Retired,
+    roster: Roster,
+    reach: Reach,
 }
 
 impl Mesh {
@@ -106,235 +96,378 @@ impl Mesh {
     pub fn open(config: Config, identity: Identity, replica: Arc<Replica>, now: Now) -> Result<Self, NotebookError> {
         let mut notebook = Notebook::open(&replica, DiskId(identity.entropy), identity.place)?;
         let marks = Marks::start(&mut notebook.state, &replica);
-        let mut mesh = Self {
-            view: Arc::new(View::empty(identity.spec.name.clone())),
+        Ok(Self {
             collection: Collection::open(&replica)?,
             stock: Stock::open(&replica)?,
             lost_maps: LostMaps::open(&replica)?,
             roster: Roster::open(&replica)?,
-            round_trips: RoundTrips::open(&replica)?,
+            reach: Reach::open(&replica)?,
             clocks: Clocks::start(notebook.state.correction, now),
-            config,
-            identity,
-            replica,
-            notebook,
-            peers: BTreeMap::new(),
-            dials: Dials::default(),
-            tree: Tree { cut_off_at: Some(now.uptime), ..Tree::default() },
+            tree: Tree::cut_off_at(now.uptime),
             catch_up: CatchUp::default(),
             handovers: Handovers::default(),
             balancing: Balancing::default(),
             marks,
             proposals: Proposals::default(),
-            listed: Vec::new(),
             gossip: Gossip::default(),
             lineage: Lineage::default(),
             retired: Retired::default(),
-            started_at: now.uptime,
-            now,
-            effects: Vec::new(),
-            draws: 0,
-            wake_at: Some(now.uptime),
-        };
-        mesh.review_listings();
-        Ok(mesh)
-    }
-
-    /// The latest map that this cell has heard.
-    pub fn map(&self) -> Option<&Arc<Map>> {
-        self.notebook.map.as_ref()
-    }
-
-    /// The routing view as of the last poll.
-    pub fn view(&self) -> &Arc<View> {
-        &self.view
+            local: Local::new(config, identity, replica, notebook, now),
+        })
     }
 
     /// A link to this cell has begun, whoever dialed. It replaces any earlier one.
     pub fn handle_link_up(&mut self, cell: &CellId, tier: Tier, now: Now) {
-        if self.peers.contains_key(cell) {
+        if self.local.peers.contains_key(cell) {
             self.handle_link_down(cell);
         }
-        self.peers.insert(cell.clone(), Peer::new(tier, now.uptime, self.notebook.version()));
+        self.local.peers.insert(cell.clone(), Peer::new(tier, now.uptime, self.local.notebook.version()));
         self.roster.link_up(cell);
-        self.set_time(now);
+        self.clocks.set_time(now, &mut self.local);
         self.send_hello(cell);
-        self.ask_time(cell);
+        clock::ask_time(cell, &mut self.local);
     }
 
     /// The link to this cell has ended.
     pub fn handle_link_down(&mut self, cell: &CellId) {
-        self.peers.remove(cell);
-        self.effects.retain(|effect| !matches!(effect, Effect::Send(to, _) | Effect::Close(to, _) if to == cell));
-        self.dials.fail(cell);
-        self.catch_up.forget(cell);
-        self.handovers.forget(cell);
-        self.proposals.forget(cell);
-        self.balancing.forget(cell);
-        self.clocks.forget(cell);
-        self.collection.forget(cell);
-        self.stock.forget(cell);
-        self.roster.link_down(cell);
+        self.local.end_link(cell);
+        self.forget_ended_links();
     }
 
     /// An attempt to dial this cell has failed.
     pub fn handle_dial_failed(&mut self, cell: &CellId) {
-        self.dials.fail(cell);
-    }
-
-    /// Whether any link has a backlog. A field cell changes home of its own accord only while none has.
-    pub fn handle_backlog(&mut self, has_backlog: bool) {
-        self.tree.has_backlog = has_backlog;
+        self.local.dials.fail(cell);
     }
 
     /// A message has come on the control lane of the present link to this cell.
     pub fn handle_message(&mut self, from: &CellId, bytes: &[u8], now: Now) {
-        self.set_time(now);
-        let Some(peer) = self.peers.get(from) else { return };
+        self.clocks.set_time(now, &mut self.local);
+        let Some(peer) = self.local.peers.get(from) else { return };
         match Message::decode(bytes, peer.tier) {
             Ok(Message::Hello { disk, map, your_mark }) => self.on_hello(from, disk, map, your_mark),
-            Ok(Message::Have(stamp)) => self.peer_mut(from).map = Some(stamp),
-            Ok(Message::Diff(stamp, diff, seal)) => self.on_diff(from, stamp, &diff, seal),
-            Ok(Message::Follow(follows)) => self.peer_mut(from).follows = follows,
-            Ok(Message::Resend) => self.on_resend(from),
-            Ok(Message::Attach { spans, hops }) => self.peer_mut(from).attached_in = (spans, hops),
-            Ok(Message::LostMap(whole, seal)) => self.on_lost_map(from, &whole, seal.as_ref()),
-            Ok(Message::Mark(mark)) => self.on_mark(from, mark),
-            Ok(Message::MarksOfOthers(marks)) => self.on_marks_of_others(from, marks),
-            Ok(Message::AskTime(asked_at)) => self.on_ask_time(from, asked_at),
-            Ok(Message::Time(asked_at, reading)) => self.on_time(from, asked_at, reading),
-            Ok(Message::TimeChanged) => self.ask_time(from),
-            Ok(Message::Ask(questions)) => self.on_ask(from, questions),
-            Ok(Message::Tell(goals, confirmed)) => self.on_tell(from, goals, &confirmed),
-            Ok(Message::Cover(goals)) => self.on_cover(from, goals),
+            Ok(Message::Have(stamp)) => self.local.peer_mut(from).map = Some(stamp),
+            Ok(Message::Diff(stamp, diff, seal)) => {
+                gossip::on_diff(from, stamp, &diff, seal, &mut self.lost_maps, &mut self.local)
+            }
+            Ok(Message::Follow(follows)) => self.local.peer_mut(from).follows = follows,
+            Ok(Message::Resend) => gossip::on_resend(from, &mut self.local),
+            Ok(Message::Attach { spans, hops }) => self.local.peer_mut(from).attached_in = (spans, hops),
+            Ok(Message::LostMap(whole, seal)) => {
+                self.lost_maps.on_lost_map(from, &whole, seal.as_ref(), &mut self.local)
+            }
+            Ok(Message::Mark(mark)) => self.marks.on_mark(from, mark, &mut self.local),
+            Ok(Message::MarksOfOthers(marks)) => self.marks.on_marks_of_others(from, marks, &self.local),
+            Ok(Message::AskTime(asked_at)) => self.clocks.on_ask_time(from, asked_at, &mut self.local),
+            Ok(Message::Time(asked_at, reading)) => self.clocks.on_time(from, asked_at, reading, &mut self.local),
+            Ok(Message::TimeChanged) => clock::ask_time(from, &mut self.local),
+            Ok(Message::Ask(questions)) => catch_up::on_ask(from, questions, &mut self.local),
+            Ok(Message::Tell(goals, confirmed)) => {
+                self.catch_up.on_tell(from, goals, &confirmed, &mut self.marks, &mut self.local)
+            }
+            Ok(Message::Cover(goals)) => handover::on_cover(from, goals, &mut self.local),
             Ok(Message::Covered(claims)) => self.on_covered(from, &claims),
-            Ok(Message::Report(report)) => self.on_report(from, report),
-            Ok(Message::Propose(id, petition)) => self.on_propose(from, id, petition),
+            Ok(Message::Report(report)) => self.balancing.on_report(from, report, &self.local),
+            Ok(Message::Propose(id, petition)) => self.proposals.on_propose(from, id, petition, &mut self.local),
             Ok(Message::Outcome(id, outcome)) => self.proposals.hear(Ticket(id), from, outcome),
-            Ok(Message::Fleet(message)) => self.on_fleet(from, message),
-            Ok(Message::Stock(message)) => self.on_stock(from, message),
-            Ok(Message::Reports(bundles)) => bundles.into_iter().for_each(|bundle| self.on_reports(from, bundle)),
-            Err(error) => self.close(from, error.to_string()),
+            Ok(Message::Fleet(message)) => self.roster.on_message(from, message, &self.tree, &self.local),
+            Ok(Message::Stock(message)) => self.stock.on_message(from, message, &mut self.local),
+            Ok(Message::Reports(bundles)) => self.collection.on_reports(from, bundles, &self.local),
+            Err(error) => self.local.close(from, error.to_string()),
         }
+        self.forget_ended_links();
+    }
+
+    /// Consensus has committed this map. An older one than this cell has is ignored.
+    pub fn handle_committed(&mut self, map: Arc<Map>) {
+        let is_later = |stamp: &Stamp| {
+            self.local
+                .notebook
+                .stamp
+                .is_none_or(|known| known.cluster == stamp.cluster && known.version < stamp.version)
+        };
+        if let Some(stamp) = self.lineage.note_committed(&map).filter(is_later) {
+            gossip::adopt(map, stamp, None, &mut self.lost_maps, &mut self.local);
+        }
+    }
+
+    /// Proposes an operator's change, to take effect at most once. An [`Effect::Outcome`] follows; if that is a
+    /// version, this cell's map has reached it.
+    pub fn propose(&mut self, change: Change, now: Now) -> Ticket {
+        self.clocks.set_time(now, &mut self.local);
+        let change = Change::Once { token: self.local.random(), change: Box::new(change) };
+        self.proposals.open(change, Origin::Caller, &self.local)
+    }
+
+    /// Consensus has answered an [`Effect::Propose`].
+    pub fn handle_verdict(&mut self, ticket: Ticket, verdict: Result<Version, ProposalError>) {
+        self.proposals.hear(ticket, &self.local.identity.spec.name, verdict);
+    }
+
+    /// `MULTI` has run on a key with a hash tag at this position, so the balancer must keep that tag whole.
+    pub fn handle_transaction(&mut self, position: Position) {
+        self.local.notebook.state.pins.insert(position.hash_slot());
+    }
+
+    /// Some cell has sent bytes, so a link may be on its way even if that takes longer than it used to.
+    pub fn handle_bytes_heard(&mut self) {
+        self.reach.handle_bytes_heard();
+    }
+
+    /// The link to this cell has this backlog, and the cell has confirmed this as being on its disk.
+    pub fn handle_link_reading(&mut self, cell: &CellId, backlog: LinkBacklog, confirmed: &Knowledge) {
+        self.roster.note_backlog(cell, backlog, self.local.now);
+        self.roster.note_known_to(cell, confirmed, &self.tree, &self.local);
+    }
+
+    /// The link to this cell is about to end or be replaced, and may have brought parts of these transactions.
+    pub fn handle_transactions(&mut self, cell: &CellId, transactions: &Knowledge) {
+        self.roster.handle_transactions(cell, transactions, &self.tree, &self.local);
+    }
+
+    /// The link to this cell is about to end, and has brought nothing for this long.
+    pub fn handle_silence(&mut self, cell: &CellId, silence: Duration, now: Now) {
+        self.clocks.set_time(now, &mut self.local);
+        self.roster.note_last_byte(cell, self.local.now.unix_ms.saturating_sub(silence.as_millis() as u64));
+    }
+
+    /// Some hold was given as this hash tag, such as `{east}`. The map has only its positions.
+    pub fn handle_tag(&mut self, tag: &str) {
+        self.roster.name_tag(tag);
+    }
+
+    /// An operator gives up the writes that went with this cell's lost disks.
+    pub fn handle_accepted_loss(&mut self, cell: &CellId) {
+        self.roster.accept_loss(cell);
+    }
+
+    /// The link to this cell is about to end or be replaced, and the cell has confirmed this as being on its disk.
+    pub fn handle_confirmed(&mut self, cell: &CellId, confirmed: Knowledge) {
+        self.roster.note_known_to(cell, &confirmed, &self.tree, &self.local);
+        self.marks.note_confirmed(cell, confirmed, &self.local);
+    }
+
+    /// Whether any link has a backlog. A field cell changes home of its own accord only while none has.
+    pub fn handle_backlog(&mut self, has_backlog: bool) {
+        self.local.has_backlog = has_backlog;
+    }
+
+    /// The link to this cell has this round trip, without its queues.
+    pub fn handle_round_trip(&mut self, cell: &CellId, round_trip: Duration) {
+        self.reach.handle_round_trip(cell, round_trip, &self.local);
+    }
+
+    /// Begins to fetch stock for a client, and returns the number that [`Self::ended_shortages`] will name it by.
+    pub fn handle_shortage(&mut self, shortage: Shortage) -> u64 {
+        self.stock.handle_shortage(shortage)
+    }
+
+    /// Whether the present link to this cell has left something unanswered for a while.
+    pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool) {
+        self.stock.handle_link_stall(cell, is_stalled);
     }
 
     /// Does all that is due, and returns what the driver must do.
     pub fn poll(&mut self, now: Now) -> Vec<Effect> {
-        self.wake_at = None;
-        self.set_time(now);
-        self.note_old_disk();
-        self.close_strangers();
-        self.review_retired();
-        self.correct_clock();
-        self.drop_handed_over();
-        self.doubt_stock();
-        self.attach();
-        self.catch_up();
-        self.note_handovers();
-        self.advance_mark();
-        self.forget_taken_pins();
-        // The log takes the notes first, so that no write or frame is on disk without the note that allowed it.
-        let is_logged = self.notebook.log(&self.replica).is_ok();
-        if !is_logged {
-            self.wake_by(now.uptime + self.config.retry_pause * 10);
+        self.local.wake_at = None;
+        self.clocks.set_time(now, &mut self.local);
+        self.roster.note_old_disk(&self.local);
+        gossip::close_strangers(&mut self.local);
+        self.retired.poll(&self.tree, &mut self.local);
+        self.forget_ended_links();
+        if self.marks.take_finding() {
+            self.catch_up.check_again();
         }
-        self.open_replica(is_logged);
-        self.ask_for_confirmations();
-        self.sync_links();
-        self.answer_questions();
-        self.confirm_covers();
-        if self.notebook.is_saved(&self.replica) {
-            self.send_marks();
+        self.clocks.correct(&mut self.local);
+        self.handovers.drop_handed_over(&mut self.catch_up, &mut self.local);
+        self.stock.note_doubts(&self.local);
+        self.tree.poll(&mut self.handovers, &self.stock, &mut self.local);
+        self.catch_up.poll(&mut self.handovers, &self.reach, &self.tree, &mut self.local);
+        self.handovers.note_handovers(&mut self.local);
+        self.marks.advance(&mut self.local);
+        balancing::forget_taken_pins(&mut self.local);
+        // The log takes the notes first, so that no write or frame is on disk without the note that allowed it.
+        let is_logged = self.local.notebook.log(&self.local.replica).is_ok();
+        if !is_logged {
+            self.local.wake_by(now.uptime + self.local.config.retry_pause * 10);
+        }
+        self.catch_up.open_replica(is_logged, &self.local);
+        self.handovers.ask_for_confirmations(&mut self.local);
+        attach::sync_links(&mut self.local);
+        self.catch_up.answer_questions(&self.marks, &mut self.local);
+        handover::confirm_covers(&mut self.local);
+        if self.local.notebook.is_saved(&self.local.replica) {
+            self.marks.send(&mut self.local);
             self.propose_own_change();
         }
-        self.balance();
-        self.collect();
-        self.tend_stock();
-        self.pursue_proposals();
-        self.choose_source();
-        self.ask_for_lost_map();
-        self.push_map();
-        self.tend_fleet();
+        self.balancing.poll(&mut self.proposals, &mut self.local);
+        self.collection.poll(&self.catch_up, &mut self.proposals, &self.roster, &mut self.local);
+        self.stock.poll(&self.catch_up, &mut self.proposals, &mut self.local);
+        self.proposals.poll(&mut self.lineage, &mut self.local);
+        self.gossip.choose_source(&mut self.local);
+        gossip::ask_for_needed_map(&mut self.local);
+        self.gossip.push_map(&mut self.local);
+        self.roster.tend(&self.tree, &mut self.local);
         self.publish();
-        std::mem::take(&mut self.effects)
+        std::mem::take(&mut self.local.effects)
+    }
+
+    /// What is known of every cell, as of the last poll.
+    pub fn fleet(&self) -> &Arc<Fleet> {
+        &self.roster.fleet
+    }
+
+    /// Whether the next poll wants [`handle_link_reading`](Self::handle_link_reading) for each link first.
+    pub fn wants_link_readings(&self, now: Now) -> bool {
+        self.roster.is_reading_due(now.uptime)
+    }
+
+    /// Until the map names this disk: the linked cells that have said that they have no later map.
+    pub fn canvassed(&self) -> BTreeSet<CellId> {
+        gossip::canvassed(&self.local)
+    }
+
+    /// The latest map that this cell has heard.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.local.map()
+    }
+
+    /// The routing view as of the last poll.
+    pub fn view(&self) -> &Arc<View> {
+        &self.local.view
     }
 
     /// The uptime at which to poll again, if nothing happens before. An idle field cell has none.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.wake_at
+        self.local.wake_at
     }
 
     /// Whether some step waits for the replica to sync or publish more.
     pub fn watches_replica(&self) -> bool {
-        !self.notebook.is_saved(&self.replica)
+        !self.local.notebook.is_saved(&self.local.replica)
             || !self.marks.is_pending()
             || self.collection.watches_replica()
             || self.stock.watches_replica()
             || self.catch_up.is_waiting()
-            || self.peers.values().any(|peer| !peer.covers.is_empty())
+            || self.local.peers.values().any(|peer| !peer.covers.is_empty())
+    }
+
+    /// The retired cells that may have a link for now, as of the last poll.
+    pub fn hearing(&self) -> &BTreeSet<CellId> {
+        &self.local.hearing
+    }
+
+    /// The shortages that have ended since the last call, each with the writes that bring the stock, if any do.
+    pub fn ended_shortages(&mut self) -> Vec<(u64, Option<Vector>)> {
+        self.stock.ended_shortages()
+    }
+
+    /// Whether writes that a client waits for have been saved since the last call, and should be sent at once.
+    pub fn take_urgency(&mut self) -> bool {
+        self.stock.take_urgency(&self.local)
+    }
+
+    /// The cells that the last poll sent something to which a client waits for. Their links should report a stall soon.
+    pub fn take_awaited_cells(&mut self) -> BTreeSet<CellId> {
+        self.stock.take_awaited_cells()
+    }
+
+    fn send_hello(&mut self, to: &CellId) {
+        // A cell that knows this one as retired may listen no further than the hello.
+        self.lost_maps.show(to, &mut self.local);
+        let hello = Message::Hello {
+            disk: self.local.notebook.state.disk,
+            map: self.local.notebook.stamp,
+            your_mark: self.marks.mark_of(to, &self.local),
+        };
+        self.local.send(to, &hello);
+    }
+
+    fn on_hello(&mut self, from: &CellId, disk: DiskId, map: Option<Stamp>, your_mark: Option<Mark>) {
+        let peer = self.local.peer_mut(from);
+        (peer.disk, peer.map) = (Some(disk), map);
+        peer.first_version = peer.version();
+        self.marks.check(from, your_mark, &mut self.local);
+        self.marks.offer(from, &mut self.local);
+        if !gossip::is_stranger(from, &self.local) {
+            self.local.push_map_to(from, true);
+        }
+    }
+
+    fn on_covered(&mut self, from: &CellId, claims: &[Claim]) {
+        self.handovers.confirm(from, claims);
+        self.local.peer_mut(from).trials.confirm(claims);
+    }
+
+    /// It must follow each step that can close a link.
+    fn forget_ended_links(&mut self) {
+        for cell in &std::mem::take(&mut self.local.ended) {
+            self.catch_up.forget(cell);
+            self.handovers.forget(cell);
+            self.proposals.forget(cell);
+            self.balancing.forget(cell);
+            self.clocks.forget(cell);
+            self.collection.forget(cell);
+            self.stock.forget(cell);
+            self.roster.link_down(cell);
+        }
     }
 
     fn publish(&mut self) {
         let view = View {
-            cell: self.name().clone(),
-            map: self.notebook.map.clone(),
+            cell: self.local.name().clone(),
+            map: self.local.notebook.map.clone(),
             served: self.catch_up.served_spans(),
             loading: self.catch_up.loading_spans(),
-            linked: self.peers.keys().filter(|cell| !self.retired.hearing.contains(cell)).cloned().collect(),
-            attached: self.is_attached(),
+            linked: self.local.peers.keys().filter(|cell| !self.local.hearing.contains(cell)).cloned().collect(),
+            attached: self.tree.is_attached(&self.catch_up, &self.local),
             clock_origin_ms: self.clocks.corrected,
             rounds: self.collection.status.clone(),
             stock: self.stock.proofs(),
             lost_disks: self.roster.lost_disks.clone(),
         };
-        if view != *self.view {
-            self.view = Arc::new(view);
-            self.effects.push(Effect::Publish(self.view.clone()));
+        if view != *self.local.view {
+            self.local.view = Arc::new(view);
+            self.local.effects.push(Effect::Publish(self.local.view.clone()));
         }
     }
 
-    pub(crate) fn name(&self) -> &CellId {
-        &self.identity.spec.name
-    }
-
-    pub(crate) fn is_core(&self) -> bool {
-        self.identity.spec.tier == Tier::Core
-    }
-
-    /// The map, if it has this disk for this cell. Until then the cell exchanges no frames and serves nothing.
-    pub(crate) fn own_map(&self) -> Option<Arc<Map>> {
-        let has_disk =
-            |map: &&Arc<Map>| map.cell(self.name()).is_some_and(|cell| cell.disk == Some(self.notebook.state.disk));
-        self.map().filter(has_disk).cloned()
-    }
-
-    pub(crate) fn peer_mut(&mut self, cell: &CellId) -> &mut Peer {
-        self.peers.get_mut(cell).expect("the link is up")
-    }
-
-    pub(crate) fn send(&mut self, to: &CellId, message: &Message) {
-        self.effects.push(Effect::Send(to.clone(), message.encode()));
-    }
-
-    pub(crate) fn close(&mut self, cell: &CellId, reason: String) {
-        self.handle_link_down(cell);
-        self.effects.push(Effect::Close(cell.clone(), reason));
-    }
-
-    pub(crate) fn wake_by(&mut self, uptime: Duration) {
-        self.wake_at = Some(self.wake_at.map_or(uptime, |earlier| earlier.min(uptime)));
-    }
-
-    /// Whether this time has come. If it has not, the mesh asks to be polled then.
-    pub(crate) fn has_passed(&mut self, uptime: Duration) -> bool {
-        if uptime > self.now.uptime {
-            self.wake_by(uptime);
+    /// What the map should change for this cell next. The notes behind it must be on disk by now.
+    fn own_change(&self, map: &Map) -> Option<Change> {
+        let (name, spec, disk) = (self.local.name().clone(), &self.local.identity.spec, self.local.notebook.state.disk);
+        let known = map.cell(&name);
+        if known.is_some_and(|cell| cell.is_retired()) {
+            return None;
         }
-        uptime <= self.now.uptime
+        if !known.is_some_and(|cell| cell.disk == Some(disk) && cell.is_described_by(spec)) {
+            let replaces = known.map_or(0, |cell| cell.announced);
+            return Some(Change::Announce { spec: spec.clone(), disk, replaces });
+        }
+        type Request = fn(CellId, Vec<Claim>) -> Change;
+        let requests: [(Request, _); 4] = [
+            (Change::Activate, self.catch_up.joined(map, &self.local)),
+            (Change::Rejoin, catch_up::unfilled(map, &self.local)),
+            (Change::Remove, handover::handed_over(map, &self.stock, &self.local)),
+            (Change::Relist, handover::strays(map, &self.local)),
+        ];
+        let (request, claims) = requests.into_iter().find(|(_, claims)| !claims.is_empty())?;
+        Some(request(name, claims))
     }
 
-    pub(crate) fn random(&mut self) -> u64 {
-        self.draws += 1;
-        xxh3_64_with_seed(&self.draws.to_le_bytes(), self.identity.entropy)
+    /// Proposes one change of the cell's own at a time.
+    fn propose_own_change(&mut self) {
+        let Some(map) = self.local.map().cloned() else { return };
+        if proposals::next_proposer(0, &self.local).is_none() || self.proposals.has_open(&Origin::Duty) {
+            return;
+        }
+        let change = self
+            .lineage
+            .change(&map, &mut self.local)
+            .or_else(|| self.lost_maps.change(&map).filter(|_| self.local.is_core()));
+        let Some(change) =
+            change.or_else(|| self.own_change(&map)).or_else(|| self.balancing.pin_change(&mut self.local))
+        else {
+            return;
+        };
+        self.proposals.propose_with_backoff(change, &mut self.local);
     }
 }

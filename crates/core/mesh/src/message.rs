@@ -7,14 +7,12 @@ use cellmesh_crdt::{CellId, Knowledge, Packed, Spans, Tier};
 use cellmesh_map::{Claim, Diff, DiskId, Report, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::ProposalError;
 use crate::clock::Reading;
-use crate::fleet;
 use crate::lineage::Stamp;
 use crate::marks::Mark;
 use crate::petition::Petition;
-use crate::rounds;
 use crate::seal::Seal;
+use crate::{ProposalError, fleet, rounds};
 
 /// The first byte of a message gives its format's version, and whether the rest is compressed.
 const PLAIN_V1: u8 = 1;

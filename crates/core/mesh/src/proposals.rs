@@ -5,13 +5,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Now, probe};
-use cellmesh_map::{Change, Claim, Map, Refusal, Version};
+use cellmesh_crdt::{CellId, probe};
+use cellmesh_map::{Change, Refusal, Version};
 use itertools::Itertools;
 
+use crate::lineage::Lineage;
+use crate::local::Local;
 use crate::message::Message;
 use crate::petition::Petition;
-use crate::{Effect, Mesh, ProposalError};
+use crate::{Effect, ProposalError};
 
 type Outcome = Result<Version, ProposalError>;
 
@@ -88,150 +90,107 @@ impl Proposals {
     pub fn has_open(&self, origin: &Origin) -> bool {
         self.open.values().any(|proposal| proposal.origin == *origin)
     }
-}
 
-impl Mesh {
-    /// Proposes an operator's change, to take effect at most once. An [`Effect::Outcome`] follows; if that is a
-    /// version, this cell's map has reached it.
-    pub fn propose(&mut self, change: Change, now: Now) -> Ticket {
-        self.set_time(now);
-        let change = Change::Once { token: self.random(), change: Box::new(change) };
-        self.open_proposal(change, Origin::Caller)
-    }
-
-    /// Consensus has answered an [`Effect::Propose`].
-    pub fn handle_verdict(&mut self, ticket: Ticket, verdict: Result<Version, ProposalError>) {
-        self.proposals.hear(ticket, &self.identity.spec.name, verdict);
-    }
-
-    pub(crate) fn on_propose(&mut self, from: &CellId, id: u64, petition: Petition) {
-        if !self.is_core() {
-            return self.close(from, "it sent a proposal to a field cell".into());
+    pub fn on_propose(&mut self, from: &CellId, id: u64, petition: Petition, local: &mut Local) {
+        if !local.is_core() {
+            return local.close(from, "it sent a proposal to a field cell".into());
         }
-        let map = self.map().map(AsRef::as_ref);
-        match petition.into_change(from.clone(), self.peers[from].tier, &self.identity.proof, map) {
-            Some(change) => drop(self.proposals.gathered.insert(from.clone(), (id, change))),
-            None => self.close(from, "its zone, address and neighbours are too long for the map".into()),
+        let map = local.map().map(AsRef::as_ref);
+        match petition.into_change(from.clone(), local.peers[from].tier, &local.identity.proof, map) {
+            Some(change) => drop(self.gathered.insert(from.clone(), (id, change))),
+            None => local.close(from, "its zone, address and neighbours are too long for the map".into()),
         }
     }
 
-    pub(crate) fn open_proposal(&mut self, change: Change, origin: Origin) -> Ticket {
-        let stage = if !self.is_core() && Petition::of(change.clone(), &self.identity.proof).is_none() {
+    pub fn open(&mut self, change: Change, origin: Origin, local: &Local) -> Ticket {
+        let stage = if !local.is_core() && Petition::of(change.clone(), &local.identity.proof).is_none() {
             Stage::Decided(Err(Refusal::NotAllowed.into()))
-        } else if self.proposals.open.len() >= self.config.proposals_max {
+        } else if self.open.len() >= local.config.proposals_max {
             Stage::Decided(Err(ProposalError::NoMajority))
         } else {
             Stage::Due(Duration::ZERO)
         };
-        self.proposals.issued += 1;
-        let (ticket, deadline) = (Ticket(self.proposals.issued), self.now.uptime + self.config.proposal_timeout);
-        self.proposals.open.insert(ticket, Proposal { change, origin, deadline, attempts: 0, stage });
+        self.issued += 1;
+        let (ticket, deadline) = (Ticket(self.issued), local.now.uptime + local.config.proposal_timeout);
+        self.open.insert(ticket, Proposal { change, origin, deadline, attempts: 0, stage });
         ticket
     }
 
-    pub(crate) fn pursue_proposals(&mut self) {
-        let is_relaying = self.proposals.open.values().any(|proposal| matches!(proposal.origin, Origin::Peers(_)));
-        if !is_relaying && !self.proposals.gathered.is_empty() {
-            let gathered = std::mem::take(&mut self.proposals.gathered).into_iter();
+    pub fn poll(&mut self, lineage: &mut Lineage, local: &mut Local) {
+        let is_relaying = self.open.values().any(|proposal| matches!(proposal.origin, Origin::Peers(_)));
+        if !is_relaying && !self.gathered.is_empty() {
+            let gathered = std::mem::take(&mut self.gathered).into_iter();
             let (peers, changes) = gathered.map(|(peer, (id, change))| ((peer, id), change)).unzip();
-            self.open_proposal(Change::Each(changes), Origin::Peers(peers));
+            self.open(Change::Each(changes), Origin::Peers(peers), local);
         }
-        for ticket in self.proposals.open.keys().copied().collect_vec() {
-            let mut proposal = self.proposals.open.remove(&ticket).expect("it was just listed");
-            let Some(outcome) = self.pursue(ticket, &mut proposal) else {
-                self.proposals.open.insert(ticket, proposal);
+        for ticket in self.open.keys().copied().collect_vec() {
+            let mut proposal = self.open.remove(&ticket).expect("it was just listed");
+            let Some(outcome) = pursue(ticket, &mut proposal, local) else {
+                self.open.insert(ticket, proposal);
                 continue;
             };
             // The next change may be waiting for this one.
-            self.wake_by(self.now.uptime);
+            local.wake_by(local.now.uptime);
             match (proposal.origin, proposal.change) {
-                (Origin::Caller, _) => self.effects.push(Effect::Outcome(ticket, outcome)),
+                (Origin::Caller, _) => local.effects.push(Effect::Outcome(ticket, outcome)),
                 (Origin::Peers(peers), _) => {
                     for (peer, id) in peers {
-                        self.send_after_map(&peer, &Message::Outcome(id, outcome.clone()));
+                        local.send_after_map(&peer, &Message::Outcome(id, outcome.clone()));
                     }
                 }
-                (_, Change::Outlive(version)) if outcome.is_ok() => self.note_outlived(version),
+                (_, Change::Outlive(version)) if outcome.is_ok() => lineage.note_outlived(version),
                 _ => {}
             }
         }
     }
 
-    /// Takes the proposal one step on, and returns its outcome once it has one.
-    fn pursue(&mut self, ticket: Ticket, proposal: &mut Proposal) -> Option<Outcome> {
-        let is_late = self.has_passed(proposal.deadline);
-        let due_at = match &proposal.stage {
-            // Whoever proposed a change should find it in the map of the cell that answered.
-            Stage::Decided(Ok(version)) if self.notebook.version() < *version && !is_late => return None,
-            Stage::Decided(outcome) => return Some(outcome.clone()),
-            _ if is_late => return Some(Err(ProposalError::NoMajority)),
-            Stage::Due(at) | Stage::Sent(_, at) => *at,
-            Stage::Failed => {
-                let at = self.now.uptime + self.config.retry_pause;
-                proposal.stage = Stage::Due(at);
-                at
-            }
+    /// Backs off from a change that had no effect.
+    pub fn propose_with_backoff(&mut self, change: Change, local: &mut Local) {
+        let pause = match self.last_own.clone().filter(|(last, ..)| *last == change) {
+            Some((_, again_at, _)) if !local.has_passed(again_at) => return,
+            Some((.., pause)) => (pause * 2).min(local.config.retry_pause_max),
+            None => local.config.retry_pause,
         };
-        if self.has_passed(due_at)
-            && let Some(to) = self.next_proposer(proposal.attempts)
-        {
-            if proposal.attempts > 0 {
-                probe!("mesh: sent a proposal again");
-            }
-            if to == *self.name() {
-                self.effects.push(Effect::Propose(ticket, proposal.change.clone()));
-            } else if let Some(petition) = Petition::of(proposal.change.clone(), &self.identity.proof) {
-                self.send(&to, &Message::Propose(ticket.0, petition));
-            }
-            let retry_at = self.now.uptime + self.config.attempt_timeout;
-            self.wake_by(retry_at);
-            (proposal.stage, proposal.attempts) = (Stage::Sent(to, retry_at), proposal.attempts + 1);
-        }
-        None
+        self.last_own = Some((change.clone(), local.now.uptime + pause, pause));
+        self.open(change, Origin::Duty, local);
     }
+}
 
-    /// A core cell has a part in consensus. For a field cell, the core cells in reach take turns.
-    fn next_proposer(&self, attempts: usize) -> Option<CellId> {
-        let cells = if self.is_core() { vec![self.name().clone()] } else { self.uplinks() };
-        cells.get(attempts % cells.len().max(1)).cloned()
+/// Takes the proposal one step on, and returns its outcome once it has one.
+fn pursue(ticket: Ticket, proposal: &mut Proposal, local: &mut Local) -> Option<Outcome> {
+    let is_late = local.has_passed(proposal.deadline);
+    let due_at = match &proposal.stage {
+        // Whoever proposed a change should find it in the map of the cell that answered.
+        Stage::Decided(Ok(version)) if local.notebook.version() < *version && !is_late => return None,
+        Stage::Decided(outcome) => return Some(outcome.clone()),
+        _ if is_late => return Some(Err(ProposalError::NoMajority)),
+        Stage::Due(at) | Stage::Sent(_, at) => *at,
+        Stage::Failed => {
+            let at = local.now.uptime + local.config.retry_pause;
+            proposal.stage = Stage::Due(at);
+            at
+        }
+    };
+    if local.has_passed(due_at)
+        && let Some(to) = next_proposer(proposal.attempts, local)
+    {
+        if proposal.attempts > 0 {
+            probe!("mesh: sent a proposal again");
+        }
+        if to == *local.name() {
+            local.effects.push(Effect::Propose(ticket, proposal.change.clone()));
+        } else if let Some(petition) = Petition::of(proposal.change.clone(), &local.identity.proof) {
+            local.send(&to, &Message::Propose(ticket.0, petition));
+        }
+        let retry_at = local.now.uptime + local.config.attempt_timeout;
+        local.wake_by(retry_at);
+        (proposal.stage, proposal.attempts) = (Stage::Sent(to, retry_at), proposal.attempts + 1);
     }
+    None
+}
 
-    /// What the map should change for this cell next. The notes behind it must be on disk by now.
-    fn own_change(&self, map: &Map) -> Option<Change> {
-        let (name, spec, disk) = (self.name().clone(), &self.identity.spec, self.notebook.state.disk);
-        let known = map.cell(&name);
-        if known.is_some_and(|cell| cell.is_retired()) {
-            return None;
-        }
-        if !known.is_some_and(|cell| cell.disk == Some(disk) && cell.is_described_by(spec)) {
-            let replaces = known.map_or(0, |cell| cell.announced);
-            return Some(Change::Announce { spec: spec.clone(), disk, replaces });
-        }
-        type Request = fn(CellId, Vec<Claim>) -> Change;
-        let requests: [(Request, _); 4] = [
-            (Change::Activate, self.joined(map)),
-            (Change::Rejoin, self.unfilled(map)),
-            (Change::Remove, self.handed_over(map)),
-            (Change::Relist, self.strays(map)),
-        ];
-        let (request, claims) = requests.into_iter().find(|(_, claims)| !claims.is_empty())?;
-        Some(request(name, claims))
-    }
-
-    /// Proposes one change of the cell's own at a time, and backs off from one that had no effect.
-    pub(crate) fn propose_own_change(&mut self) {
-        let Some(map) = self.map().cloned() else { return };
-        if self.next_proposer(0).is_none() || self.proposals.has_open(&Origin::Duty) {
-            return;
-        }
-        let change = self.lineage_change(&map).or_else(|| self.lost_maps.change(&map).filter(|_| self.is_core()));
-        let Some(change) = change.or_else(|| self.own_change(&map)).or_else(|| self.pin_change()) else { return };
-        let pause = match self.proposals.last_own.clone().filter(|(last, ..)| *last == change) {
-            Some((_, again_at, _)) if !self.has_passed(again_at) => return,
-            Some((.., pause)) => (pause * 2).min(self.config.retry_pause_max),
-            None => self.config.retry_pause,
-        };
-        self.proposals.last_own = Some((change.clone(), self.now.uptime + pause, pause));
-        self.open_proposal(change, Origin::Duty);
-    }
+/// A core cell has a part in consensus. For a field cell, the core cells in reach take turns.
+pub(crate) fn next_proposer(attempts: usize, local: &Local) -> Option<CellId> {
+    let cells = if local.is_core() { vec![local.name().clone()] } else { local.uplinks() };
+    cells.get(attempts % cells.len().max(1)).cloned()
 }

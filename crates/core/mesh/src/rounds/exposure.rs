@@ -7,7 +7,6 @@ use cellmesh_map::{Range, Version};
 use cellmesh_replica::{Note, Refusal, Replica};
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
 use crate::notebook::{decode, encode};
 
 /// An upper bound on what this cell has passed to cells that it has no link to.
@@ -70,12 +69,10 @@ impl Couriered {
     }
 }
 
-impl Mesh {
-    /// Says that a courier file is being packed with this much, so that any dark cell may come by it.
-    pub fn note_courier_file(replica: &Replica, known: &Knowledge) -> Result<(), Refusal> {
-        let mut packed = Couriered::read(replica).unwrap_or_default();
-        packed.join(known);
-        let note = Note { name: Couriered::NOTE.into(), value: Some(encode(&Couriered(packed)).into()) };
-        replica.put_notes(vec![note]).map(drop)
-    }
+/// Says that a courier file is being packed with this much, so that any dark cell may come by it.
+pub fn note_courier_file(replica: &Replica, known: &Knowledge) -> Result<(), Refusal> {
+    let mut packed = Couriered::read(replica).unwrap_or_default();
+    packed.join(known);
+    let note = Note { name: Couriered::NOTE.into(), value: Some(encode(&Couriered(packed)).into()) };
+    replica.put_notes(vec![note]).map(drop)
 }

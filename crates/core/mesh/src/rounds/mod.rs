@@ -34,12 +34,18 @@ use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{Change, Stretch};
 
 use self::exposure::Exposure;
-use self::keeper::Keeper;
-use self::progress::Progress;
+pub use self::exposure::note_courier_file;
+use self::keeper::{Keeper, begin_keeping};
+use self::pass::Pace;
+use self::progress::SavedRounds;
 pub(crate) use self::reports::Report;
 use self::reports::Reports;
-use crate::proposals::Origin;
-use crate::{Mesh, NotebookError};
+use crate::NotebookError;
+use crate::catch_up::CatchUp;
+use crate::fleet::Roster;
+use crate::local::Local;
+use crate::message::Bundle;
+use crate::proposals::{Origin, Proposals};
 
 /// The waits and limits of collection.
 #[derive(Clone, Debug)]
@@ -96,12 +102,9 @@ pub(crate) struct Collection {
     /// By the first position of their range.
     keepers: BTreeMap<Position, Keeper>,
     reports: Reports,
-    /// The rounds that the notes have, by the first position of their range.
-    saved: BTreeMap<Position, Progress>,
+    saved: SavedRounds,
     exposure: Exposure,
-    /// When the next step of a pass that writes may run, and that of a survey.
-    next_step_at: Duration,
-    next_survey_step_at: Duration,
+    pace: Pace,
     next_proposal_at: Duration,
     pub status: Vec<RoundStatus>,
 }
@@ -111,10 +114,9 @@ impl Collection {
         Ok(Self {
             keepers: BTreeMap::new(),
             reports: Reports::default(),
-            saved: progress::read_all(replica)?,
+            saved: SavedRounds::read(replica)?,
             exposure: Exposure::at_start(replica),
-            next_step_at: Duration::ZERO,
-            next_survey_step_at: Duration::ZERO,
+            pace: Pace::default(),
             next_proposal_at: Duration::ZERO,
             status: Vec::new(),
         })
@@ -130,35 +132,37 @@ impl Collection {
         self.reports.forget(cell);
         self.exposure.link_down(cell);
     }
-}
 
-impl Mesh {
-    pub(crate) fn collect(&mut self) {
-        let Some(map) = self.own_map() else { return };
-        self.collection.exposure.follow(&self.replica, self.listed.iter().map(|stretch| map.range_at(stretch.start)));
-        self.answer_roll_calls(&map);
-        self.pass_reports_on(&map);
+    pub fn on_reports(&mut self, from: &CellId, bundles: Vec<Bundle<Report>>, local: &Local) {
+        bundles.into_iter().for_each(|bundle| self.reports.hear(from, bundle, local));
+    }
 
-        let mut earlier = std::mem::take(&mut self.collection.keepers);
+    pub fn poll(&mut self, catch_up: &CatchUp, proposals: &mut Proposals, roster: &Roster, local: &mut Local) {
+        let Some(map) = local.own_map() else { return };
+        self.exposure.follow(&local.replica, local.listed.iter().map(|stretch| map.range_at(stretch.start)));
+        self.reports.answer_roll_calls(&map, &self.exposure, local);
+        self.reports.pass_reports_on(&map, local);
+
+        let mut earlier = std::mem::take(&mut self.keepers);
         let (mut keepers, mut steps) = (BTreeMap::new(), Vec::new());
-        for stretch in self.listed.clone() {
+        for stretch in local.listed.clone() {
             let range = map.range_at(stretch.start);
-            if self.is_core() && map.keeper(range) == Some(self.name()) {
+            if local.is_core() && map.keeper(range) == Some(local.name()) {
                 let same = earlier.remove(&stretch.start).filter(|keeper| keeper.stretch == stretch);
-                let mut keeper = same.unwrap_or_else(|| self.begin_keeping(range));
-                steps.extend(self.keep(&mut keeper, range));
+                let mut keeper = same.unwrap_or_else(|| begin_keeping(range, &self.saved, local));
+                steps.extend(keeper.keep(range, catch_up, &self.reports, roster, local));
                 keepers.insert(stretch.start, keeper);
             }
         }
-        self.step_passes(&mut keepers);
-        self.save_progress(keepers.values().filter_map(|keeper| keeper.progress.as_ref()));
-        self.collection.status = keepers.values().filter_map(Keeper::status).collect();
-        self.collection.keepers = keepers;
+        self.pace.step(&mut keepers, local);
+        self.saved.save(keepers.values().filter_map(|keeper| keeper.progress.as_ref()), local);
+        self.status = keepers.values().filter_map(Keeper::status).collect();
+        self.keepers = keepers;
 
-        let is_free = !steps.is_empty() && !self.proposals.has_open(&Origin::Rounds);
-        if is_free && self.has_passed(self.collection.next_proposal_at) {
-            self.collection.next_proposal_at = self.now.uptime + self.config.retry_pause;
-            self.open_proposal(Change::Collect(self.name().clone(), steps), Origin::Rounds);
+        let is_free = !steps.is_empty() && !proposals.has_open(&Origin::Rounds);
+        if is_free && local.has_passed(self.next_proposal_at) {
+            self.next_proposal_at = local.now.uptime + local.config.retry_pause;
+            proposals.open(Change::Collect(local.name().clone(), steps), Origin::Rounds, local);
         }
     }
 }

@@ -13,7 +13,7 @@ use cellmesh_types::{EXPIRY_UNIT, collect, deadline_ms, delete_expired, delete_s
 
 use super::keeper::{Keeper, Step};
 use super::surveys::Settlement;
-use crate::Mesh;
+use crate::local::Local;
 
 /// Deleting a key pays for passing this many units without a pause. Clients set the pace of that work, and it must
 /// keep up with them.
@@ -67,6 +67,13 @@ pub(super) struct Pass {
     next_member: Option<(Blob, Blob)>,
 }
 
+/// When the next step of a pass that writes may run, and that of a survey.
+#[derive(Default)]
+pub(super) struct Pace {
+    next_step_at: Duration,
+    next_survey_step_at: Duration,
+}
+
 fn earliest(known: &mut Option<u64>, found: Option<u64>) {
     *known = known.iter().copied().chain(found).min();
 }
@@ -91,72 +98,41 @@ impl Keeper {
     }
 }
 
-impl Mesh {
-    pub(super) fn begin_pass(&self, range: &Range, work: Work, settled_ms: u64) -> Box<Pass> {
-        let rest = range.span();
-        let findings = Findings { known: self.replica.published().knowledge.within(&rest), ..Findings::default() };
-        let (units, deletions, stepped_at, expiry, next_member) = Default::default();
-        Box::new(Pass { work, findings, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
-    }
-
+impl Pace {
     /// Takes one pass that writes a step on, and one survey. The ranges take turns.
-    pub(super) fn step_passes(&mut self, keepers: &mut BTreeMap<Position, Keeper>) {
-        let (step_pause, survey_pause) = (self.config.rounds.step_pause, self.config.rounds.survey_step_pause);
-        self.collection.next_step_at = self.step_one(keepers, false, self.collection.next_step_at, step_pause);
-        self.collection.next_survey_step_at =
-            self.step_one(keepers, true, self.collection.next_survey_step_at, survey_pause);
+    pub fn step(&mut self, keepers: &mut BTreeMap<Position, Keeper>, local: &mut Local) {
+        let (step_pause, survey_pause) = (local.config.rounds.step_pause, local.config.rounds.survey_step_pause);
+        self.next_step_at = step_one(keepers, false, self.next_step_at, step_pause, local);
+        self.next_survey_step_at = step_one(keepers, true, self.next_survey_step_at, survey_pause, local);
     }
+}
 
-    /// Returns when the next such step is due.
-    fn step_one(
-        &mut self,
-        keepers: &mut BTreeMap<Position, Keeper>,
-        is_survey: bool,
-        due_at: Duration,
-        full_pause: Duration,
-    ) -> Duration {
-        let turn =
-            |keeper: &Keeper| Some(keeper.pass().filter(|it| (it.work == Work::Survey) == is_survey)?.stepped_at);
-        let keeper = keepers.values_mut().filter(|keeper| turn(keeper).is_some()).min_by_key(|keeper| turn(keeper));
-        let Some(keeper) = keeper.filter(|_| self.has_passed(due_at)) else { return due_at };
-        let Some(pass) = keeper.pass_mut() else { return due_at };
-        let pause = self.step_pass(pass).map_or(self.config.retry_pause, |charged| {
-            full_pause.mul_f64(charged as f64 / self.config.rounds.units_per_step as f64)
-        });
-        if (pass.rest.is_empty() || pass.findings.is_partial)
-            && let Some(pass) = keeper.take_pass()
-        {
-            self.end_pass(keeper, *pass);
-        }
-        self.wake_by(self.now.uptime + pause);
-        self.now.uptime + pause
-    }
-
+impl Pass {
     /// Returns for how many units it must pause.
-    fn step_pass(&self, pass: &mut Pass) -> Result<usize, Refusal> {
-        let (units_before, deletions_before) = (pass.units, pass.deletions);
+    fn step_pass(&mut self, local: &Local) -> Result<usize, Refusal> {
+        let (units_before, deletions_before) = (self.units, self.deletions);
         loop {
-            self.pass_units(pass)?;
-            let (units, deletions) = (pass.units - units_before, pass.deletions - deletions_before);
+            self.pass_units(local)?;
+            let (units, deletions) = (self.units - units_before, self.deletions - deletions_before);
             let charged =
                 units.saturating_sub(deletions * FREE_UNITS_PER_DELETION).max(units / FREE_UNITS_PER_DELETION);
-            if charged >= self.config.rounds.units_per_step || pass.rest.is_empty() {
+            if charged >= local.config.rounds.units_per_step || self.rest.is_empty() {
                 return Ok(charged);
             }
         }
     }
 
     /// After a refusal, this is done again from the key that was refused.
-    fn pass_units(&self, pass: &mut Pass) -> Result<(), Refusal> {
+    fn pass_units(&mut self, local: &Local) -> Result<(), Refusal> {
         // The store only moves on from the first snapshot, and holding that would keep it from freeing space.
-        let snapshot = match pass.stepped_at {
-            None => self.replica.snapshot(&pass.rest)?,
-            Some(_) => self.replica.stored_snapshot(&pass.rest)?,
+        let snapshot = match self.stepped_at {
+            None => local.replica.snapshot(&self.rest)?,
+            Some(_) => local.replica.stored_snapshot(&self.rest)?,
         };
-        pass.stepped_at = Some(self.now.uptime);
-        let (mut found, mut passed, mut end) = (Vec::new(), 0, pass.rest.end.clone());
-        snapshot.scan(&pass.rest, |stored| {
-            if passed == self.config.rounds.units_per_step {
+        self.stepped_at = Some(local.now.uptime);
+        let (mut found, mut passed, mut end) = (Vec::new(), 0, self.rest.end.clone());
+        snapshot.scan(&self.rest, |stored| {
+            if passed == local.config.rounds.units_per_step {
                 end = border_before(&stored);
                 return ControlFlow::Break(());
             }
@@ -168,39 +144,35 @@ impl Mesh {
             ControlFlow::Continue(())
         })?;
         for stored in found {
-            pass.rest.start = border_before(&stored);
+            self.rest.start = border_before(&stored);
             match *stored.unit.name == *EXPIRY_UNIT {
-                true => self.visit_deadlines(pass, &snapshot, &stored)?,
-                false => self.visit(pass, &snapshot, &stored)?,
+                true => self.visit_deadlines(&snapshot, &stored, local)?,
+                false => self.visit(&snapshot, &stored, local)?,
             }
-            pass.next_member.take_if(|(key, _)| *key != stored.key || *stored.unit.name != *EXPIRY_UNIT);
-            if pass.next_member.is_some() {
-                pass.units += self.config.rounds.units_per_step;
+            self.next_member.take_if(|(key, _)| *key != stored.key || *stored.unit.name != *EXPIRY_UNIT);
+            if self.next_member.is_some() {
+                self.units += local.config.rounds.units_per_step;
                 return Ok(());
             }
         }
-        (pass.rest.start, pass.units) = (end, pass.units + passed);
-        let has_expired_key = pass.findings.deadline_ms.is_some_and(|at_ms| at_ms < self.now.unix_ms);
-        pass.findings.is_partial = pass.work == Work::Survey && has_expired_key && !pass.rest.is_empty();
+        (self.rest.start, self.units) = (end, self.units + passed);
+        let has_expired_key = self.findings.deadline_ms.is_some_and(|at_ms| at_ms < local.now.unix_ms);
+        self.findings.is_partial = self.work == Work::Survey && has_expired_key && !self.rest.is_empty();
         Ok(())
     }
 
-    fn write<T>(&self, key: &[u8], change: impl FnOnce(&mut dyn Key) -> T) -> Result<T, Refusal> {
-        Ok(self.replica.execute(&[key], Access::Upkeep, self.now, |keys, _| change(keys[0]))?.value)
-    }
-
-    fn visit_deadlines(&self, pass: &mut Pass, snapshot: &Snapshot, stored: &StoredUnit) -> Result<(), Refusal> {
+    fn visit_deadlines(&mut self, snapshot: &Snapshot, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
         let expiry = snapshot.load(stored, |_| true)?;
         let mut next_ms = deadline_ms(&expiry);
-        if let Work::Expire(Settlement { before_ms, exposed }) = &pass.work
+        if let Work::Expire(Settlement { before_ms, exposed }) = &self.work
             && next_ms.is_some_and(|at_ms| at_ms < *before_ms)
         {
             let exposed = exposed.as_ref().map(|known| known.within(&Border::around_key(stored.position, &stored.key)));
             let is_exposed = |dot| exposed.iter().flat_map(Knowledge::iter).any(|(_, known)| known.has(dot));
             if exposed.is_none() || !rests_on(&expiry, &is_exposed) {
-                let next_member = pass.next_member.as_ref().filter(|(key, _)| *key == stored.key);
+                let next_member = self.next_member.as_ref().filter(|(key, _)| *key == stored.key);
                 let from = next_member.map_or(&[][..], |(_, member)| member);
-                let written = self.replica.execute(&[&stored.key], Access::Upkeep, self.now, |keys, _| {
+                let written = local.replica.execute(&[&stored.key], Access::Upkeep, local.now, |keys, _| {
                     let (key, mut next) = (&mut *keys[0], None);
                     if exposed.is_none() || !key_rests_on(key, &is_exposed) {
                         probe!("rounds: deleted an expired key");
@@ -210,37 +182,72 @@ impl Mesh {
                     (key.unit(EXPIRY_UNIT).and_then(deadline_ms), next)
                 })?;
                 next_ms = written.value.0;
-                pass.next_member = written.value.1.map(|member| (stored.key.clone(), member));
-                if pass.next_member.is_some() {
+                self.next_member = written.value.1.map(|member| (stored.key.clone(), member));
+                if self.next_member.is_some() {
                     return Ok(());
                 }
                 // A key stays due while it waits for expired writes that have not come, and may have been lost.
-                pass.deletions += usize::from(written.dot.is_some() && next_ms != deadline_ms(&expiry));
+                self.deletions += usize::from(written.dot.is_some() && next_ms != deadline_ms(&expiry));
             }
         }
-        pass.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < pass.settled_ms).is_some();
-        earliest(&mut pass.findings.deadline_ms, next_ms);
-        pass.expiry = Some((stored.key.clone(), expiry));
+        self.findings.has_waiting_keys |= next_ms.take_if(|at_ms| *at_ms < self.settled_ms).is_some();
+        earliest(&mut self.findings.deadline_ms, next_ms);
+        self.expiry = Some((stored.key.clone(), expiry));
         Ok(())
     }
 
-    fn visit(&self, pass: &mut Pass, snapshot: &Snapshot, stored: &StoredUnit) -> Result<(), Refusal> {
+    fn visit(&mut self, snapshot: &Snapshot, stored: &StoredUnit, local: &Local) -> Result<(), Refusal> {
         let (unit, name) = (snapshot.load(stored, collect::concerns)?, &stored.unit.name);
-        let closings = self.replica.closings_of(stored.position, &stored.key);
-        let expiry = pass.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
+        let closings = local.replica.closings_of(stored.position, &stored.key);
+        let expiry = self.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
         let due_ms = collect::due_at_ms(&unit, expiry, &closings);
-        pass.findings.needs_old_closings |= collect::needs_old_closings(&unit, &closings);
-        earliest(&mut pass.findings.round_due_ms, due_ms);
-        match &pass.work {
-            _ if due_ms.is_none_or(|due_ms| due_ms > self.now.unix_ms) => Ok(()),
-            Work::Anchor { round } => self.write(&stored.key, |key| collect::anchor(key, name, *round)),
-            Work::Review { round } => self.write(&stored.key, |key| collect::review(key, name, *round)),
+        self.findings.needs_old_closings |= collect::needs_old_closings(&unit, &closings);
+        earliest(&mut self.findings.round_due_ms, due_ms);
+        match &self.work {
+            _ if due_ms.is_none_or(|due_ms| due_ms > local.now.unix_ms) => Ok(()),
+            Work::Anchor { round } => write(&stored.key, |key| collect::anchor(key, name, *round), local),
+            Work::Review { round } => write(&stored.key, |key| collect::review(key, name, *round), local),
             Work::Fold { round, stable } => {
-                self.write(&stored.key, |key| collect::collect(key, name, *round, &stable.at(&border_before(stored))))
+                write(&stored.key, |key| collect::collect(key, name, *round, &stable.at(&border_before(stored))), local)
             }
             Work::Survey | Work::Expire(_) => Ok(()),
         }
     }
+}
+
+pub(super) fn begin_pass(range: &Range, work: Work, settled_ms: u64, local: &Local) -> Box<Pass> {
+    let rest = range.span();
+    let findings = Findings { known: local.replica.published().knowledge.within(&rest), ..Findings::default() };
+    let (units, deletions, stepped_at, expiry, next_member) = Default::default();
+    Box::new(Pass { work, findings, units, deletions, settled_ms, stepped_at, rest, expiry, next_member })
+}
+
+/// Returns when the next such step is due.
+fn step_one(
+    keepers: &mut BTreeMap<Position, Keeper>,
+    is_survey: bool,
+    due_at: Duration,
+    full_pause: Duration,
+    local: &mut Local,
+) -> Duration {
+    let turn = |keeper: &Keeper| Some(keeper.pass().filter(|it| (it.work == Work::Survey) == is_survey)?.stepped_at);
+    let keeper = keepers.values_mut().filter(|keeper| turn(keeper).is_some()).min_by_key(|keeper| turn(keeper));
+    let Some(keeper) = keeper.filter(|_| local.has_passed(due_at)) else { return due_at };
+    let Some(pass) = keeper.pass_mut() else { return due_at };
+    let pause = pass.step_pass(local).map_or(local.config.retry_pause, |charged| {
+        full_pause.mul_f64(charged as f64 / local.config.rounds.units_per_step as f64)
+    });
+    if (pass.rest.is_empty() || pass.findings.is_partial)
+        && let Some(pass) = keeper.take_pass()
+    {
+        keeper.end_pass(*pass, local);
+    }
+    local.wake_by(local.now.uptime + pause);
+    local.now.uptime + pause
+}
+
+fn write<T>(key: &[u8], change: impl FnOnce(&mut dyn Key) -> T, local: &Local) -> Result<T, Refusal> {
+    Ok(local.replica.execute(&[key], Access::Upkeep, local.now, |keys, _| change(keys[0]))?.value)
 }
 
 fn border_before(stored: &StoredUnit) -> Border {

@@ -7,7 +7,8 @@ use cellmesh_map::{Map, Range, Stretch, Version};
 use cellmesh_replica::Lsn;
 use serde::{Deserialize, Serialize};
 
-use crate::Mesh;
+use super::exposure::Exposure;
+use crate::local::Local;
 use crate::message::{Bundle, Message};
 
 /// What one replica knew of one range at some time after it had the roll call's dot.
@@ -74,87 +75,85 @@ impl Reports {
             self.held.retain(|(start, _), held| held.report.counts(map, map.range_at(*start)));
         }
     }
-}
 
-impl Mesh {
-    pub(super) fn answer_roll_calls(&mut self, map: &Map) {
-        let (name, reports) = (&self.identity.spec.name, &mut self.collection.reports);
-        reports.review(map);
-        reports.is_waiting = false;
-        for range in self.listed.iter().map(|stretch| map.range_at(stretch.start)) {
-            let answered = reports.get(range, name).map(|report| report.roll_call);
+    pub fn answer_roll_calls(&mut self, map: &Map, exposure: &Exposure, local: &Local) {
+        let name = local.name();
+        self.review(map);
+        self.is_waiting = false;
+        for range in local.listed.iter().map(|stretch| map.range_at(stretch.start)) {
+            let answered = self.get(range, name).map(|report| report.roll_call);
             let Some(roll_call) = range.rounds.roll_call.filter(|dot| answered != Some(*dot)) else { continue };
             let (stretch, span) = (range.stretch, range.span());
             // A leaver takes no frames, so it would never have the dot. It writes nothing either, and soon is gone.
-            if !self.replica.published().knowledge.covers(&span, &Vector::from_iter([roll_call])) {
-                reports.is_waiting = true;
+            if !local.replica.published().knowledge.covers(&span, &Vector::from_iter([roll_call])) {
+                self.is_waiting = true;
                 continue;
             }
-            let ((known, lsn), clock_ms) = (self.replica.latest(&span), self.now.unix_ms);
+            let ((known, lsn), clock_ms) = (local.replica.latest(&span), local.now.unix_ms);
             let cells = range.members().iter().map(|member| member.cell.clone());
-            let (linked, unlinked): (Vec<_>, Vec<_>) = cells.partition(|cell| self.peers.contains_key(cell));
-            let (exposed, map_version) = (self.collection.exposure.to(&unlinked, range, &self.replica), map.version());
+            let (linked, unlinked): (Vec<_>, Vec<_>) = cells.partition(|cell| local.peers.contains_key(cell));
+            let (exposed, map_version) = (exposure.to(&unlinked, range, &local.replica), map.version());
             let report =
                 Report { cell: name.clone(), stretch, roll_call, map_version, clock_ms, linked, exposed, known };
-            reports.held.insert((stretch.start, name.clone()), Held { report, lsn, told: BTreeSet::new() });
+            self.held.insert((stretch.start, name.clone()), Held { report, lsn, told: BTreeSet::new() });
         }
     }
 
-    pub(super) fn pass_reports_on(&mut self, map: &Map) {
-        let mut held = std::mem::take(&mut self.collection.reports.held);
+    pub fn pass_reports_on(&mut self, map: &Map, local: &mut Local) {
+        let mut held = std::mem::take(&mut self.held);
         let mut batches: BTreeMap<CellId, BTreeMap<CellId, Bundle<Report>>> = BTreeMap::new();
         let mut ways = BTreeMap::new();
         // A cell that forgot the map under which it reported could serve a range that it has left.
-        let is_map_saved = self.notebook.is_saved(&self.replica);
+        let is_map_saved = local.notebook.is_saved(&local.replica);
         for ((start, _), Held { report, lsn, told }) in &mut held {
-            if *lsn > self.replica.synced() || !is_map_saved {
-                self.collection.reports.is_waiting = true;
+            if *lsn > local.replica.synced() || !is_map_saved {
+                self.is_waiting = true;
                 continue;
             }
-            for cell in ways.entry(*start).or_insert_with(|| self.ways_to_keeper(map, map.range_at(*start))).iter() {
+            for cell in ways.entry(*start).or_insert_with(|| ways_to_keeper(map, map.range_at(*start), local)).iter() {
                 // A cell whose map is older would not count it.
-                if self.peers[cell].version() >= report.map_version && told.insert(cell.clone()) {
+                if local.peers[cell].version() >= report.map_version && told.insert(cell.clone()) {
                     let bundle = batches.entry(cell.clone()).or_default().entry(report.cell.clone()).or_default();
                     bundle.add(report.clone(), &report.known);
                 }
             }
         }
-        self.collection.reports.held = held;
+        self.held = held;
         for (cell, bundles) in batches {
-            self.send(&cell, &Message::Reports(bundles.into_values().collect()));
+            local.send(&cell, &Message::Reports(bundles.into_values().collect()));
         }
     }
 
-    /// The keeper if it is linked, or else the cells that this one attaches to for the range.
-    fn ways_to_keeper(&self, map: &Map, range: &Range) -> Vec<CellId> {
-        match map.keeper(range) {
-            Some(keeper) if keeper == self.name() => Vec::new(),
-            Some(keeper) if self.is_trusted(map, keeper) => vec![keeper.clone()],
-            _ => {
-                let parents = self.peers.iter().filter(|(_, peer)| peer.attached_out.0.contains(&range.span().start));
-                parents.map(|(cell, _)| cell.clone()).collect()
-            }
-        }
-    }
-
-    pub(crate) fn on_reports(&mut self, from: &CellId, Bundle { items, known }: Bundle<Report>) {
-        let Some(map) = self.own_map() else { return };
-        self.collection.reports.review(&map);
+    pub fn hear(&mut self, from: &CellId, Bundle { items, known }: Bundle<Report>, local: &Local) {
+        let Some(map) = local.own_map() else { return };
+        self.review(&map);
         for mut report in items {
             let range = map.range_at(report.stretch.start);
             // Keeping only later ones ends any cycle of neighbours.
             let age = |report: &Report| (report.map_version, report.clock_ms);
-            let is_news = self.collection.reports.get(range, &report.cell).is_none_or(|held| age(held) < age(&report));
+            let is_news = self.get(range, &report.cell).is_none_or(|held| age(held) < age(&report));
             // A field cell can be stolen, so it speaks only for ranges that it was ever listed for.
             let may_speak = map.cell(from).is_some_and(|cell| cell.is_core() || cell.granted.overlaps(&range.span()));
-            if is_news && report.counts(&map, range) && report.cell != *self.name() && may_speak {
+            if is_news && report.counts(&map, range) && report.cell != *local.name() && may_speak {
                 if report.cell != *from {
                     probe!("rounds: a report came by way of another cell");
                 }
                 report.known = known.within(&range.span());
                 let (key, told) = ((range.stretch.start, report.cell.clone()), BTreeSet::from([from.clone()]));
-                self.collection.reports.held.insert(key, Held { report, lsn: Lsn::default(), told });
+                self.held.insert(key, Held { report, lsn: Lsn::default(), told });
             }
+        }
+    }
+}
+
+/// The keeper if it is linked, or else the cells that this one attaches to for the range.
+fn ways_to_keeper(map: &Map, range: &Range, local: &Local) -> Vec<CellId> {
+    match map.keeper(range) {
+        Some(keeper) if keeper == local.name() => Vec::new(),
+        Some(keeper) if local.is_trusted(map, keeper) => vec![keeper.clone()],
+        _ => {
+            let parents = local.peers.iter().filter(|(_, peer)| peer.attached_out.0.contains(&range.span().start));
+            parents.map(|(cell, _)| cell.clone()).collect()
         }
     }
 }

@@ -8,8 +8,8 @@ use cellmesh_crdt::Knowledge;
 use cellmesh_map::Range;
 
 use super::RoundsConfig;
-use super::pass::{Findings, Pass, Work};
-use crate::Mesh;
+use super::pass::{Findings, Pass, Work, begin_pass};
+use crate::local::Local;
 
 /// After a walk that deleted one key for this many units, keys expire fast, and the next comes sooner.
 const UNITS_PER_DELETION_MAX: usize = 8;
@@ -72,49 +72,43 @@ impl Surveys {
     fn has_waiting_keys(&self) -> bool {
         self.findings.as_ref().is_some_and(|findings| findings.has_waiting_keys)
     }
-}
 
-impl Mesh {
     /// Begins a survey, if one is due and the range has changed since the last.
-    pub(super) fn survey(&mut self, surveys: &mut Surveys, range: &Range) {
-        if surveys.pass.is_some() || !self.has_passed(surveys.next_at) {
+    pub fn survey(&mut self, range: &Range, local: &mut Local) {
+        if self.pass.is_some() || !local.has_passed(self.next_at) {
             return;
         }
-        surveys.next_at = self.now.uptime + self.config.rounds.survey_gap;
-        self.wake_by(surveys.next_at);
-        let known = self.replica.published().knowledge.within(&range.span());
-        if surveys.findings.as_ref().is_none_or(|findings| findings.known != known || findings.is_partial) {
-            surveys.pass = Some(self.begin_pass(range, Work::Survey, surveys.settled_ms));
+        self.next_at = local.now.uptime + local.config.rounds.survey_gap;
+        local.wake_by(self.next_at);
+        let known = local.replica.published().knowledge.within(&range.span());
+        if self.findings.as_ref().is_none_or(|findings| findings.known != known || findings.is_partial) {
+            self.pass = Some(begin_pass(range, Work::Survey, self.settled_ms, local));
         }
     }
 
     /// Whether keys have expired that a roll call may settle. One that is under way will settle those that wait.
-    pub(super) fn wants_roll_call(&mut self, surveys: &mut Surveys, is_calling: bool) -> bool {
-        let is_deleting = surveys.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey);
-        let is_due = self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && !is_calling);
-        let deadline_ms = surveys.findings.as_ref().and_then(|findings| findings.deadline_ms);
-        let is_untried = deadline_ms.is_some_and(|at_ms| (surveys.tried_ms..self.now.unix_ms).contains(&at_ms));
-        let call_at = if is_untried { surveys.next_call_at } else { surveys.next_call_at.max(surveys.next_retry_at) };
-        let wants = is_due && !is_deleting && self.has_passed(call_at);
+    pub fn wants_roll_call(&mut self, is_calling: bool, local: &mut Local) -> bool {
+        let is_deleting = self.pass.as_ref().is_some_and(|pass| pass.work != Work::Survey);
+        let is_due = self.has_expired_keys(local) || (self.has_waiting_keys() && !is_calling);
+        let deadline_ms = self.findings.as_ref().and_then(|findings| findings.deadline_ms);
+        let is_untried = deadline_ms.is_some_and(|at_ms| (self.tried_ms..local.now.unix_ms).contains(&at_ms));
+        let call_at = if is_untried { self.next_call_at } else { self.next_call_at.max(self.next_retry_at) };
+        let wants = is_due && !is_deleting && local.has_passed(call_at);
         if wants {
-            surveys.next_call_at = self.now.uptime + self.config.rounds.survey_gap;
+            self.next_call_at = local.now.uptime + local.config.rounds.survey_gap;
         }
         wants
     }
 
     /// Begins to delete what a roll call has settled, if there is any.
-    pub(super) fn settle(&self, surveys: &mut Surveys, range: &Range, settlement: Settlement) {
-        if self.has_expired_keys(surveys) || (surveys.has_waiting_keys() && settlement.exposed.is_none()) {
-            (surveys.settled_ms, surveys.tried_ms) = (settlement.before_ms, self.now.unix_ms);
-            surveys.pass = Some(self.begin_pass(range, Work::Expire(settlement), surveys.settled_ms));
+    pub fn settle(&mut self, range: &Range, settlement: Settlement, local: &Local) {
+        if self.has_expired_keys(local) || (self.has_waiting_keys() && settlement.exposed.is_none()) {
+            (self.settled_ms, self.tried_ms) = (settlement.before_ms, local.now.unix_ms);
+            self.pass = Some(begin_pass(range, Work::Expire(settlement), self.settled_ms, local));
         }
     }
 
-    fn has_expired_keys(&self, surveys: &Surveys) -> bool {
-        surveys
-            .findings
-            .as_ref()
-            .and_then(|findings| findings.deadline_ms)
-            .is_some_and(|at_ms| at_ms < self.now.unix_ms)
+    fn has_expired_keys(&self, local: &Local) -> bool {
+        self.findings.as_ref().and_then(|findings| findings.deadline_ms).is_some_and(|at_ms| at_ms < local.now.unix_ms)
     }
 }

@@ -16,9 +16,10 @@ use cellmesh_replica::{Access, Executed};
 use cellmesh_types::stock::{self, Holder, Need, Site, Standing};
 use serde::{Deserialize, Serialize};
 
-use super::Message;
 use super::site::{heir, holder};
-use crate::Mesh;
+use super::{Message, send_stock};
+use crate::local::Local;
+use crate::stock::proofs::Prover;
 
 /// A client's wait for stock.
 #[derive(Clone, Debug)]
@@ -95,6 +96,162 @@ impl Shortages {
     fn end(&mut self, id: u64, grants: Option<Vector>) {
         self.ended.extend(self.open.remove(&id).map(|_| (id, grants)));
     }
+
+    pub fn tend_shortages(&mut self, map: &Map, prover: &Prover, local: &mut Local) {
+        for passed in std::mem::take(&mut self.passed) {
+            self.watch_errand(map, passed, local);
+        }
+        for id in Vec::from_iter(self.open.keys().copied()) {
+            let (shortage, stage) = &self.open[&id];
+            let Shortage { key, need, until } = shortage.clone();
+            if let Stage::Due(at) = *stage
+                && local.has_passed(at)
+            {
+                self.send_errand(map, id, key, need, prover, local);
+            }
+            if self.open.contains_key(&id) && local.has_passed(until) {
+                self.end(id, None);
+            }
+        }
+    }
+
+    /// Sends an errand another way if its link has failed. With no other way, a stalled link may still deliver it.
+    fn watch_errand(&mut self, map: &Map, passed: Passed, local: &mut Local) {
+        let is_first = passed.errand.came_from(local.name()).is_none();
+        if passed.until <= local.now.uptime || (is_first && self.own_shortage(&passed.errand, local).is_none()) {
+            return;
+        }
+        let standing = || standing(&passed.errand.key, Need::Amount(0), local);
+        let has_way = || !is_first || self.next_stop(map, &passed.errand, &standing(), local).is_some();
+        if passed.has_link_ended && is_first {
+            self.own_shortage(&passed.errand, local)
+                .into_iter()
+                .for_each(|(_, stage)| *stage = Stage::Due(Duration::ZERO));
+        } else if passed.has_link_ended || (self.stalled.contains(&passed.to) && has_way()) {
+            probe!("stock: an errand went around a link");
+            let standing = standing();
+            self.pass_on(map, passed.errand, &standing, local);
+        } else {
+            self.passed.push(passed);
+        }
+    }
+
+    fn send_errand(&mut self, map: &Map, id: u64, key: Blob, need: Need, prover: &Prover, local: &mut Local) {
+        let (wanted, view) = (standing(&key, need, local).lacking, local.view.clone());
+        match view.holder(&key) {
+            _ if wanted == 0 => self.end(id, Some(Vector::default())),
+            Ok(recipient) if view.check_memory(&key).is_ok() => {
+                self.seek(map, Errand { id, key, recipient, wanted, way: Vec::new(), grants: Vec::new() }, local);
+            }
+            _ => self.try_later(id, prover.proofs.awaited.iter().all(|cell| local.peers.contains_key(cell)), local),
+        }
+    }
+
+    fn try_later(&mut self, id: u64, may_help: bool, local: &mut Local) {
+        let at = local.now.uptime + local.config.retry_pause;
+        match self.open.get_mut(&id).filter(|_| may_help) {
+            Some((_, stage)) => {
+                *stage = Stage::Due(at);
+                local.wake_by(at);
+            }
+            None => self.end(id, None),
+        }
+    }
+
+    /// Adds this cell's offer, and sends the errand on.
+    pub fn seek(&mut self, map: &Map, mut errand: Errand, local: &mut Local) {
+        let (name, standing) = (local.name().clone(), standing(&errand.key, Need::Amount(0), local));
+        let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
+        errand.way.push((name.clone(), if is_new { standing.spendable.min(errand.lacking()) } else { 0 }));
+        if errand.lacking() == 0 { self.bring_back(errand, local) } else { self.pass_on(map, errand, &standing, local) }
+    }
+
+    /// Sends the errand to the next stop, or else back.
+    fn pass_on(&mut self, map: &Map, errand: Errand, standing: &Standing, local: &mut Local) {
+        let (range, onward) = (map.range_at(Position::of(&errand.key)), self.next_stop(map, &errand, standing, local));
+        let next = onward.as_ref().or(errand.came_from(local.name())).cloned();
+        // A walk passes each link twice at most, so a longer one is malformed.
+        match next.filter(|cell| local.peers.contains_key(cell) && errand.way.len() <= 2 * range.members().len()) {
+            Some(next) => {
+                self.own_shortage(&errand, local).into_iter().for_each(|(_, stage)| *stage = Stage::Out);
+                let until = local.now.uptime + local.config.reach_patience;
+                self.awaited.extend(onward.clone());
+                self.passed.extend(onward.map(|to| Passed {
+                    errand: errand.clone(),
+                    to,
+                    has_link_ended: false,
+                    until,
+                }));
+                send_stock(&next, Message::Seek(errand), local);
+            }
+            None if self.own_shortage(&errand, local).is_some() => {
+                // Stock may be on its way between two cells, or wait for its heir.
+                let is_home = |cell: &CellId| range.member(cell).is_some_and(|member| member.home);
+                let has_met_home = errand.way.iter().any(|(cell, _)| is_home(cell));
+                let is_in_reach = |of: &Option<Holder>| match owner(range, of) {
+                    Some(owner) => errand.has_been_at(&owner.cell),
+                    None => has_met_home && !matches!(of, Some(Holder::Field(_))),
+                };
+                let in_reach = standing.others.iter().filter(|(of, _)| is_in_reach(of)).map(|(_, amount)| *amount);
+                let may_recover = self.stalled.iter().any(|cell| range.member(cell).is_some());
+                self.try_later(errand.id, may_recover || in_reach.fold(0, u64::saturating_add) >= errand.wanted, local);
+            }
+            None => {}
+        }
+    }
+
+    fn own_shortage(&mut self, errand: &Errand, local: &Local) -> Option<&mut (Shortage, Stage)> {
+        let is_own = errand.recipient.cell() == local.name();
+        self.open.get_mut(&errand.id).filter(|(shortage, _)| is_own && shortage.key == errand.key)
+    }
+
+    /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some.
+    fn next_stop(&self, map: &Map, errand: &Errand, standing: &Standing, local: &Local) -> Option<CellId> {
+        let range = map.range_at(Position::of(&errand.key));
+        let mut amounts = BTreeMap::<&CellId, u64>::new();
+        for (of, amount) in standing.others.iter().filter(|(_, amount)| *amount > 0) {
+            let is_estate = !matches!(of, Some(Holder::Field(_)));
+            let owner = owner(range, of).or_else(|| heir(range).filter(|_| is_estate));
+            amounts.extend(owner.filter(|it| !errand.has_been_at(&it.cell)).map(|owner| (&owner.cell, *amount)));
+        }
+        let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
+        let may_lead = |it: &Member| {
+            it.home || !local.is_core() || amounts.keys().any(|cell| dials(cell, &it.cell) || dials(&it.cell, cell))
+        };
+        let stops =
+            range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && local.is_trusted(map, &it.cell));
+        let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
+        let stops = stops.filter(|it| !self.stalled.contains(&it.cell));
+        let best = stops.max_by_key(|it| (amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
+        best.map(|member| member.cell.clone())
+    }
+
+    /// Hands over what this cell offered, and sends the errand back.
+    pub fn bring_back(&mut self, mut errand: Errand, local: &mut Local) {
+        let Some((_, offer)) = errand.way.pop().filter(|(cell, _)| cell == local.name()) else { return };
+        if offer > 0 {
+            probe!("stock: handed some over");
+            // Homes halve their purses, so that they seldom have to ask. No client sees that.
+            let is_among_homes = local.is_core() && matches!(errand.recipient, Holder::Home(..));
+            let half = if is_among_homes { standing(&errand.key, Need::Amount(0), local).spendable / 2 } else { 0 };
+            let (key, site, amount) = (&errand.key, &*local.view, offer.max(half));
+            let hand_over = |locked: &mut dyn Key| stock::hand_over(locked, key, site, &errand.recipient, amount);
+            let grant = with_stock(key, Access::Upkeep, hand_over, local).and_then(|written| written.dot);
+            errand.grants.extend(grant);
+        }
+        if !errand.way.is_empty() {
+            let (span, until) = (
+                Border::around_key(Position::of(&errand.key), &errand.key),
+                local.now.uptime + local.config.reach_patience,
+            );
+            self.urgent.push((span, errand.grants.clone().into(), until));
+        }
+        match errand.way.last().map(|(cell, _)| cell.clone()) {
+            Some(next) if local.peers.contains_key(&next) => send_stock(&next, Message::Bring(errand), local),
+            None if self.own_shortage(&errand, local).is_some() => self.end(errand.id, Some(errand.grants.into())),
+            _ => {}
+        }
+    }
 }
 
 impl Errand {
@@ -112,175 +269,23 @@ impl Errand {
     }
 }
 
-impl Mesh {
-    fn with_stock<T>(&self, key: &[u8], access: Access, work: impl FnOnce(&mut dyn Key) -> T) -> Option<Executed<T>> {
-        self.replica.execute(&[key], access, self.now, |keys, _| work(keys[0])).ok()
-    }
+fn with_stock<T>(
+    key: &[u8],
+    access: Access,
+    work: impl FnOnce(&mut dyn Key) -> T,
+    local: &Local,
+) -> Option<Executed<T>> {
+    local.replica.execute(&[key], access, local.now, |keys, _| work(keys[0])).ok()
+}
 
-    fn standing(&self, key: &[u8], need: Need) -> Standing {
-        let read = self.with_stock(key, Access::Browse, |locked| stock::standing(locked, key, &**self.view(), need));
-        read.map(|read| read.value).unwrap_or_default()
-    }
+fn standing(key: &[u8], need: Need, local: &Local) -> Standing {
+    let read = with_stock(key, Access::Browse, |locked| stock::standing(locked, key, &*local.view, need), local);
+    read.map(|read| read.value).unwrap_or_default()
+}
 
-    pub(super) fn tend_shortages(&mut self, map: &Map) {
-        for passed in std::mem::take(&mut self.stock.shortages.passed) {
-            self.watch_errand(map, passed);
-        }
-        for id in Vec::from_iter(self.stock.shortages.open.keys().copied()) {
-            let (shortage, stage) = &self.stock.shortages.open[&id];
-            let Shortage { key, need, until } = shortage.clone();
-            if let Stage::Due(at) = *stage
-                && self.has_passed(at)
-            {
-                self.send_errand(map, id, key, need);
-            }
-            if self.stock.shortages.open.contains_key(&id) && self.has_passed(until) {
-                self.stock.shortages.end(id, None);
-            }
-        }
-    }
-
-    /// Sends an errand another way if its link has failed. With no other way, a stalled link may still deliver it.
-    fn watch_errand(&mut self, map: &Map, passed: Passed) {
-        let is_first = passed.errand.came_from(self.name()).is_none();
-        if passed.until <= self.now.uptime || (is_first && self.own_shortage(&passed.errand).is_none()) {
-            return;
-        }
-        let standing = || self.standing(&passed.errand.key, Need::Amount(0));
-        let has_way = || !is_first || self.next_stop(map, &passed.errand, &standing()).is_some();
-        if passed.has_link_ended && is_first {
-            self.own_shortage(&passed.errand).into_iter().for_each(|(_, stage)| *stage = Stage::Due(Duration::ZERO));
-        } else if passed.has_link_ended || (self.stock.shortages.stalled.contains(&passed.to) && has_way()) {
-            probe!("stock: an errand went around a link");
-            let standing = standing();
-            self.pass_on(map, passed.errand, &standing);
-        } else {
-            self.stock.shortages.passed.push(passed);
-        }
-    }
-
-    fn send_errand(&mut self, map: &Map, id: u64, key: Blob, need: Need) {
-        let (wanted, view) = (self.standing(&key, need).lacking, self.view().clone());
-        match view.holder(&key) {
-            _ if wanted == 0 => self.stock.shortages.end(id, Some(Vector::default())),
-            Ok(recipient) if view.check_memory(&key).is_ok() => {
-                self.seek(map, Errand { id, key, recipient, wanted, way: Vec::new(), grants: Vec::new() });
-            }
-            _ => self.try_later(id, self.stock.prover.proofs.awaited.iter().all(|cell| self.peers.contains_key(cell))),
-        }
-    }
-
-    fn try_later(&mut self, id: u64, may_help: bool) {
-        let at = self.now.uptime + self.config.retry_pause;
-        match self.stock.shortages.open.get_mut(&id).filter(|_| may_help) {
-            Some((_, stage)) => {
-                *stage = Stage::Due(at);
-                self.wake_by(at);
-            }
-            None => self.stock.shortages.end(id, None),
-        }
-    }
-
-    /// Adds this cell's offer, and sends the errand on.
-    pub(super) fn seek(&mut self, map: &Map, mut errand: Errand) {
-        let (name, standing) = (self.name().clone(), self.standing(&errand.key, Need::Amount(0)));
-        let is_new = !errand.way.is_empty() && !errand.has_been_at(&name);
-        errand.way.push((name.clone(), if is_new { standing.spendable.min(errand.lacking()) } else { 0 }));
-        if errand.lacking() == 0 { self.bring_back(errand) } else { self.pass_on(map, errand, &standing) }
-    }
-
-    /// Sends the errand to the next stop, or else back.
-    fn pass_on(&mut self, map: &Map, errand: Errand, standing: &Standing) {
-        let (range, onward) = (map.range_at(Position::of(&errand.key)), self.next_stop(map, &errand, standing));
-        let next = onward.as_ref().or(errand.came_from(self.name())).cloned();
-        // A walk passes each link twice at most, so a longer one is malformed.
-        match next.filter(|cell| self.peers.contains_key(cell) && errand.way.len() <= 2 * range.members().len()) {
-            Some(next) => {
-                self.own_shortage(&errand).into_iter().for_each(|(_, stage)| *stage = Stage::Out);
-                let (shortages, until) = (&mut self.stock.shortages, self.now.uptime + self.config.reach_patience);
-                shortages.awaited.extend(onward.clone());
-                shortages.passed.extend(onward.map(|to| Passed {
-                    errand: errand.clone(),
-                    to,
-                    has_link_ended: false,
-                    until,
-                }));
-                self.send_stock(&next, Message::Seek(errand));
-            }
-            None if self.own_shortage(&errand).is_some() => {
-                // Stock may be on its way between two cells, or wait for its heir.
-                let is_home = |cell: &CellId| range.member(cell).is_some_and(|member| member.home);
-                let has_met_home = errand.way.iter().any(|(cell, _)| is_home(cell));
-                let is_in_reach = |of: &Option<Holder>| match owner(range, of) {
-                    Some(owner) => errand.has_been_at(&owner.cell),
-                    None => has_met_home && !matches!(of, Some(Holder::Field(_))),
-                };
-                let in_reach = standing.others.iter().filter(|(of, _)| is_in_reach(of)).map(|(_, amount)| *amount);
-                let may_recover = self.stock.shortages.stalled.iter().any(|cell| range.member(cell).is_some());
-                self.try_later(errand.id, may_recover || in_reach.fold(0, u64::saturating_add) >= errand.wanted);
-            }
-            None => {}
-        }
-    }
-
-    fn own_shortage(&mut self, errand: &Errand) -> Option<&mut (Shortage, Stage)> {
-        let is_own = errand.recipient.cell() == self.name();
-        self.stock.shortages.open.get_mut(&errand.id).filter(|(shortage, _)| is_own && shortage.key == errand.key)
-    }
-
-    /// The homes that seem to have stock, then the field cells that do, then cells that may have or lead to some.
-    fn next_stop(&self, map: &Map, errand: &Errand, standing: &Standing) -> Option<CellId> {
-        let range = map.range_at(Position::of(&errand.key));
-        let mut amounts = BTreeMap::<&CellId, u64>::new();
-        for (of, amount) in standing.others.iter().filter(|(_, amount)| *amount > 0) {
-            let is_estate = !matches!(of, Some(Holder::Field(_)));
-            let owner = owner(range, of).or_else(|| heir(range).filter(|_| is_estate));
-            amounts.extend(owner.filter(|it| !errand.has_been_at(&it.cell)).map(|owner| (&owner.cell, *amount)));
-        }
-        let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
-        let may_lead = |it: &Member| {
-            it.home || !self.is_core() || amounts.keys().any(|cell| dials(cell, &it.cell) || dials(&it.cell, cell))
-        };
-        let stops = range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && self.is_trusted(map, &it.cell));
-        let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));
-        let stops = stops.filter(|it| !self.stock.shortages.stalled.contains(&it.cell));
-        let best = stops.max_by_key(|it| (amounts.contains_key(&it.cell), it.home, amounts.get(&it.cell)));
-        best.map(|member| member.cell.clone())
-    }
-
-    /// Hands over what this cell offered, and sends the errand back.
-    pub(super) fn bring_back(&mut self, mut errand: Errand) {
-        let Some((_, offer)) = errand.way.pop().filter(|(cell, _)| cell == self.name()) else { return };
-        if offer > 0 {
-            probe!("stock: handed some over");
-            // Homes halve their purses, so that they seldom have to ask. No client sees that.
-            let is_among_homes = self.is_core() && matches!(errand.recipient, Holder::Home(..));
-            let half = if is_among_homes { self.standing(&errand.key, Need::Amount(0)).spendable / 2 } else { 0 };
-            let (key, site, amount) = (&errand.key, &**self.view(), offer.max(half));
-            let hand_over = |locked: &mut dyn Key| stock::hand_over(locked, key, site, &errand.recipient, amount);
-            let grant = self.with_stock(key, Access::Upkeep, hand_over).and_then(|written| written.dot);
-            errand.grants.extend(grant);
-        }
-        if !errand.way.is_empty() {
-            let (span, until) = (
-                Border::around_key(Position::of(&errand.key), &errand.key),
-                self.now.uptime + self.config.reach_patience,
-            );
-            self.stock.shortages.urgent.push((span, errand.grants.clone().into(), until));
-        }
-        match errand.way.last().map(|(cell, _)| cell.clone()) {
-            Some(next) if self.peers.contains_key(&next) => self.send_stock(&next, Message::Bring(errand)),
-            None if self.own_shortage(&errand).is_some() => {
-                self.stock.shortages.end(errand.id, Some(errand.grants.into()))
-            }
-            _ => {}
-        }
-    }
-
-    /// Only a replica of the key may ask for its stock. It could write to the key anyway.
-    pub(super) fn may_run_errand(&self, map: &Map, from: &CellId, errand: &Errand) -> bool {
-        self.is_trusted(map, from) && map.range_at(Position::of(&errand.key)).member(from).is_some()
-    }
+/// Only a replica of the key may ask for its stock. It could write to the key anyway.
+pub(super) fn may_run_errand(map: &Map, from: &CellId, errand: &Errand, local: &Local) -> bool {
+    local.is_trusted(map, from) && map.range_at(Position::of(&errand.key)).member(from).is_some()
 }
 
 /// The listed replica whose own purse this is.

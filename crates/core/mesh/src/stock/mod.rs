@@ -14,13 +14,15 @@ use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 pub use self::errands::Shortage;
-use self::errands::{Errand, Shortages};
+use self::errands::{Errand, Shortages, may_run_errand};
 use self::lost_homes::{Statement, Statements};
 pub use self::proofs::Proofs;
-use self::proofs::Prover;
+use self::proofs::{Prover, tell_known};
+use crate::NotebookError;
+use crate::catch_up::CatchUp;
+use crate::local::Local;
 use crate::message::{self, Bundle};
-use crate::proposals::Origin;
-use crate::{Mesh, NotebookError};
+use crate::proposals::{Origin, Proposals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -65,93 +67,90 @@ impl Stock {
         self.shortages.forget(cell);
         self.statements.forget(cell);
     }
-}
 
-impl Mesh {
-    /// Begins to fetch stock for a client, and returns the number that [`Self::ended_shortages`] will name it by.
     pub fn handle_shortage(&mut self, shortage: Shortage) -> u64 {
-        self.stock.shortages.add(shortage)
+        self.shortages.add(shortage)
     }
 
-    /// The shortages that have ended since the last call, each with the writes that bring the stock, if any do.
     pub fn ended_shortages(&mut self) -> Vec<(u64, Option<Vector>)> {
-        std::mem::take(&mut self.stock.shortages.ended)
+        std::mem::take(&mut self.shortages.ended)
     }
 
-    /// Whether writes that a client waits for have been saved since the last call, and should be sent at once.
-    pub fn take_urgency(&mut self) -> bool {
-        let (known, urgent) = (self.replica.published().knowledge, &mut self.stock.shortages.urgent);
+    pub fn take_urgency(&mut self, local: &Local) -> bool {
+        let (known, urgent) = (local.replica.published().knowledge, &mut self.shortages.urgent);
         urgent.extract_if(.., |(span, grants, _)| known.covers(span, grants)).count() > 0
     }
 
-    pub(crate) fn tend_stock(&mut self) {
-        self.stock.shortages.urgent.retain(|(.., until)| *until > self.now.uptime);
-        if let Some(map) = self.own_map() {
-            self.prove(&map);
-            self.account_for_lost_homes(&map);
+    /// It must be logged before whatever ends the doubt of serving.
+    pub fn note_doubts(&mut self, local: &Local) {
+        self.prover.note_doubts(local);
+    }
+
+    pub fn poll(&mut self, catch_up: &CatchUp, proposals: &mut Proposals, local: &mut Local) {
+        self.shortages.urgent.retain(|(.., until)| *until > local.now.uptime);
+        if let Some(map) = local.own_map() {
+            self.prover.prove(&map, catch_up, local);
+            self.account_for_lost_homes(&map, proposals, local);
         }
-        if let Some(map) = self.map().cloned() {
-            self.tend_shortages(&map);
+        if let Some(map) = local.map().cloned() {
+            self.shortages.tend_shortages(&map, &self.prover, local);
         }
     }
 
-    fn account_for_lost_homes(&mut self, map: &Map) {
-        let (name, mut statements) = (self.name().clone(), std::mem::take(&mut self.stock.statements));
-        statements.follow(map, &name, &self.replica);
-        let is_in_reach = |cell: &CellId, version| self.is_trusted(map, cell) && self.peers[cell].version() >= version;
+    fn account_for_lost_homes(&mut self, map: &Map, proposals: &mut Proposals, local: &mut Local) {
+        let (name, mut statements) = (local.name().clone(), std::mem::take(&mut self.statements));
+        statements.follow(map, &name, &local.replica);
+        let is_in_reach =
+            |cell: &CellId, version| local.is_trusted(map, cell) && local.peers[cell].version() >= version;
         for (cell, mail) in statements.route(map, &name, is_in_reach) {
-            self.send_stock(&cell, Message::State(mail));
+            send_stock(&cell, Message::State(mail), local);
         }
-        if self.is_core() && !self.proposals.has_open(&Origin::Duty) {
-            let restored = self.stock.prover.terms_to_end(map, &name);
-            let heard = statements.covered(map, &name, &self.replica.published().knowledge);
+        if local.is_core() && !proposals.has_open(&Origin::Duty) {
+            let restored = self.prover.terms_to_end(map, &name);
+            let heard = statements.covered(map, &name, &local.replica.published().knowledge);
             let change = match (restored.is_empty(), heard.is_empty()) {
                 (false, _) => Some(Change::Restored(name, restored)),
                 (true, is_idle) => (!is_idle).then_some(Change::HeardOut(heard)),
             };
-            change.map(|change| self.open_proposal(change, Origin::Duty));
+            change.map(|change| proposals.open(change, Origin::Duty, local));
         }
-        self.stock.statements = statements;
+        self.statements = statements;
     }
 
     /// The core cells that this one must reach for the sake of stock.
-    pub(crate) fn stock_witnesses<'a>(&'a self, map: &'a Map) -> impl Iterator<Item = &'a CellId> {
+    pub fn witnesses<'a>(&'a self, map: &'a Map, local: &'a Local) -> impl Iterator<Item = &'a CellId> {
         let awaited =
-            self.stock.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()));
-        awaited.chain(self.stock.statements.homes_to_tell(map, self.name()))
+            self.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()));
+        awaited.chain(self.statements.homes_to_tell(map, local.name()))
     }
 
-    /// Whether the present link to this cell has left something unanswered for a while.
     pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool) {
-        self.stock.shortages.note_stall(cell, is_stalled);
+        self.shortages.note_stall(cell, is_stalled);
     }
 
-    /// The cells that the last poll sent something to which a client waits for. Their links should report a stall soon.
     pub fn take_awaited_cells(&mut self) -> BTreeSet<CellId> {
-        std::mem::take(&mut self.stock.shortages.awaited)
+        std::mem::take(&mut self.shortages.awaited)
     }
 
-    pub(crate) fn on_stock(&mut self, from: &CellId, message: Message) {
-        let Some(map) = self.map().cloned() else { return };
+    pub fn on_message(&mut self, from: &CellId, message: Message, local: &mut Local) {
+        let Some(map) = local.map().cloned() else { return };
         match message {
-            Message::Ask(claims) => self.tell_known(&map, from, claims),
-            Message::Known(answer) => self.stock.prover.hear(from, answer),
-            Message::State(statements) if self.is_trusted(&map, from) => {
-                self.stock.statements.hear(&map, from, statements)
+            Message::Ask(claims) => tell_known(&map, from, claims, local),
+            Message::Known(answer) => self.prover.hear(from, answer),
+            Message::State(statements) if local.is_trusted(&map, from) => self.statements.hear(&map, from, statements),
+            Message::Seek(errand) if may_run_errand(&map, from, &errand, local) => {
+                self.shortages.note_return(&errand);
+                self.shortages.seek(&map, errand, local);
             }
-            Message::Seek(errand) if self.may_run_errand(&map, from, &errand) => {
-                self.stock.shortages.note_return(&errand);
-                self.seek(&map, errand);
-            }
-            Message::Bring(errand) if self.may_run_errand(&map, from, &errand) => {
-                self.stock.shortages.note_return(&errand);
-                self.bring_back(errand);
+            Message::Bring(errand) if may_run_errand(&map, from, &errand, local) => {
+                self.shortages.note_return(&errand);
+                self.shortages.bring_back(errand, local);
             }
             Message::State(_) | Message::Seek(_) | Message::Bring(_) => {}
         }
     }
+}
 
-    fn send_stock(&mut self, to: &CellId, message: Message) {
-        self.send(to, &message::Message::Stock(message));
-    }
+fn send_stock(to: &CellId, message: Message, local: &mut Local) {
+    local.send(to, &message::Message::Stock(message));
 }

@@ -15,11 +15,13 @@ use cellmesh_map::{Claim, LostHome, Map, Member, Range, Status, Version};
 use cellmesh_replica::{Note, Replica};
 use cellmesh_types::stock::Holder;
 
-use super::Message;
 use super::site::{heir, holder};
+use super::{Message, send_stock};
+use crate::NotebookError;
+use crate::catch_up::CatchUp;
+use crate::local::Local;
 use crate::message::Bundle;
 use crate::notebook::{decode, encode};
-use crate::{Mesh, NotebookError};
 
 const UNPROVEN: &str = "mesh/stock-unproven";
 
@@ -115,55 +117,39 @@ impl Prover {
             self.saved = self.proofs.unproven.clone();
         }
     }
-}
 
-/// The replicas that may have withdrawals of this one's that no other has.
-fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterator<Item = &'a CellId> {
-    let others = || range.members().iter().filter(|it| it.cell != own.cell);
-    let has_other_home = others().any(|member| member.home);
-    let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
-    let is_neighbor = move |cell: &CellId| dials(&own.cell, cell) || dials(cell, &own.cell);
-    let has_started = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.announced > 0);
-    let is_witness = move |it: &&Member| {
-        (it.home || is_neighbor(&it.cell) || (own.home && !has_other_home)) && has_started(&it.cell)
-    };
-    others().filter(is_witness).map(|member| &member.cell)
-}
-
-impl Mesh {
-    /// Notes where the disk may lack its own writes. It must be logged before whatever ends the doubt of serving.
-    pub(crate) fn doubt_stock(&mut self) {
-        let entry = self.map().and_then(|map| map.cell(self.name()));
+    /// Notes where the disk may lack its own writes.
+    pub fn note_doubts(&mut self, local: &Local) {
+        let entry = local.map().and_then(|map| map.cell(local.name()));
         // A home on a new disk is listed anew, and so has a new purse.
-        let had_other_disk = entry.is_some_and(|it| it.announced > 0 && it.disk != Some(self.notebook.state.disk));
-        let is_in_doubt = self.is_suspect() || (had_other_disk && !self.is_core());
-        let prover = &mut self.stock.prover;
-        let is_news = !std::mem::replace(&mut prover.was_in_doubt, is_in_doubt) && is_in_doubt;
-        for span in if is_news { Spans::from_iter([RING.clone()]) } else { self.replica.damaged() } {
-            let proofs = Arc::make_mut(&mut prover.proofs);
+        let had_other_disk = entry.is_some_and(|it| it.announced > 0 && it.disk != Some(local.notebook.state.disk));
+        let is_in_doubt = local.is_suspect() || (had_other_disk && !local.is_core());
+        let is_news = !std::mem::replace(&mut self.was_in_doubt, is_in_doubt) && is_in_doubt;
+        for span in if is_news { Spans::from_iter([RING.clone()]) } else { local.replica.damaged() } {
+            let proofs = Arc::make_mut(&mut self.proofs);
             proofs.unproven.insert(span);
             proofs.inherited.clear();
-            prover.inquiries.clear();
-            prover.ending.clear();
+            self.inquiries.clear();
+            self.ending.clear();
         }
-        prover.save(&self.replica);
+        self.save(&local.replica);
     }
 
-    pub(super) fn prove(&mut self, map: &Map) {
-        let (before, known) = (self.stock.prover.proofs.clone(), self.replica.published().knowledge);
-        let mut earlier = std::mem::take(&mut self.stock.prover.inquiries);
+    pub fn prove(&mut self, map: &Map, catch_up: &CatchUp, local: &mut Local) {
+        let (before, known) = (self.proofs.clone(), local.replica.published().knowledge);
+        let mut earlier = std::mem::take(&mut self.inquiries);
         let (mut proofs, mut asks) = (Proofs::default(), BTreeMap::<_, Vec<_>>::new());
-        if self.is_suspect() {
+        if local.is_suspect() {
             // Its map may be as old as its data.
             proofs.unproven = before.unproven.clone();
         }
-        for range in map.ranges_over(&before.unproven).filter(|_| !self.is_suspect()).collect::<Vec<_>>() {
-            let leaving = range.member(self.name()).filter(|own| own.status == Status::Leaving);
-            if leaving.is_some_and(|own| !self.stock.prover.has_new_purse(range, own)) {
+        for range in map.ranges_over(&before.unproven).filter(|_| !local.is_suspect()).collect::<Vec<_>>() {
+            let leaving = range.member(local.name()).filter(|own| own.status == Status::Leaving);
+            if leaving.is_some_and(|own| !self.has_new_purse(range, own)) {
                 proofs.unproven.insert(range.span());
             }
         }
-        for (range, own) in self.staying(map) {
+        for (range, own) in local.staying(map) {
             proofs.unproven.remove(range.span());
             let (start, version) = (range.stretch.start, range.list_version.max(range.wiped));
             let (is_unproven, is_heir) = (before.unproven.overlaps(&range.span()), heir(range) == Some(own));
@@ -187,7 +173,7 @@ impl Mesh {
                     }
                     Some(_) => true,
                     None => {
-                        if self.is_trusted(map, cell) && self.peers[*cell].version() >= version {
+                        if local.is_trusted(map, cell) && local.peers[*cell].version() >= version {
                             inquiry.answers.insert((*cell).clone(), Answer::Asked);
                             asks.entry((*cell).clone()).or_default().push(claim);
                         }
@@ -197,14 +183,14 @@ impl Mesh {
                 // A lost home may have passed a field cell's withdrawals to these alone.
                 let unheard = range.lost_homes().iter().flat_map(|lost| &lost.awaited);
                 awaited.extend(unheard.filter(|cell| is_unproven && !own.home && range.member(cell).is_some()));
-                let is_current = awaited.is_empty() && self.catch_up.serves(range.stretch);
-                if is_current && (!is_unproven || self.stock.prover.has_new_purse(range, own)) {
+                let is_current = awaited.is_empty() && catch_up.serves(range.stretch);
+                if is_current && (!is_unproven || self.has_new_purse(range, own)) {
                     probe!("stock: a cell made sure of its purses");
                     let homes =
                         range.members().iter().filter(|member| member.home).map(|home| holder(range, home)).collect();
                     inherited = is_heir.then_some(Homes { version, homes, lost: range.lost_homes().to_vec() });
                 } else {
-                    self.stock.prover.inquiries.insert(start, inquiry);
+                    self.inquiries.insert(start, inquiry);
                     if is_unproven {
                         proofs.unproven.insert(range.span());
                         proofs.awaited.extend(awaited.into_iter().cloned());
@@ -213,27 +199,39 @@ impl Mesh {
             }
             proofs.inherited.extend(inherited.map(|homes| (start, homes)));
         }
-        self.stock.prover.ending.retain(|start, _| proofs.unproven.contains(&Border::before(*start)));
+        self.ending.retain(|start, _| proofs.unproven.contains(&Border::before(*start)));
         if proofs != *before {
             // The next step dials the cells that are awaited.
-            self.wake_by(self.now.uptime);
-            self.stock.prover.proofs = Arc::new(proofs);
-            self.stock.prover.save(&self.replica);
+            local.wake_by(local.now.uptime);
+            self.proofs = Arc::new(proofs);
+            self.save(&local.replica);
         }
         for (cell, claims) in asks {
-            self.send_stock(&cell, Message::Ask(claims));
+            send_stock(&cell, Message::Ask(claims), local);
         }
     }
+}
 
-    pub(super) fn tell_known(&mut self, map: &Map, from: &CellId, claims: Vec<Claim>) {
-        let mut answer = Bundle::default();
-        for claim in claims {
-            let is_granted =
-                map.cell(from).is_some_and(|it| it.is_core() || it.granted.overlaps(&claim.stretch.span()));
-            if is_granted {
-                answer.add(claim, &self.replica.latest(&claim.stretch.span()).0);
-            }
+/// The replicas that may have withdrawals of this one's that no other has.
+fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterator<Item = &'a CellId> {
+    let others = || range.members().iter().filter(|it| it.cell != own.cell);
+    let has_other_home = others().any(|member| member.home);
+    let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
+    let is_neighbor = move |cell: &CellId| dials(&own.cell, cell) || dials(cell, &own.cell);
+    let has_started = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.announced > 0);
+    let is_witness = move |it: &&Member| {
+        (it.home || is_neighbor(&it.cell) || (own.home && !has_other_home)) && has_started(&it.cell)
+    };
+    others().filter(is_witness).map(|member| &member.cell)
+}
+
+pub(super) fn tell_known(map: &Map, from: &CellId, claims: Vec<Claim>, local: &mut Local) {
+    let mut answer = Bundle::default();
+    for claim in claims {
+        let is_granted = map.cell(from).is_some_and(|it| it.is_core() || it.granted.overlaps(&claim.stretch.span()));
+        if is_granted {
+            answer.add(claim, &local.replica.latest(&claim.stretch.span()).0);
         }
-        self.send_stock(from, Message::Known(answer));
     }
+    send_stock(from, Message::Known(answer), local);
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cellmesh_courier::{Label, Limits, Reader, Record, Writer, chunks};
 use cellmesh_crdt::{CellId, Knowledge, RING, Spans, Tier};
 use cellmesh_map::Map;
-use cellmesh_mesh::Mesh;
+use cellmesh_mesh::note_courier_file;
 use itertools::Itertools;
 
 pub(super) use self::intake::Intake;
@@ -47,7 +47,7 @@ impl Control {
         let mut writer = Writer::new(file, &self.folder.courier_key(&label.field_cell)?, &label)?;
         let (snapshot, mut units) = (replica.snapshot(&RING)?, 0);
         // A full disk must not keep its writes from leaving by courier.
-        _ = Mesh::note_courier_file(replica, snapshot.knowledge());
+        _ = note_courier_file(replica, snapshot.knowledge());
         let theirs = if changes_only { unsent::copied(replica)?.unwrap_or_default() } else { Knowledge::default() };
         for receipts in replica.receipts_in(&snapshot.knowledge().over(spans.iter())) {
             writer.write_receipts(receipts?)?;

@@ -1,0 +1,251 @@
+//! What every part of the mesh works with: the cell's settings, notes and map, its links, the time, and the effects.
+//!
+//! It knows nothing of the parts. Each of them keeps its own state, and is handed this and any other part that it needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Now, Tier};
+use cellmesh_map::{Map, Member, Range, Status, Stretch, Version, generation_of};
+use cellmesh_replica::Replica;
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::message::Message;
+use crate::notebook::Notebook;
+use crate::peers::{Dials, Peer};
+use crate::view::affinity;
+use crate::{Config, Effect, Identity, View};
+
+/// Most peers are at one of a few versions.
+const DIFFS_KEPT_MAX: usize = 4;
+
+pub(crate) struct Local {
+    pub config: Config,
+    pub identity: Identity,
+    pub replica: Arc<Replica>,
+    pub notebook: Notebook,
+    /// The map ranges that list this cell.
+    pub listed: Vec<Stretch>,
+    /// Encoded diffs to the present map, by the version that they start from and whether they are for a field cell.
+    diffs: BTreeMap<(Version, bool), Vec<u8>>,
+    pub peers: BTreeMap<CellId, Peer>,
+    /// The cells whose links have ended, and that the parts have yet to forget.
+    pub ended: Vec<CellId>,
+    pub dials: Dials,
+    /// The retired core cells that may have a link now.
+    pub hearing: BTreeSet<CellId>,
+    /// Whether any link has a backlog.
+    pub has_backlog: bool,
+    pub started_at: Duration,
+    pub now: Now,
+    pub wake_at: Option<Duration>,
+    pub effects: Vec<Effect>,
+    /// The one that was last published.
+    pub view: Arc<View>,
+    draws: u64,
+}
+
+impl Local {
+    pub fn new(config: Config, identity: Identity, replica: Arc<Replica>, notebook: Notebook, now: Now) -> Self {
+        let mut local = Self {
+            view: Arc::new(View::empty(identity.spec.name.clone())),
+            config,
+            identity,
+            replica,
+            notebook,
+            listed: Vec::new(),
+            diffs: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            ended: Vec::new(),
+            dials: Dials::default(),
+            hearing: BTreeSet::new(),
+            has_backlog: false,
+            started_at: now.uptime,
+            now,
+            wake_at: Some(now.uptime),
+            effects: Vec::new(),
+            draws: 0,
+        };
+        local.review_listings();
+        local
+    }
+
+    /// Whether the first dial to this cell has neither failed nor outlasted the patience.
+    pub fn is_worth_waiting_for(&mut self, cell: &CellId, patience: Duration) -> bool {
+        self.dials.deadline(cell, patience, self.now.uptime).is_some_and(|deadline| !self.has_passed(deadline))
+    }
+
+    /// The linked cells that are a step nearer to the voters, or are voters.
+    pub fn uplinks(&self) -> Vec<CellId> {
+        let leads_on = |cell: &CellId| !self.is_core() || self.map().is_some_and(|map| map.voters().contains(cell));
+        let cores = self.peers.iter().filter(|(_, peer)| peer.tier == Tier::Core && peer.map.is_some());
+        let uplinks = cores.map(|(cell, _)| cell).filter(|cell| leads_on(cell) && !self.hearing.contains(cell));
+        uplinks.cloned().sorted_by_cached_key(|cell| affinity(self.name(), cell)).collect()
+    }
+
+    /// Whether frames may pass: the peer runs on the disk that the map has for it, and any newer map of its has come.
+    pub fn is_trusted(&self, map: &Map, cell: &CellId) -> bool {
+        self.peers.get(cell).is_some_and(|peer| {
+            peer.disk.is_some()
+                && map.cell(cell).is_some_and(|cell| cell.disk == peer.disk)
+                && (map.version() >= peer.first_version || !self.takes_maps_from(cell))
+        })
+    }
+
+    /// The ranges that list this cell as joining or active, each with its entry.
+    pub fn staying<'a>(&self, map: &'a Map) -> Vec<(&'a Range, &'a Member)> {
+        let ranges = self.listed.iter().map(|stretch| map.range_at(stretch.start));
+        let entries = ranges.filter_map(|range| Some((range, range.member(self.name())?)));
+        entries.filter(|(_, member)| member.status != Status::Leaving).collect()
+    }
+
+    /// A copy may be older than any mark can tell, or meet only a home that has no mark of it.
+    pub fn is_copy(&self) -> bool {
+        self.notebook.state.place != self.identity.place
+    }
+
+    /// Whether the disk must catch up with a replica that is in reach, however long that takes.
+    pub fn is_suspect(&self) -> bool {
+        self.is_copy() || self.notebook.state.is_behind
+    }
+
+    pub fn reaches_core(&self) -> bool {
+        self.peers.values().any(|peer| peer.tier == Tier::Core)
+    }
+
+    /// Finds this cell's ranges in a new map, and forgets what the map no longer bears out.
+    pub fn review_listings(&mut self) {
+        self.diffs.clear();
+        let Some(map) = self.map().cloned() else { return };
+        let name = self.name().clone();
+        self.listed = map.ranges_of(&name).map(|(range, _)| range.stretch).collect();
+        self.notebook.needed_version = map.ranges_of(&name).map(|(range, _)| range.list_version).max().unwrap_or(0);
+        let has_disk = self.own_map().is_some();
+        let state = &mut self.notebook.state;
+        let filled = std::mem::take(&mut state.filled);
+        for (range, member) in map.ranges_of(&name) {
+            let span = range.span();
+            if state.handed.overlapping(&span).any(|(_, version)| *version != range.list_version) {
+                state.handed.remove(span.clone());
+            }
+            let was_filled = filled.get_key_value(&span.start);
+            let was_filled = was_filled.is_some_and(|(done, since)| done.end >= span.end && *since == member.since);
+            let is_founder = member.founded.is_some_and(|version| version > state.dropped_at);
+            if has_disk && member.status != Status::Leaving {
+                state.kept.insert(span.clone());
+                if was_filled || is_founder {
+                    state.filled.insert(span, member.since);
+                }
+            }
+        }
+    }
+
+    pub fn takes_maps_from(&self, cell: &CellId) -> bool {
+        let peer = &self.peers[cell];
+        peer.tier == Tier::Core || self.notebook.seal.is_some() || self.needs_map_of(peer)
+    }
+
+    /// No voter can outlive a later group's versions.
+    pub fn needs_map_of(&self, peer: &Peer) -> bool {
+        let is_of_later_group = generation_of(peer.version()) > generation_of(self.notebook.version());
+        self.is_core() && (is_of_later_group || self.own_map().is_none())
+    }
+
+    /// The version that a diff for the peer would start from, if it lacks this cell's map and may take it.
+    pub fn diff_start(&self, peer: &Peer) -> Option<Version> {
+        let since = if peer.needs_whole_map { 0 } else { peer.sent_version.max(peer.version()) };
+        let may_pass_on = self.notebook.seal.is_some() && (peer.tier == Tier::Field || peer.needs_whole_map);
+        let may_send = peer.disk.is_some() && (self.is_core() || may_pass_on);
+        (may_send && since < self.notebook.version()).then_some(since)
+    }
+
+    /// Brings the peer up to this cell's version if it follows this cell or needs that now, or else tells it the version.
+    pub fn push_map_to(&mut self, cell: &CellId, is_needed: bool) {
+        let (Some(map), Some(stamp)) = (self.map().cloned(), self.notebook.stamp) else { return };
+        let peer = &self.peers[cell];
+        let since = self.diff_start(peer).filter(|_| is_needed || peer.follows || peer.needs_whole_map);
+        let peer = self.peer_mut(cell);
+        let is_news = std::mem::replace(&mut peer.told_version, stamp.version) < stamp.version;
+        let Some(since) = since else {
+            if is_news {
+                self.send(cell, &Message::Have(stamp));
+            }
+            return;
+        };
+        (peer.sent_version, peer.needs_whole_map) = (stamp.version, false);
+        let is_for_field = peer.tier == Tier::Field;
+        let seal = || self.notebook.seal.clone().or_else(|| is_for_field.then(|| self.identity.proof.seal(&map))?);
+        let encode = || Message::Diff(stamp, map.diff_since(since), seal()).encode();
+        let diffs = &mut self.diffs;
+        let bytes = diffs.entry((since, is_for_field)).or_insert_with(encode).clone();
+        if diffs.len() > DIFFS_KEPT_MAX {
+            diffs.pop_first();
+        }
+        self.effects.push(Effect::Send(cell.clone(), bytes));
+    }
+
+    /// Sends a message that the peer can act on only with this cell's map.
+    pub fn send_after_map(&mut self, to: &CellId, message: &Message) {
+        self.push_map_to(to, true);
+        self.send(to, message);
+    }
+
+    /// The latest map that this cell has heard.
+    pub fn map(&self) -> Option<&Arc<Map>> {
+        self.notebook.map.as_ref()
+    }
+
+    pub fn end_link(&mut self, cell: &CellId) {
+        self.peers.remove(cell);
+        self.effects.retain(|effect| !matches!(effect, Effect::Send(to, _) | Effect::Close(to, _) if to == cell));
+        self.dials.fail(cell);
+        self.ended.push(cell.clone());
+    }
+
+    pub fn name(&self) -> &CellId {
+        &self.identity.spec.name
+    }
+
+    pub fn is_core(&self) -> bool {
+        self.identity.spec.tier == Tier::Core
+    }
+
+    /// The map, if it has this disk for this cell. Until then the cell exchanges no frames and serves nothing.
+    pub fn own_map(&self) -> Option<Arc<Map>> {
+        let has_disk =
+            |map: &&Arc<Map>| map.cell(self.name()).is_some_and(|cell| cell.disk == Some(self.notebook.state.disk));
+        self.map().filter(has_disk).cloned()
+    }
+
+    pub fn peer_mut(&mut self, cell: &CellId) -> &mut Peer {
+        self.peers.get_mut(cell).expect("the link is up")
+    }
+
+    pub fn send(&mut self, to: &CellId, message: &Message) {
+        self.effects.push(Effect::Send(to.clone(), message.encode()));
+    }
+
+    pub fn close(&mut self, cell: &CellId, reason: String) {
+        self.end_link(cell);
+        self.effects.push(Effect::Close(cell.clone(), reason));
+    }
+
+    pub fn wake_by(&mut self, uptime: Duration) {
+        self.wake_at = Some(self.wake_at.map_or(uptime, |earlier| earlier.min(uptime)));
+    }
+
+    /// Whether this time has come. If it has not, the mesh asks to be polled then.
+    pub fn has_passed(&mut self, uptime: Duration) -> bool {
+        if uptime > self.now.uptime {
+            self.wake_by(uptime);
+        }
+        uptime <= self.now.uptime
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.draws += 1;
+        xxh3_64_with_seed(&self.draws.to_le_bytes(), self.identity.entropy)
+    }
+}

@@ -1,0 +1,82 @@
+//! Decides whether a cell that has just started is dark.
+//!
+//! It remembers how far away the core is, so that it waits no longer than an answer could take.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Tier};
+use cellmesh_map::Cell;
+use cellmesh_replica::Replica;
+use itertools::Itertools;
+
+use crate::NotebookError;
+use crate::local::Local;
+use crate::notebook::{read, write};
+
+const NOTE: &str = "mesh/round-trip";
+
+/// A first exchange takes up to four round trips. The rest leaves room for a lost packet.
+const ROUND_TRIPS_PER_DIAL: u32 = 7;
+
+/// A cell may have changed to a slower link since it measured. A first answer takes 1.6 s at a round trip of 800 ms.
+const DIAL_TIME_MIN: Duration = Duration::from_millis(1900);
+
+pub(crate) struct Reach {
+    /// The latest to each core cell in this run.
+    measured: BTreeMap<CellId, Duration>,
+    /// About the longest of those, or of the last run that had any.
+    saved: Option<Duration>,
+    /// Whether any cell has sent a byte in this run, if only of a handshake.
+    has_heard_bytes: bool,
+}
+
+impl Reach {
+    pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
+        Ok(Self { measured: BTreeMap::new(), saved: read(replica, NOTE)?, has_heard_bytes: false })
+    }
+
+    fn note(&mut self, cell: &CellId, round_trip: Duration, replica: &Replica) {
+        self.measured.insert(cell.clone(), round_trip);
+        let longest = self.measured.values().copied().max().unwrap_or(round_trip);
+        let is_news = self.saved.is_none_or(|saved| saved.abs_diff(longest) > saved.max(DIAL_TIME_MIN / 20) / 4);
+        if is_news && write(replica, NOTE, &longest).is_ok() {
+            self.saved = Some(longest);
+        }
+    }
+
+    pub fn handle_bytes_heard(&mut self) {
+        self.has_heard_bytes = true;
+    }
+
+    /// Whether no core cell has linked yet, though one may still answer its first dial. Its map may name other homes.
+    pub fn may_yet_meet_core(&self, local: &mut Local) -> bool {
+        let is_core = |cell: &&CellId| local.map().and_then(|map| map.cell(cell)).is_some_and(Cell::is_core);
+        let dialed = local.dials.cells().filter(is_core).cloned().collect_vec();
+        !local.reaches_core() && dialed.iter().any(|cell| self.may_yet_answer(cell, local))
+    }
+
+    /// How long a dial may take, and how long all may go unanswered over a link that works as it last did.
+    pub fn dial_times(&self, local: &Local) -> (Duration, Duration) {
+        // A copy is likely to be old, so it leaves room for a satellite link to lose a packet.
+        let dials = if local.is_copy() { 2 } else { 1 };
+        let patience = local.config.reach_patience * dials;
+        let dial_time = |round_trip: Duration| (round_trip * ROUND_TRIPS_PER_DIAL * dials).max(DIAL_TIME_MIN);
+        (patience, self.saved.map_or(patience, |round_trip| dial_time(round_trip).min(patience)))
+    }
+
+    /// Whether this cell, which is not linked, may still answer its first dial.
+    pub fn may_yet_answer(&self, cell: &CellId, local: &mut Local) -> bool {
+        let (patience, silence) = self.dial_times(local);
+        // Once a core cell has answered, the link works, and the homes may take a new map and more dials to find.
+        let is_answered = local.reaches_core() || (self.has_heard_bytes && local.peers.is_empty());
+        let gives_up_at = local.started_at + if is_answered { patience * 2 } else { silence };
+        local.is_worth_waiting_for(cell, patience) && !local.has_passed(gives_up_at)
+    }
+
+    pub fn handle_round_trip(&mut self, cell: &CellId, round_trip: Duration, local: &Local) {
+        if local.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core) {
+            self.note(cell, round_trip, &local.replica);
+        }
+    }
+}
