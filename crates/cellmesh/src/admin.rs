@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::client::{Client, Target};
 use crate::table;
 
+/// Each look costs the cell a whole status, and an operator notices no less.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// So that the status fits a screen.

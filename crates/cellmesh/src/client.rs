@@ -9,6 +9,7 @@ use cellmesh_resp::{Reply, parse_reply, write_request};
 use cellmesh_settings::Address;
 use serde_json::Value;
 
+/// Room for a satellite link to lose two packets.
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(10);
 /// Longer than a cell takes to give up on a change to the map.
 const REPLY_TIME_MAX: Duration = Duration::from_secs(60);

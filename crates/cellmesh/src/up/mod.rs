@@ -21,6 +21,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use crate::client::Client;
 use crate::{serve, table};
 
+/// Cells start in tens of milliseconds, and somebody is watching.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A cluster that was stopped in the middle of a large merge serves clients long before it has caught up.
 const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(30);

@@ -173,12 +173,12 @@ impl Tree {
         }
         // Its map may be so old that none of the cells that it would ask is still there.
         if !cores.is_empty() && local.has_passed(cut_off_at + local.config.dial_stagger) {
-            let batch = (local.now.uptime - cut_off_at).div_duration_f64(local.config.scout_period) as u32;
+            let batch = (local.now.uptime - cut_off_at).div_duration_f64(local.config.attempt_timeout) as u32;
             let spare = cores.iter().filter(|cell| !dials.contains(*cell)).collect_vec();
             let first = batch as usize * SCOUTS % spare.len().max(1);
             dials.extend(spare.iter().cycle().skip(first).take(SCOUTS).map(|cell| (*cell).clone()));
             if spare.len() > SCOUTS {
-                local.wake_by(cut_off_at + local.config.scout_period * (batch + 1));
+                local.wake_by(cut_off_at + local.config.attempt_timeout * (batch + 1));
             }
         }
     }

@@ -14,8 +14,6 @@ pub struct Config {
     /// How long an unanswered dial may take before a starting cell counts that peer as out of reach. A first
     /// exchange takes up to four round trips, so this is enough for a satellite link.
     pub reach_patience: Duration,
-    /// How long a cell that reaches none of its usual peers tries each batch of other core cells.
-    pub scout_period: Duration,
     /// How often a cell that reaches no voter hears a retired core cell out, and for how long at most.
     pub hearing_period: Duration,
     /// How long a field cell's preferred home must be linked, and how far it may be behind, when the cell goes back to it.
@@ -32,7 +30,7 @@ pub struct Config {
     pub push_gap_max: Duration,
     /// How long a proposal is tried.
     pub proposal_timeout: Duration,
-    /// How long one try has before the next is made.
+    /// How long one cell has to answer a proposal, a request for its map or a dial, before the next is tried.
     pub attempt_timeout: Duration,
     /// The first pause before a failed step is tried again.
     pub retry_pause: Duration,
@@ -61,7 +59,6 @@ impl Default for Config {
         Self {
             dial_stagger: Duration::from_millis(300),
             reach_patience: Duration::from_secs(4),
-            scout_period: Duration::from_secs(5),
             hearing_period: Duration::from_secs(20),
             return_delay: Duration::from_secs(5),
             core_catch_up: Duration::from_secs(10),

@@ -12,12 +12,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::ledger::Saved;
 use crate::node::Node;
-use crate::pace::Wait;
+use crate::propose::SUBMIT_WAIT;
 use crate::types::{Command, Raft, VoterId};
 
+/// Between tries while this cell cannot vote, which may hold up every change to the map.
 const PAUSE_UNSETTLED: Duration = Duration::from_millis(100);
+/// Between looks while all is well, and after a failure that a quick retry would only repeat.
 const PAUSE_SETTLED: Duration = Duration::from_secs(1);
-const CHANGE_WAIT: Wait = Wait(Duration::from_secs(5), 10);
 
 pub async fn run(node: Arc<Node>) {
     let mut known = node.options.known.clone();
@@ -53,7 +54,7 @@ async fn step(node: &Arc<Node>) -> Result<Duration, Box<dyn Error + Send + Sync>
         return Ok(PAUSE_SETTLED);
     }
     if raft.is_leader() {
-        timeout(node.pace.of(CHANGE_WAIT), follow_the_map(node, &raft)).await??;
+        timeout(node.pace.of(SUBMIT_WAIT), follow_the_map(node, &raft)).await??;
     }
     Ok(PAUSE_SETTLED)
 }

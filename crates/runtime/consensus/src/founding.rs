@@ -14,6 +14,7 @@ use crate::node::Node;
 use crate::pace::Wait;
 use crate::types::{Command, Group, VoterId};
 
+/// A greeting needs no disk, but may need a dial.
 const GREETING_WAIT: Wait = Wait(Duration::from_millis(1500), 2);
 /// How long voters on empty disks give the other cells to dial in with a map.
 const CANVASS_TIME: Duration = Duration::from_secs(3);

@@ -19,15 +19,13 @@ use crate::ledger::{Ledger, Saved, Stamps, join_stamps};
 use crate::log::Log;
 use crate::machine::Machine;
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
-use crate::pace::{Pace, Wait};
+use crate::pace::{ANSWER_TIME_MAX, Pace, Wait};
 use crate::remote_voter::RemoteVoters;
 use crate::types::{MapState, Raft, VoterId};
 use crate::{Options, Transport};
 
 /// How long a message waits for a Raft node that is starting.
 const START_TIME_MAX: Duration = Duration::from_secs(2);
-/// How long an answer is still timed after its caller has given up.
-const LATE_ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub struct Node {
     pub options: Options,
@@ -231,7 +229,8 @@ impl Node {
         let (call, time_max) = (self.transport.call(cell, self.seal(ledger, request)?), self.pace.of(wait));
         let timed_call = tokio::spawn(async move {
             let asked_at = Instant::now();
-            let answer = tokio::time::timeout(time_max + LATE_ANSWER_TIME_MAX, call).await.ok()??;
+            // An answer is still timed after its caller has given up.
+            let answer = tokio::time::timeout(time_max + ANSWER_TIME_MAX, call).await.ok()??;
             pace.inspect(|pace| pace.note_answer(asked_at));
             Some(answer)
         });

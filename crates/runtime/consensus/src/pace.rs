@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// An answer from a cell that was frozen says nothing of the next one.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
+pub const ANSWER_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// A time limit: a fixed part, and how many exchanges in a row it must leave room for.
 #[derive(Clone, Copy)]

@@ -16,13 +16,17 @@ use crate::node::Node;
 use crate::pace::Wait;
 use crate::types::{Command, Outcome, Raft, Types};
 
-const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);
+/// Room to find the leader silent, elect another, and write.
+pub const SUBMIT_WAIT: Wait = Wait(Duration::from_secs(8), 8);
 /// A pre-vote that is refused says nothing, so this is what a cell that cannot win costs.
 const PRE_VOTE_WAIT: Wait = Wait(Duration::from_millis(300), 1);
+/// A vote is synced at both ends.
 const VOTE_WAIT: Wait = Wait(Duration::from_millis(600), 2);
 /// A heartbeat, a map to adopt, and the command.
 const WRITE_WAIT: Wait = Wait(Duration::from_secs(2), 4);
+/// The exchanges of a write at the leader, and those to ask it.
 const ASK_WAIT: Wait = Wait(Duration::from_secs(2), 6);
+/// openraft does not say when a leader's lease is renewed.
 const LEASE_POLL: Duration = Duration::from_millis(10);
 
 impl Node {

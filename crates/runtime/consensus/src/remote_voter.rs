@@ -15,6 +15,7 @@ use crate::node::Node;
 use crate::pace::Wait;
 use crate::types::{MapState, Types, VoterId};
 
+/// The other voter syncs its file before it answers, and may have to start its Raft first.
 const CALL_WAIT: Wait = Wait(Duration::from_secs(3), 3);
 
 /// The other voters, as one life of the Raft node reaches them.

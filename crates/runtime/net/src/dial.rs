@@ -23,7 +23,8 @@ use crate::network::Shared;
 use crate::socket::Socket;
 
 /// The most that a handshake may take. With the pauses below, it also bounds the attempts under way.
-pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(15);
+/// The pause between dials doubles from the first to the second, which bounds how late a returning line is found.
 const PAUSE_MIN: Duration = Duration::from_millis(40);
 const PAUSE_MAX: Duration = Duration::from_millis(1500);
 /// A cell that is shut out may be let in again by a later map, but need not ask often.

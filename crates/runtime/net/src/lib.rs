@@ -28,8 +28,9 @@ mod tcp_info;
 mod tls;
 mod wire;
 
+pub use dial::HANDSHAKE_TIME_MAX;
 pub use error::NetError;
 pub use link::{Handler, Lane, Link, LinkId};
-pub use network::{Network, PeerStatus, PendingListener, Want};
+pub use network::{Network, PAUSE_AFTER_ACCEPT_ERROR, PeerStatus, PendingListener, Want};
 pub use tcp_info::quiet_time_before_close;
 pub use tls::crypto_provider;

@@ -27,7 +27,7 @@ use crate::{Handler, Lane, Link, LinkId, NetError};
 const HANDSHAKES_MAX: usize = 1024;
 const INCOMING_PER_PEER_MAX: usize = 4;
 /// Accepting fails when file descriptors run out; trying again at once would spin.
-const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
+pub const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
 /// A cell that had no link for this long was cut off, and its first link shows that its line is back.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 

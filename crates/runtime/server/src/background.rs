@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 
 use crate::scheduling::Work;
 
+/// The threads end after this long without work, so that an idle cell keeps none.
 const IDLE_TIME: Duration = Duration::from_secs(5);
 /// How much of the earlier jobs' times counts after each new job.
 const KEPT: f32 = 0.95;

@@ -10,7 +10,7 @@ use bytes::{Buf, Bytes};
 use cellmesh_consensus::{Consensus, Options, Transport};
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_map::{ClusterId, Map, first_voters};
-use cellmesh_net::{Handler, Lane, Link, LinkId, Network};
+use cellmesh_net::{HANDSHAKE_TIME_MAX, Handler, Lane, Link, LinkId, Network};
 use cellmesh_settings::{CellFolder, CellSettings};
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
@@ -22,8 +22,6 @@ use crate::spec::spec_of;
 
 /// A call gives up on a cell with no link this soon, so that a proposal moves on to the next voter.
 const LINK_WAIT_MAX: Duration = Duration::from_millis(500);
-/// The dialing that a call began goes on for this long, for the calls that follow.
-const DIAL_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// A message is one of these bytes, a call's number, and the payload. An empty answer is a refusal.
 const REQUEST: u8 = 0;
@@ -85,7 +83,8 @@ impl Transport for Calls {
         let (network, cell, waiting) = (self.network.clone(), cell.clone(), self.waiting.clone());
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         Box::pin(async move {
-            let dial = tokio::spawn(async move { timeout(DIAL_TIME_MAX, network.connect(&cell)).await });
+            // The dial outlasts this call, for those that follow.
+            let dial = tokio::spawn(async move { timeout(HANDSHAKE_TIME_MAX, network.connect(&cell)).await });
             let link = timeout(LINK_WAIT_MAX, dial).await.ok()?.ok()?.ok()?;
             let (sender, answer) = oneshot::channel();
             {

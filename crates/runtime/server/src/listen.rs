@@ -16,9 +16,6 @@ const BACKLOG: u32 = 4096;
 /// Nothing tells a program that a name resolves again. A start waits no longer than this for a name server either.
 const BIND_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
-/// Accepting fails when file descriptors run out; trying again at once would spin.
-pub(crate) const PAUSE_AFTER_ACCEPT_ERROR: Duration = Duration::from_millis(100);
-
 /// Listens on `address`. `purpose` says for whom, in the error.
 pub(crate) async fn listen(address: &Address, purpose: &str) -> Result<TcpListener> {
     bind(address).await.map_err(|error| explain(&error, address, purpose))

@@ -6,7 +6,6 @@ mod socket;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
@@ -25,8 +24,6 @@ use crate::workers::Workers;
 
 /// The certificate chain and key for `client_tls`, in the cell's folder.
 const CERTIFICATE_FILE: &str = "client-tls.pem";
-/// Accepting fails while the process is out of file descriptors.
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 /// Fails if a user's rules have a word that means nothing.
 pub fn users(users: &[User]) -> Result<Users> {
@@ -106,7 +103,7 @@ impl Reception {
                 accepted.and_then(|(stream, address)| self.adopt(stream, address.to_string(), tls.as_deref()))
             {
                 tracing::warn!("cannot serve a client: {error:#}");
-                tokio::time::sleep(ACCEPT_RETRY).await;
+                tokio::time::sleep(cellmesh_net::PAUSE_AFTER_ACCEPT_ERROR).await;
             }
         }
     }

@@ -61,7 +61,7 @@ impl Control {
         loop {
             if let Err(error) = self.clone().admit_next(&listener).await {
                 tracing::warn!(%error, "refused a control connection");
-                tokio::time::sleep(crate::listen::PAUSE_AFTER_ACCEPT_ERROR).await;
+                tokio::time::sleep(cellmesh_net::PAUSE_AFTER_ACCEPT_ERROR).await;
             }
         }
     }

@@ -23,6 +23,7 @@ use tokio::time::{sleep, sleep_until};
 use crate::workers::Workers;
 use crate::{Clock, MeshHandle};
 
+/// Nothing waits for this upkeep, and an idle cell should seldom wake.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
 
 struct Forwarding {

@@ -27,7 +27,6 @@ use serde_json::{Value, json};
 use tokio::sync::{Semaphore, watch};
 use visitor::{Failure, Visitor};
 
-use crate::listen::PAUSE_AFTER_ACCEPT_ERROR;
 use crate::{Clock, Storage};
 
 /// Further connections wait in the kernel, so that they cannot use up what clients need.
@@ -82,7 +81,7 @@ impl Site {
         let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
         while let Ok(permit) = room.clone().acquire_owned().await {
             let Ok((stream, address)) = listener.accept().await else {
-                tokio::time::sleep(PAUSE_AFTER_ACCEPT_ERROR).await;
+                tokio::time::sleep(cellmesh_net::PAUSE_AFTER_ACCEPT_ERROR).await;
                 continue;
             };
             let service = TowerToHyperService::new(routes.clone().layer(Extension(address)));
