@@ -66,7 +66,7 @@ impl World {
             }
             if self.random.random_ratio(1, 4) {
                 let (until, peer) = (self.now + self.up_to(FETCH_DELAY_MAX), third % self.cells.len());
-                self.cells[cell].ends.get_mut(&peer).into_iter().for_each(|end| end.hold_back(Lane::Fetch, until));
+                self.cells[cell].ends.contains_key(&peer).then(|| self.hold_back(peer, cell, &[Lane::Fetch], until));
             }
             self.run_for(STEP);
             for (cell, key) in (0..self.cells.len()).cartesian_product(0..self.keys.all.len()) {
