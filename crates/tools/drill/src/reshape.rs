@@ -1,6 +1,7 @@
 //! Splits and moves every slot that the dark cells hold.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use cellmesh_harness::command;
@@ -17,6 +18,15 @@ fn sample(tag: Tag) -> impl Iterator<Item = String> {
     (0..SAMPLE_KEYS).map(move |number| format!("{tag}:{number}"))
 }
 
+/// Where the keys with this tag lie on the ring.
+pub async fn positions_of(cells: &Cells, tag: Tag) -> Result<RangeInclusive<u64>> {
+    /// The last bits of a position come from the key, and the rest from its tag.
+    const KEY_BITS: u64 = 0xff_ffff;
+    let location = cells.connect(rand::random_range(cells.cores())).await?.locate(&tag.to_string()).await?;
+    let position = u64::from_str_radix(&location.position, 16)?;
+    Ok(position & !KEY_BITS..=position | KEY_BITS)
+}
+
 /// Has a slot begin at this position.
 async fn split_at(cells: &Cells, position: &str) -> Result<()> {
     let slots = cells.connect(0).await?.slots().await?;
@@ -28,11 +38,9 @@ async fn split_at(cells: &Cells, position: &str) -> Result<()> {
 
 /// Gives each tag slots of its own, so that it can move without the keys around it.
 pub async fn set_apart(cells: &Cells, tags: &BTreeSet<Tag>) -> Result<()> {
-    /// The last bits of a position come from the key, and the rest from its tag.
-    const KEY_BITS: u64 = 0xff_ffff;
     for tag in tags {
-        let position = u64::from_str_radix(&cells.connect(0).await?.locate(&tag.to_string()).await?.position, 16)?;
-        for border in [position & !KEY_BITS, (position | KEY_BITS).wrapping_add(1)] {
+        let positions = positions_of(cells, *tag).await?;
+        for border in [*positions.start(), positions.end().wrapping_add(1)] {
             split_at(cells, &format!("{border:016x}")).await?;
         }
     }

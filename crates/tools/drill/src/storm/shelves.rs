@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::cells::Cells;
 use crate::held::Held;
 use crate::mix::{BATCH_KEYS, SHELF_KEYS, Tag};
+use crate::reshape::positions_of;
 
 const SHELVES_AT_ONCE: usize = 8;
 
@@ -53,13 +54,16 @@ pub async fn write(cells: &Arc<Cells>, cell: u16, shelves: &[u32]) -> Result<()>
 pub async fn audit(cells: &Arc<Cells>, cell: u16, shelves: u32, time: Duration) -> Result<(u64, Findings)> {
     let mut own = (cell.into()..shelves).step_by(cells.cores().len()).collect_vec();
     own.shuffle(&mut rand::rng());
-    let end = Instant::now() + time;
+    let (end, slots) = (Instant::now() + time, cells.connect(cell).await?.slots().await?);
     let check = async |shelf: u32| {
         let held = Held::shelf(shelf);
-        let homes = cells.connect(cell).await?.locate(&held.prefix).await?.replicas;
-        let homes = cells.cores().filter(|core| homes.iter().any(|home| home == cells.name(*core)));
+        // The balancer may have split the shelf.
+        let positions = positions_of(cells, Tag::Shelf(shelf)).await?;
+        let [first, last] = [positions.start(), positions.end()].map(|position| format!("{position:016x}"));
+        let homes = slots.iter().filter(|slot| slot.start <= last && first <= slot.end).flat_map(|slot| &slot.homes);
+        let homes = cells.cores().filter(|core| homes.clone().any(|home| home == cells.name(*core)));
         let (counts, mut wrong) = held.check(cells, homes).await?;
-        if counts.len() < cells.copies || counts.iter().any(|count| *count != SHELF_KEYS) {
+        if counts.iter().sum::<u64>() != SHELF_KEYS * cells.copies as u64 {
             wrong.add(format_args!("the homes of {}* have {counts:?} keys", held.prefix));
         }
         anyhow::Ok(wrong)
