@@ -213,7 +213,7 @@ impl World {
         let mesh = self.limits.mesh.clone().map(open).transpose();
         cell.on_disk.durable = replica.published().knowledge;
         let (wake, woken) = mpsc::channel();
-        let surroundings = Surroundings::new(wake);
+        let surroundings = Surroundings::new(wake, self.limits.mesh.is_some());
         let ahead = ReadAhead::new(self.limits.ahead, replica.clone());
         let service = surroundings.service(&cell.spec, replica.clone(), ahead.clone(), self.limits.session, users);
         cell.process = Some(Process {

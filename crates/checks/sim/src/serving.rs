@@ -21,11 +21,12 @@ use crate::world::World;
 pub struct Surroundings {
     pub links: Mutex<BTreeMap<usize, (CellId, Arc<Link>)>>,
     woken: mpsc::Sender<Task>,
+    has_mesh: bool,
 }
 
 impl Surroundings {
-    pub fn new(woken: mpsc::Sender<Task>) -> Arc<Self> {
-        Arc::new(Self { links: Mutex::default(), woken })
+    pub fn new(woken: mpsc::Sender<Task>, has_mesh: bool) -> Arc<Self> {
+        Arc::new(Self { links: Mutex::default(), woken, has_mesh })
     }
 
     pub fn service(
@@ -60,6 +61,10 @@ impl Host for Surroundings {
     }
 
     fn propose(&self, change: Change) -> Pending<Result<(), ProposalError>> {
+        // The test keeps the map then, and only looks at who may ask.
+        if !self.has_mesh {
+            return Box::pin(async { Ok(()) });
+        }
         assert!(matches!(change, Change::Join(_)), "simulated clients do not ask for {change:?}");
         Box::pin(async { Err(ProposalError::NoMajority) })
     }

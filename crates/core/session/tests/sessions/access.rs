@@ -54,7 +54,7 @@ fn a_stolen_field_cell_reaches_nothing_beyond_its_holds() {
     let mut world = World::with(Config::default(), &[ADMIN, CLERK]);
     assert_eq!(world.run_at(FIELD, "AUTH secret; SET k private; MESH BALANCE OFF"), "OK; OK; OK");
     // The thief rewrites the cell's settings to let himself in, and knows one lesser password.
-    world.start(FIELD, world.cells[FIELD].disk.copy(), vec![("default", "mine", ADMIN.2), ("clerk", "pen", ADMIN.2)]);
+    world.start(FIELD, world[FIELD].disk.copy(), vec![("default", "mine", ADMIN.2), ("clerk", "pen", ADMIN.2)]);
     for login in ["AUTH mine", "AUTH clerk pen"] {
         for command in
             ["GET k", "DEL k", "SINTER k {own}k", "MESH CONFLICTS k", "MESH ONCE t DEL k", "FLUSHALL", "MESH RETIRE a"]

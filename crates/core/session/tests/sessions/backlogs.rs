@@ -14,9 +14,9 @@ use crate::world::{FIELD, STEP, World, core_besides};
 fn await_backlog(world: &World, cell: &str) {
     let link = Link::new(&"silent".into(), Config::default(), &Budget::new(1 << 20));
     link.set_spans(Spans::from_iter([RING.clone()]));
-    for uptime in [world.now.uptime, world.now.uptime + Duration::from_secs(60)] {
+    for uptime in [world.clock(cell).uptime, world.clock(cell).uptime + Duration::from_secs(60)] {
         let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence: Duration::ZERO };
-        world.cells[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), Now { uptime, ..world.now });
+        world[cell].ahead.poll(Vec::new(), &[neighbor], Waker::noop(), Now { uptime, ..world.clock(cell) });
     }
 }
 
@@ -43,8 +43,8 @@ fn a_home_holds_a_read_for_a_backlog_only_while_it_serves_the_range() {
 }
 
 fn end_backlog(world: &World, cell: &str) {
-    let later = Now { uptime: world.now.uptime + Duration::from_secs(120), ..world.now };
-    world.cells[cell].ahead.poll(Vec::new(), &[], Waker::noop(), later);
+    let later = Now { uptime: world.clock(cell).uptime + Duration::from_secs(120), ..world.clock(cell) };
+    world[cell].ahead.poll(Vec::new(), &[], Waker::noop(), later);
 }
 
 /// Lets time pass while such links keep coming, so that the cell's reads wait for as long as any may.
@@ -94,7 +94,7 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
         let third = core_besides([first, second]);
         let (reader, writer) = (world.connect(third), world.connect(third));
         assert_eq!(world.run(reader, &format!("MESH READS {mode}; INCR k")), "OK; 1");
-        let holds_write = |home: &&str| world.cells[home].replica.published().history.end > 0;
+        let holds_write = |home: &&str| world[home].replica.published().history.end > 0;
         let home = [first, second].into_iter().find(holds_write).unwrap();
 
         // The new home lacks what its client has seen, so the read is with the router when the range becomes local.
@@ -110,7 +110,7 @@ fn a_read_that_waited_for_its_range_to_come_here_still_reads_ahead() {
         assert_eq!(early.is_empty(), mode != "LOCAL", "{mode} got {early}");
         world.pass(world.config.forward.wait_max);
         assert_eq!(early + &world.take(reader), expected, "{mode}");
-        assert_eq!(world.cells[third].service.status()["stale_reads"], stale_reads, "{mode}");
+        assert_eq!(world[third].service.status()["stale_reads"], stale_reads, "{mode}");
     }
 }
 

@@ -6,10 +6,10 @@ use crate::world::{FIELD, STEP, World};
 fn a_connection_that_waits_for_the_disk_holds_up_no_other_and_reads_its_pipeline_at_once() {
     let mut world = World::new();
     world.run_at(FIELD, "MSET {own}a 1 {own}b 2 {own}c 3 {own}hot 4");
-    world.cells[FIELD].replica.trim_log().unwrap();
+    world[FIELD].replica.trim_log().unwrap();
     world.restart(FIELD);
     assert_eq!(world.run_at(FIELD, "GET {own}hot"), "4");
-    let (disk, waiting) = (world.cells[FIELD].disk.clone(), world.connect(FIELD));
+    let (disk, waiting) = (world[FIELD].disk.clone(), world.connect(FIELD));
     disk.hold_reads();
 
     world.send(waiting, "GET {own}a\nINCR {own}b\nGET {own}hot\nMGET {own}c {own}none");
@@ -28,15 +28,15 @@ fn a_home_reads_the_keys_of_forwarded_requests_together() {
     world.replicate(homes[0], homes[1]);
     world.replicate(homes[1], homes[0]);
     for home in homes {
-        world.cells[home].replica.trim_log().unwrap();
+        world[home].replica.trim_log().unwrap();
         world.restart(home);
-        world.cells[home].disk.hold_reads();
+        world[home].disk.hold_reads();
     }
     let client = world.connect(FIELD);
     world.send(client, "INCR {far}a\nGET {far}b");
     world.pass(STEP * 10);
     assert_eq!(world.take(client), "");
-    assert_eq!(homes.iter().map(|home| world.cells[home].disk.hold_reads()).sum::<usize>(), 2);
+    assert_eq!(homes.iter().map(|home| world[home].disk.hold_reads()).sum::<usize>(), 2);
     assert_eq!(world.receive(client, 2), "2; 2");
 }
 
@@ -45,10 +45,10 @@ fn a_member_of_a_large_key_is_read_first_too() {
     let mut world = World::new();
     let fields: Vec<_> = (0..100).map(|index| format!("f{index} {index}")).collect();
     world.run_at(FIELD, &format!("HSET {{own}}h {}", fields.join(" ")));
-    world.cells[FIELD].replica.trim_log().unwrap();
+    world[FIELD].replica.trim_log().unwrap();
     world.restart(FIELD);
     assert_eq!(world.run_at(FIELD, "HGET {own}h f1"), "1");
-    let (disk, waiting) = (world.cells[FIELD].disk.clone(), world.connect(FIELD));
+    let (disk, waiting) = (world[FIELD].disk.clone(), world.connect(FIELD));
     disk.hold_reads();
 
     world.send(waiting, "HGET {own}h f2");

@@ -128,5 +128,5 @@ fn pipelined_writes_to_one_key_share_a_record_and_reply_as_they_would_alone() {
     let client = world.connect(FIELD);
     world.send_bytes(client, &requests);
     assert_eq!(world.receive(client, commands.len()), "1; 2; 7; -WRONGTYPE; 1; 1; 0; -ERR; 1; 1");
-    assert_eq!(world.cells[FIELD].replica.last_dot().sequence, 3);
+    assert_eq!(world[FIELD].replica.last_dot().sequence, 3);
 }

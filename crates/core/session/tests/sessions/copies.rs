@@ -11,8 +11,8 @@ use crate::world::{FIELD, World};
 
 /// Stands for a minute or two.
 fn let_writes_age(world: &mut World) {
-    (0..2).for_each(|_| world.cells[FIELD].service.maintain(world.now).unwrap());
-    world.cells[FIELD].replica.settle().unwrap();
+    (0..2).for_each(|_| world[FIELD].service.maintain(world.clock(FIELD)).unwrap());
+    world[FIELD].replica.settle().unwrap();
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_write_counts_for_as_long_as_its_home_is_dead_and_until_the_loss_of_its_disk
         let finding = Finding { spans: Spans::new(), found_ms: 0, heard_ms: None, is_accepted };
         let lost_disks = Arc::new(LostDisks::from_iter([(disk, finding)]));
         for cell in [first, FIELD] {
-            world.tell_view(cell, View { lost_disks: lost_disks.clone(), ..View::clone(&world.cells[cell].view) });
+            world.tell_view(cell, View { lost_disks: lost_disks.clone(), ..View::clone(world[cell].view()) });
         }
         assert_eq!(world.run_at(FIELD, "WAIT 1 200"), copies);
         let_writes_age(&mut world);

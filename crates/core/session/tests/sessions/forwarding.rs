@@ -12,14 +12,14 @@ use crate::world::{FIELD, STEP, World, core_besides};
 fn no_reply_leaves_before_its_sync() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
-    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    world.stick_disk(home, true);
     let (writer, reader, far) = (world.connect(home), world.connect(home), world.connect(FIELD));
     world.send(writer, "SET k 1; PING");
     world.send(reader, "GET k");
     world.send(far, "INCR k");
     world.pass(Duration::from_secs(1));
     assert_eq!([writer, reader, far].map(|client| world.take(client)), ["", "", ""]);
-    world.cells.get_mut(home).unwrap().is_disk_stuck = false;
+    world.stick_disk(home, false);
     assert_eq!(
         [(writer, 2), (reader, 1), (far, 1)].map(|(client, count)| world.receive(client, count)),
         ["OK; PONG", "1", "2"]
@@ -32,7 +32,7 @@ fn a_forwarded_read_of_a_quiet_key_waits_for_no_other_write() {
     let [home, _] = world.homes("k");
     let neighbour = world.key_where(|key| world.slot_of(key) == world.slot_of("k"));
     assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
-    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    world.stick_disk(home, true);
     let (writer, reader) = (world.connect(home), world.connect(FIELD));
     world.send(writer, &format!("SET {neighbour} 2"));
     assert_eq!(world.run(reader, "GET k"), "1");
@@ -191,14 +191,14 @@ fn a_stalled_home_is_given_up_and_its_late_answer_is_ignored() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
     let stall = |world: &mut World, is_stalled| {
-        world.cells.get_mut(first).unwrap().is_disk_stuck = is_stalled;
-        world.cells[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.now);
+        world.stick_disk(first, is_stalled);
+        world[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.clock(FIELD));
     };
     stall(&mut world, true);
-    let started = world.now.uptime;
+    let started = world.clock(FIELD).uptime;
     assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
-    assert!(world.now.uptime - started < world.config.forward.stall_wait + STEP * 10);
+    assert!(world.clock(FIELD).uptime - started < world.config.forward.stall_wait + STEP * 10);
     stall(&mut world, false);
     world.pass(STEP * 10);
     assert_eq!(world.run(client, "GET k"), "10");
@@ -209,15 +209,15 @@ fn a_home_that_owes_answers_keeps_getting_messages_to_acknowledge() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
     let messages_in_a_second = |world: &mut World| {
-        let before = world.message_count;
+        let before = world.message_count();
         world.pass(Duration::from_secs(1));
-        world.message_count - before
+        world.message_count() - before
     };
-    world.cells.get_mut(first).unwrap().is_disk_stuck = true;
+    world.stick_disk(first, true);
     world.send(client, "INCR k");
     world.pass(STEP * 10);
     assert!((5..=10).contains(&messages_in_a_second(&mut world)));
-    world.cells.get_mut(first).unwrap().is_disk_stuck = false;
+    world.stick_disk(first, false);
     assert_eq!(world.receive(client, 1), "1");
     assert_eq!(messages_in_a_second(&mut world), 0);
 }
@@ -229,8 +229,8 @@ fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
     world.muted.extend(homes);
     world.send(client, "GET k");
     for [stalled, heard] in [homes, [homes[1], homes[0]]].repeat(3) {
-        world.cells[FIELD].service.handle_link_stall(&heard.into(), false, world.now);
-        world.cells[FIELD].service.handle_link_stall(&stalled.into(), true, world.now);
+        world[FIELD].service.handle_link_stall(&heard.into(), false, world.clock(FIELD));
+        world[FIELD].service.handle_link_stall(&stalled.into(), true, world.clock(FIELD));
         world.pass(world.config.forward.stall_wait + STEP * 4);
     }
     assert_eq!(world.receive(client, 1), "-BEHIND");
@@ -240,7 +240,7 @@ fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
 fn a_home_gives_up_on_a_disk_that_takes_nothing() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
-    world.cells.get_mut(first).unwrap().is_disk_stuck = true;
+    world.stick_disk(first, true);
     assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
     world.pass(world.config.forward.disk_wait);
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
@@ -250,16 +250,16 @@ fn a_home_gives_up_on_a_disk_that_takes_nothing() {
 fn a_write_that_waited_for_its_homes_disk_until_the_deadline_never_starts() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
-    world.cells.get_mut(home).unwrap().is_disk_stuck = true;
+    world.stick_disk(home, true);
     let request = format!("*3\r\n$3\r\nSET\r\n$4\r\n{{k}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
     let filler = world.connect(home);
-    while world.cells[home].replica.check_writable().is_ok() {
+    while world[home].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
     assert_eq!(world.run_at(FIELD, "INCR k"), "-BEHIND");
     world.pass(STEP * 2);
-    world.cells.get_mut(home).unwrap().is_disk_stuck = false;
-    world.cells[home].replica.write_back().unwrap();
+    world.stick_disk(home, false);
+    world[home].replica.write_back().unwrap();
     assert_eq!(world.run_at(FIELD, "INCR k"), "1");
 }
 
@@ -267,7 +267,7 @@ fn a_write_that_waited_for_its_homes_disk_until_the_deadline_never_starts() {
 fn what_a_restored_home_has_lost_ends_only_the_session_that_saw_it() {
     let mut world = World::new();
     let ([first, _], client) = (world.homes("k"), world.connect(FIELD));
-    let backup = world.cells[first].disk.copy();
+    let backup = world[first].disk.copy();
     assert_eq!(world.run(client, "SET k lost"), "OK");
     world.start(first, backup, Vec::new());
     let later = world.connect(FIELD);
@@ -296,7 +296,7 @@ fn writes_that_were_handed_over_and_then_lost_hold_up_only_the_sessions_of_their
     assert_eq!(world.run(client, "SET {own}k 1"), "OK");
     world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
-    world.cells[FIELD].replica.drop_range(Position::of_tag(b"own"), Vec::new()).unwrap();
+    world[FIELD].replica.drop_range(Position::of_tag(b"own"), Vec::new()).unwrap();
     assert_eq!([world.run(client, "GET {own}k"), world.run_at(FIELD, "GET {own}k")], ["-BEHIND", "nil"]);
 }
 
@@ -343,9 +343,9 @@ fn a_route_keeps_its_home_while_other_replicas_come_and_go() {
     world.map.apply(&Change::Move { slot, from: second.into(), to: third.into() }).unwrap();
     world.map.apply(&Change::Split { slot, at: Position::of(b"k") }).unwrap();
     world.tell_map(FIELD);
-    let before = world.message_count;
+    let before = world.message_count();
     assert_eq!(world.run(client, "INCR k"), "2");
-    assert_eq!(world.message_count - before, 2, "one request and its answer, with no probes");
+    assert_eq!(world.message_count() - before, 2, "one request and its answer, with no probes");
 }
 
 #[test]
@@ -413,10 +413,10 @@ fn pipelined_writes_over_several_ranges_share_a_round_trip() {
     let mut world = World::new();
     let ([from, to], client) = (keys_apart_at_one_home(&world), world.connect(FIELD));
     assert_eq!(world.run(client, &format!("SET {from} 0; SET {to} 0")), "OK; OK");
-    let before = world.message_count;
+    let before = world.message_count();
     let replies = world.run(client, &vec![format!("RENAME {from} {to}; INCR {to}; RENAME {to} {from}"); 3].join(";"));
     assert_eq!(replies, "OK; 1; OK; OK; 2; OK; OK; 3; OK");
-    assert_eq!(world.message_count - before, 2);
+    assert_eq!(world.message_count() - before, 2);
 }
 
 #[test]
@@ -455,12 +455,12 @@ fn wait_counts_the_disks_besides_the_one_that_saved() {
 #[test]
 fn a_pipeline_over_unused_ranges_takes_one_round_trip_and_a_scan_two() {
     let mut world = World::new();
-    let (client, started) = (world.connect(FIELD), world.now.uptime);
+    let (client, started) = (world.connect(FIELD), world.clock(FIELD).uptime);
     world.run(client, &Vec::from_iter((0..20).map(|index| format!("SET k{index} 1"))).join(";"));
-    let round_trip = world.now.uptime - started;
+    let round_trip = world.clock(FIELD).uptime - started;
     assert!(round_trip <= STEP * 3, "{round_trip:?}");
     assert!(world.run(client, "SCAN 0 COUNT 100").starts_with("[0 ["));
-    assert!(world.now.uptime - started <= round_trip * 3 + STEP);
+    assert!(world.clock(FIELD).uptime - started <= round_trip * 3 + STEP);
     assert_eq!(world.run(client, "DBSIZE"), "20");
 }
 

@@ -41,16 +41,16 @@ proptest! {
             damage.iter().for_each(|(index, byte)| *index.get_mut(&mut message) = *byte);
             message
         };
-        let (client, now) = (world.connect(FIELD), world.now);
+        let (client, now) = (world.connect(FIELD), world.clock(FIELD));
         world.send(client, &format!("INCR k; MGET j k; {}", commands.join(";")));
-        for (_, asks) in world.cells[FIELD].service.poll(Waker::noop(), now).messages {
+        for (_, asks) in world[FIELD].service.poll(Waker::noop(), now).messages {
             for asks in [spoil(asks.clone()), asks] {
-                let mut home = Home::new(world.cells["a"].service.clone(), FIELD.into(), Tier::Field);
+                let mut home = Home::new(world["a"].service.clone(), FIELD.into(), Tier::Field);
                 drop(home.handle_asks(&asks, now));
                 home.poll(Waker::noop(), now);
-                world.cells["a"].replica.settle().unwrap();
+                world["a"].replica.settle().unwrap();
                 while let Some(answers) = home.poll_transmit() {
-                    drop(world.cells[FIELD].service.handle_answers(&"a".into(), &spoil(answers), now));
+                    drop(world[FIELD].service.handle_answers(&"a".into(), &spoil(answers), now));
                 }
             }
         }

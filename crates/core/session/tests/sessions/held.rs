@@ -103,10 +103,10 @@ fn a_held_range_stays_open_when_the_map_forgets_a_border() {
 #[test]
 fn a_transaction_waits_for_a_disk_that_is_behind_and_is_refused_at_the_deadline() {
     let mut world = World::new();
-    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
+    world.stick_disk(FIELD, true);
     let request = format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}x\r\n$1000000\r\n{}\r\n", "x".repeat(1_000_000));
     let (filler, writer) = (world.connect(FIELD), world.connect(FIELD));
-    while world.cells[FIELD].replica.check_writable().is_ok() {
+    while world[FIELD].replica.check_writable().is_ok() {
         world.send_bytes(filler, request.as_bytes());
     }
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
@@ -114,7 +114,7 @@ fn a_transaction_waits_for_a_disk_that_is_behind_and_is_refused_at_the_deadline(
     assert_eq!(world.take(writer), "OK; QUEUED; -UNCERTAIN; -BEHIND");
     world.send(writer, "MULTI; INCR {own}k; EXEC; INCR {own}k");
     world.pass(world.config.forward.wait_max - crate::world::STEP * 10);
-    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
+    world.stick_disk(FIELD, false);
     assert_eq!(world.receive(writer, 4), "OK; QUEUED; [1]; 2");
 }
 
@@ -126,7 +126,7 @@ fn a_pause_of_the_whole_cell_refuses_no_write_to_a_held_key() {
         world.muted.extend(crate::world::CORES);
         world.send(client, "MESH ONCE a INCR k; MESH ONCE b INCR {own}k; INCR {own}k");
         (0..steps).for_each(|_| world.step());
-        world.now.uptime += world.config.forward.wait_max * 2;
+        world.sleep(world.config.forward.wait_max * 2);
         assert!(world.receive(client, 3).ends_with("; 1; 2"), "after {steps} steps");
     }
 }

@@ -17,7 +17,7 @@ fn a_client_that_never_reads_is_cut_off_within_the_budget() {
         while !connection.is_finished() {
             assert!(connection.output().len() <= config.buffered_bytes_max && sent_bytes <= config.buffered_bytes_max);
             let input = if connection.wants_input() { requests.as_bytes() } else { &[] };
-            connection.poll(input, Waker::noop(), world.now);
+            connection.poll(input, Waker::noop(), world.clock(FIELD));
             sent_bytes += input.len();
             world.step();
         }
@@ -29,7 +29,7 @@ fn a_client_that_never_reads_is_cut_off_within_the_budget() {
 fn writes_that_would_only_wait_for_the_disk_are_left_in_the_socket() {
     let mut world = World::new();
     let set = |bytes: usize| format!("*3\r\n$3\r\nSET\r\n$6\r\n{{own}}k\r\n${bytes}\r\n{}\r\n", "x".repeat(bytes));
-    world.connection(FIELD).poll(set(20 << 20).as_bytes(), Waker::noop(), world.now);
+    world.connection(FIELD).poll(set(20 << 20).as_bytes(), Waker::noop(), world.clock(FIELD));
     let (mut connection, pipeline, mut read_bytes) = (world.connection(FIELD), set(1000).repeat(100), 0);
     let mut feed = |connection: &mut cellmesh_session::Connection, now| {
         while connection.wants_input() && read_bytes < pipeline.len() {
@@ -39,9 +39,9 @@ fn writes_that_would_only_wait_for_the_disk_are_left_in_the_socket() {
         }
         read_bytes
     };
-    assert!(feed(&mut connection, world.now) <= 8 << 10);
+    assert!(feed(&mut connection, world.clock(FIELD)) <= 8 << 10);
     world.step();
-    assert_eq!(feed(&mut connection, world.now), pipeline.len());
+    assert_eq!(feed(&mut connection, world.clock(FIELD)), pipeline.len());
     world.step();
     assert_eq!(connection.output(), "+OK\r\n".repeat(100).as_bytes());
 }
@@ -53,16 +53,16 @@ fn a_long_pipeline_that_is_read_only_at_its_end_is_answered_in_full() {
     for piece in "INCR {own}k\nINCR k\n".repeat(count / 2).as_bytes().chunks(1000) {
         while !connection.wants_input() {
             world.step();
-            connection.poll(&[], Waker::noop(), world.now);
+            connection.poll(&[], Waker::noop(), world.clock(FIELD));
             connection.output();
         }
-        connection.poll(piece, Waker::noop(), world.now);
+        connection.poll(piece, Waker::noop(), world.clock(FIELD));
     }
     connection.handle_end();
     let mut received = Vec::new();
     while !connection.is_finished() {
         world.step();
-        connection.poll(&[], Waker::noop(), world.now);
+        connection.poll(&[], Waker::noop(), world.clock(FIELD));
         let length = connection.output().len();
         received.extend_from_slice(connection.output());
         connection.sent(length);
@@ -117,7 +117,7 @@ fn a_client_that_never_reads_gets_few_large_values_fetched_for_it() {
     world.run_at(FIELD, &format!("SET k {}", "x".repeat(10_000)));
     let mut connection = world.connection(FIELD);
     for _ in 0..20 {
-        connection.poll("GET k\n".repeat(100).as_bytes(), Waker::noop(), world.now);
+        connection.poll("GET k\n".repeat(100).as_bytes(), Waker::noop(), world.clock(FIELD));
         world.step();
     }
     assert_eq!(connection.output().len(), 4 * "$10000\r\n\r\n".len() + 4 * 10_000);
@@ -127,11 +127,11 @@ fn a_client_that_never_reads_gets_few_large_values_fetched_for_it() {
 fn a_client_that_closes_during_an_endless_wait_is_let_go() {
     let mut world = World::new();
     let mut connection = world.connection(FIELD);
-    connection.poll(b"SET {own}k 1\nWAIT 9 0\n", Waker::noop(), world.now);
+    connection.poll(b"SET {own}k 1\nWAIT 9 0\n", Waker::noop(), world.clock(FIELD));
     connection.handle_end();
     for (time, is_finished) in [(world.config.forward.wait_max / 2, false), (world.config.forward.wait_max / 2, true)] {
         world.pass(time);
-        connection.poll(&[], Waker::noop(), world.now);
+        connection.poll(&[], Waker::noop(), world.clock(FIELD));
         let length = connection.output().len();
         connection.sent(length);
         assert_eq!(connection.is_finished(), is_finished);

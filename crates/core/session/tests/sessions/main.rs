@@ -1,4 +1,4 @@
-//! Sessions on a few cells in memory. Data moves between replicas only when a test says so.
+//! Sessions in the simulator's world. Data moves between replicas only when a test says so.
 
 #![cfg(test)]
 

@@ -53,7 +53,7 @@ fn a_merged_write_is_announced_to_those_who_may_read_its_key() {
 fn a_write_that_merges_before_a_restarted_cell_serves_is_announced() {
     let mut world = World::new();
     let ([home, _], listener) = (world.homes("{own}k"), world.connect(FIELD));
-    let (cell, map) = (&world.cells[FIELD], Some(Arc::new(world.map.clone())));
+    let (cell, map) = (&world[FIELD], Some(Arc::new(world.map.clone())));
     cell.replica.set_served(Vec::new());
     world.tell_view(FIELD, View { map, ..View::empty(FIELD.into()) });
     world.run(listener, "SUBSCRIBE __keyspace@0__:{own}k");

@@ -75,7 +75,7 @@ fn wait_after_a_repeat_follows_a_write_whose_range_has_left() {
     world.activate_all();
     CORES.into_iter().for_each(|core| world.tell_map(core));
     let position = Position::of(b"k");
-    world.cells[home].replica.drop_range(position..=position, Vec::new()).unwrap();
+    world[home].replica.drop_range(position..=position, Vec::new()).unwrap();
     assert_eq!(world.run_at(home, "MESH ONCE t INCR k; WAIT 3 50"), "1; 1");
 }
 
@@ -84,10 +84,10 @@ fn a_cell_that_has_the_receipt_by_now_still_asks_for_the_first_reply() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");
-    let replica = &world.cells[home].replica;
+    let replica = &world[home].replica;
     let receipts = replica.receipts_in(&replica.published().knowledge).flatten().flatten().collect::<Vec<_>>();
     assert_eq!(receipts.len(), 1);
-    world.cells[FIELD].replica.add_receipts(&receipts).unwrap();
+    world[FIELD].replica.add_receipts(&receipts).unwrap();
     assert_eq!(world.run_at(FIELD, "MESH ONCE t INCR k"), "1");
 }
 
@@ -139,11 +139,10 @@ fn a_home_on_a_new_disk_cannot_say_that_it_never_ran_the_write() {
 fn tokens_age_by_running_time_across_restarts_and_not_by_the_clock() {
     let mut world = World::new();
     let run_for = |world: &mut World, days: u64| {
-        world.now.uptime = Duration::from_secs(days * 24 * 3600);
-        world.cells[FIELD].service.maintain(world.now).unwrap();
+        world.sleep(Duration::from_hours(days * 24));
+        world[FIELD].service.maintain(world.clock(FIELD)).unwrap();
         let reply = world.run_at(FIELD, "MESH ONCE t INCR {own}k");
-        world.now.uptime = Duration::ZERO;
-        world.now.unix_ms += 365 * 24 * 3600 * 1000;
+        world.put_clock_ahead(FIELD, Duration::from_hours(365 * 24));
         world.restart(FIELD);
         reply
     };

@@ -74,7 +74,7 @@ fn a_handshake_that_was_held_up_does_not_stretch_every_later_wait() {
 fn a_home_that_holds_its_writers_back_refuses_a_pipeline_at_the_deadline() {
     let mut world = World::new();
     let [home, _] = world.homes("k");
-    let (client, hold) = (world.connect(home), world.cells[home].replica.hold_writes());
+    let (client, hold) = (world.connect(home), world[home].replica.hold_writes());
     world.send(client, "INCR k; MULTI; INCR k; EXEC; GET k");
     world.pass(world.config.forward.wait_max + STEP * 10);
     assert_eq!(world.take(client), "-BEHIND; OK; QUEUED; -BEHIND; nil");
@@ -97,9 +97,9 @@ fn a_question_that_wait_has_left_unanswered_holds_up_no_later_command() {
 /// Gives the connection only the turns that it asks for, while the rest of its cell stands still, until it has output.
 fn first_output(world: &mut World, connection: &mut Connection, mut turn_at: Option<Duration>) -> String {
     while connection.output().is_empty() {
-        world.now.uptime = turn_at.expect("a reply is owed, and no alarm is set");
+        world.sleep(turn_at.expect("a reply is owed, and no alarm is set").saturating_sub(world.clock(FIELD).uptime));
         // It wakes itself between the steps of a command.
-        (0..8).for_each(|_| turn_at = connection.poll(&[], Waker::noop(), world.now));
+        (0..8).for_each(|_| turn_at = connection.poll(&[], Waker::noop(), world.clock(FIELD)));
     }
     let output = String::from_utf8_lossy(connection.output()).into_owned();
     connection.sent(output.len());
@@ -109,14 +109,15 @@ fn first_output(world: &mut World, connection: &mut Connection, mut turn_at: Opt
 #[test]
 fn a_connection_answers_in_time_though_no_other_thread_runs() {
     let mut world = World::new();
-    let (mut connection, sent_at) = (world.connection(FIELD), world.now.uptime);
-    let turn_at = connection.poll(b"INCR k\nGET j\nPING\nMESH ONCE t INCR k\nDBSIZE\n", Waker::noop(), world.now);
+    let (mut connection, sent_at) = (world.connection(FIELD), world.clock(FIELD).uptime);
+    let turn_at =
+        connection.poll(b"INCR k\nGET j\nPING\nMESH ONCE t INCR k\nDBSIZE\n", Waker::noop(), world.clock(FIELD));
     assert_eq!(first_output(&mut world, &mut connection, turn_at), "-UNCERTAIN -BEHIND +PONG -BEHIND -BEHIND");
-    assert!(world.now.uptime < sent_at + CLIENT_TIMEOUT);
+    assert!(world.clock(FIELD).uptime < sent_at + CLIENT_TIMEOUT);
     // What comes late is taken for no other reply.
-    connection.poll(b"INCR other\n", Waker::noop(), world.now);
+    connection.poll(b"INCR other\n", Waker::noop(), world.clock(FIELD));
     world.pass(STEP * 20);
-    connection.poll(&[], Waker::noop(), world.now);
+    connection.poll(&[], Waker::noop(), world.clock(FIELD));
     world.step();
     assert_eq!(connection.output(), b":1\r\n");
 }
@@ -124,15 +125,15 @@ fn a_connection_answers_in_time_though_no_other_thread_runs() {
 #[test]
 fn a_write_that_is_forwarded_only_as_its_wait_ends_still_has_a_deadline() {
     let mut world = World::new();
-    let _hold = world.cells[FIELD].replica.hold_writes();
-    let (mut connection, sent_at) = (world.connection(FIELD), world.now.uptime);
-    connection.poll(b"INCR {own}k\n", Waker::noop(), world.now);
-    world.now.uptime += world.config.forward.wait_max;
+    let _hold = world[FIELD].replica.hold_writes();
+    let (mut connection, sent_at) = (world.connection(FIELD), world.clock(FIELD).uptime);
+    connection.poll(b"INCR {own}k\n", Waker::noop(), world.clock(FIELD));
+    world.sleep(world.config.forward.wait_max);
     world.map.apply(&Change::Release(FIELD.into(), "{own}".parse().unwrap())).unwrap();
     world.tell_map(FIELD);
-    let turn_at = connection.poll(&[], Waker::noop(), world.now);
+    let turn_at = connection.poll(&[], Waker::noop(), world.clock(FIELD));
     assert_eq!(first_output(&mut world, &mut connection, turn_at), "-UNCERTAIN");
-    assert!(world.now.uptime < sent_at + CLIENT_TIMEOUT);
+    assert!(world.clock(FIELD).uptime < sent_at + CLIENT_TIMEOUT);
 }
 
 /// Sends a pipeline whose first wait ends after two seconds and whose second never does. Returns the replies in time.
@@ -158,12 +159,12 @@ fn a_stalled_disk_costs_only_the_replies_that_rest_on_it() {
     let mut world = World::new();
     let client = world.connect(FIELD);
     assert_eq!(world.run(client, "SET {own}j saved; SET j far"), "OK; OK");
-    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = true;
+    world.stick_disk(FIELD, true);
     world.send(client, "INCR {own}k; GET j; MULTI; INCR {own}k; EXEC; GET {own}k; GET {own}j; MESH ONCE t INCR far");
     world.pass(CLIENT_TIMEOUT - STEP);
     assert_eq!(world.take(client), "-UNCERTAIN; far; OK; QUEUED; -UNCERTAIN; -BEHIND; saved; -BEHIND");
     assert_eq!(world.run(client, "GET {own}j"), "saved");
-    world.cells.get_mut(FIELD).unwrap().is_disk_stuck = false;
+    world.stick_disk(FIELD, false);
     assert_eq!(world.run(client, "GET {own}k; GET far"), "2; nil");
 }
 
@@ -172,13 +173,13 @@ fn a_waiting_write_never_starts_however_soon_its_client_hangs_up() {
     for cell in [None, Some(FIELD)] {
         let mut world = World::new();
         let [home, _] = world.homes("k");
-        let (mut connection, hold) = (world.connection(cell.unwrap_or(home)), world.cells[home].replica.hold_writes());
-        connection.poll(b"INCR k\nMESH ONCE t INCR k\n", Waker::noop(), world.now);
+        let (mut connection, hold) = (world.connection(cell.unwrap_or(home)), world[home].replica.hold_writes());
+        connection.poll(b"INCR k\nMESH ONCE t INCR k\n", Waker::noop(), world.clock(FIELD));
         let mut pass = |world: &mut World, hangs_up: bool| {
             hangs_up.then(|| connection.handle_end());
             for _ in 0..6 {
                 world.step();
-                connection.poll(&[], Waker::noop(), world.now);
+                connection.poll(&[], Waker::noop(), world.clock(FIELD));
             }
         };
         pass(&mut world, false);
