@@ -173,6 +173,14 @@ async fn a_disk_that_is_lost_in_mid_upload_is_reported_everywhere_and_across_res
     cluster.wipe("field-1")?;
     cluster.serve("field-1").await?;
     wait_for_loss_at(&cluster, "field-1", &["core-1", "core-2", "core-3", "field-1"], "{bank}").await?;
+    assert_eq!(cluster.run("field-1", "WAIT 1 200").await?, "0");
+    cluster.run("core-1", "MESH ACCEPTLOSS field-1").await?;
+    cluster
+        .wait_for("WAIT to confirm again", || async {
+            ensure!(cluster.run("field-1", "WAIT 1 200").await? != "0");
+            Ok(())
+        })
+        .await?;
     for cell in cluster.names() {
         cluster.stop(&cell).await?;
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cellmesh_harness::{CellPlan, Cluster, Cut};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::data::run_when_ready;
 use crate::plan;
@@ -82,5 +84,31 @@ async fn wait_follows_writes_through_splits_and_moves_and_ignores_ranges_without
     cluster.change_map(home, format!("MESH SPLIT {}", slot.id)).await?;
     cluster.move_to_other_homes(home, slot.id).await?;
     assert_eq!(cluster.run(home, "WAIT 3 0").await?, "3");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_wait_sends_pushes_to_redis_py_and_to_no_other_client() -> Result<()> {
+    let cluster = start_with_ship().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("ship", "SET {own}rice 1").await?;
+    let lines_after_greeting = async |protocol: u8, library: &str| {
+        let mut stream = BufReader::new(TcpStream::connect(cluster.address("ship")?).await?);
+        let greeting =
+            format!("HELLO {protocol}\r\nCLIENT SETINFO LIB-NAME {library}\r\nCLIENT SETINFO LIB-VER 8.2.1\r\n");
+        stream.write_all((greeting + "PING\r\nWAIT 1 6000\r\nQUIT\r\n").as_bytes()).await?;
+        let (mut lines, mut all) = (stream.lines(), Vec::new());
+        while let Some(line) = lines.next_line().await? {
+            all.push(line);
+        }
+        anyhow::Ok(all.rsplit(|line| line == "+PONG").next().unwrap_or_default().join(" "))
+    };
+    let (python, older, other) = tokio::try_join!(
+        lines_after_greeting(3, "redis-py"),
+        lines_after_greeting(2, "redis-py"),
+        lines_after_greeting(3, "go-redis")
+    )?;
+    assert!(python.starts_with(">1 $7 waiting ") && python.ends_with("waiting :0 +OK"), "{python}");
+    assert_eq!([older, other], [":0 +OK"; 2]);
     Ok(())
 }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::{error, integer};
 use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Job};
-use crate::work::{Disks, Holding, Work, Writes};
+use crate::work::{Disks, Executor, Holding, Work, Writes};
 
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
@@ -81,6 +81,8 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
     let (writes, other_copies) = executor.answered.with_fewer_copies_than(wanted.max(1), &first_map, &disks);
     let follow = |writes: Writes| Followed { last: writes.last, writes, holders: BTreeSet::new(), fate: Fate::Saved };
     let mut followed = writes.into_iter().map(follow).collect_vec();
+    let began_with_loss = has_lost_own_writes(executor);
+    let other_copies = if began_with_loss { Some(0) } else { other_copies };
     executor.host.hurry();
     let copies = loop {
         let map = executor.view.load().map.clone().unwrap_or_else(|| first_map.clone());
@@ -91,7 +93,9 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
         }
         let waited = port.now().uptime - started;
         let time_left = timeout.map(|timeout| timeout.saturating_sub(waited));
-        let is_over = time_left == Some(Duration::ZERO) || followed.iter().any(|piece| piece.fate == Fate::GivenUp);
+        let is_given_up = followed.iter().any(|piece| piece.fate == Fate::GivenUp);
+        let is_over =
+            time_left == Some(Duration::ZERO) || is_given_up || (began_with_loss && !has_lost_own_writes(executor));
         match followed.iter().map(Followed::copies).chain(other_copies).min() {
             // With no writes, every cell has them all.
             None => break executor.view.load().linked.len(),
@@ -104,7 +108,7 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
         if waited >= port.service.config.tick * 2 || followed.iter().any(is_forwarded) {
             ask_homes(&port, followed.iter_mut().filter(|piece| is_lacking(piece)).collect(), &map, time_left).await;
         }
-        if followed.iter().any(is_lacking) {
+        if began_with_loss || followed.iter().any(is_lacking) {
             let pause = (waited / 8).clamp(port.service.config.tick / 2, PAUSE_MAX);
             port.sleep(time_left.map_or(pause, |time_left| pause.min(time_left))).await;
         }
@@ -112,6 +116,12 @@ async fn follow(port: Port, wanted: usize, timeout: Option<Duration>) -> Result<
     let found = followed.iter().map(|piece| (&piece.writes, piece.last.sequence, piece.copies()));
     executor.answered.confirm(found, &disks);
     Ok(copies)
+}
+
+/// Whether the core knows of writes that went with an earlier disk of this cell, and no operator has given them up.
+fn has_lost_own_writes(executor: &Executor) -> bool {
+    executor.view.load().lost_disks.unaccepted().any(|(disk, _)| disk.cell == executor.cell)
+        && executor.host.fleet().losses.iter().any(|loss| loss.cell == executor.cell)
 }
 
 /// Asks each home once about all its pieces, and takes the answers that come in time.

@@ -6,6 +6,7 @@ mod data;
 mod deadline;
 mod farewell;
 mod joins;
+mod keepalive;
 mod replies;
 mod session;
 mod split;

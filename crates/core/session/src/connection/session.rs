@@ -15,6 +15,7 @@ use cellmesh_types::Command;
 
 use super::ahead::Ahead;
 use super::deadline::Deadline;
+use super::keepalive;
 use super::replies::Replies;
 use super::split::Join;
 use super::streak::Streak;
@@ -274,7 +275,12 @@ impl Session {
         let ending = match progress {
             Progress::Ended(ending) => ending,
             Progress::Waiting { jobs, wake_at } => {
-                self.wake_at = wake_at;
+                if !task.has_deadline() && task.keepalive.is_due(self.service.config.forward.wait_max, now.uptime) {
+                    let push = self.service.directory.line(self.id).as_ref().and_then(keepalive::push_for);
+                    push.inspect(|push| self.replies.push(push, self.protocol));
+                }
+                let pushes_at = task.keepalive.due_at().filter(|at| *at > now.uptime);
+                self.wake_at = wake_at.into_iter().chain(pushes_at).min();
                 if !jobs.is_empty() {
                     // Jobs that run here end at once, but other connections get a turn between two steps.
                     waker.wake_by_ref();

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::Session;
+use super::keepalive::Keepalive;
 use super::replies::unanswered;
 use super::split::Join;
 use super::unsaved::{Basis, SLOW_DISK};
@@ -61,6 +62,7 @@ struct Exchange {
 }
 
 pub(crate) struct Task {
+    pub(super) keepalive: Keepalive,
     future: Pending<Result<Ending, Failure>>,
     exchange: Arc<Mutex<Exchange>>,
     /// What its reply rests on.
@@ -80,7 +82,7 @@ impl Task {
     {
         let exchange = Arc::default();
         let future = Box::pin(start(Port { service, protocol, exchange: Arc::clone(&exchange) }));
-        Self { future, exchange, basis: Basis::default() }
+        Self { keepalive: Keepalive::default(), future, exchange, basis: Basis::default() }
     }
 
     pub(super) fn poll(&mut self, deadline: Duration, waker: &Waker, now: Now) -> Progress {
