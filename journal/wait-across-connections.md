@@ -32,13 +32,21 @@ every cell that had forwarded to it.
 | Keep it for ever | Never wrong, and one replaced disk ends `WAIT` in the whole cluster. |
 | Forget it once the home is back | A client that retries for a few seconds is told that its lost write has two copies. |
 | Keep it for the connections that were open then | A pool's connections never close. |
-| Keep it while its entry is open (chosen) | That is one to two minutes after the write, and for any `WAIT` that began by then. It needs no timer of its own. |
+| Keep it while its entry is open (chosen at first) | That is one to two minutes after the write, and for any `WAIT` that began by then. It needs no timer of its own. |
 
-While the home is only dead, the write counts however long that takes. What stays wrong: a client that first asks more than
-a minute after its write, when the disk has been replaced meanwhile, is told of the other writes' copies.
+While the home is only dead, the write counts however long that takes. But a client that first asked more than a minute after its
+write, when the disk had been replaced meanwhile, was told of the other writes' copies. `lost-disks.md` has what replaced the timer.
 
 ## redis-py and a long timeout
 
-`WAIT 1 30000` behind a backlog of 250 s now outlasts all of redis-py's tries, and the call raises `TimeoutError`. A resent
-`WAIT` could inherit the deadline of the one that was abandoned, and so return 0 at 30 s. That guesses which two requests are
-the same, and makes others return early. It was not built.
+`WAIT 1 30000` behind a backlog of 250 s outlasted all eleven of redis-py's tries of 5 s, and the call raised `TimeoutError`.
+
+| option | verdict |
+| --- | --- |
+| Return the true count after 4 s | Breaks "waits until" for every client, to suit one. |
+| A resent `WAIT` inherits the deadline of the abandoned one | Guesses which two requests are the same, and makes others return early. It also ends at 55 s. |
+| Dribble the reply, as `:000…` | Python's `int` takes it and hiredis does not. No error could follow. |
+| A RESP3 push every 2.7 s (chosen) | redis-py's timeout is for each read of the socket, version 8 speaks RESP3 by default, and it passes over pushes that it does not know. The case now returns 0 after 30.4 s. |
+
+Only the last was built. It goes only to clients that name themselves redis-py 8 or later, since a client that knows no pushes would take one for
+the reply. `redis.asyncio` times the whole reply, so nothing that a server sends can help it.

@@ -13,6 +13,26 @@ that lost its disk halfway left 478 of 1,000 transfers half applied.
 
 In the test, 1,000 transfers of 5 kB with the ship killed at the first arrival, none is torn now.
 
-Small windows coalesce less, so history is used only while at most half of it repeats. Links between core cells are left as they were.
+Small windows coalesce less, so history is used only while at most half of it repeats.
 
-A restart, a backlog beyond history, and keys in different ranges can still tear a transaction. Those are what `lost_writes` is for.
+## Across ranges, and at depots
+
+Each range's writes made records of their own, so a transfer between two slots still tore. Now, once a transaction has crossed
+ranges, all open records end together, at 64 KiB in all. They share a window, and the window's frames share a batch. Links between core cells do the same.
+
+A wrong guess: that this would make a depot's transactions whole. With keys in any slots, 5 of 6 runs still tore 6 to 37 transfers, and with
+one tag none of 6 did. Each slot has its own root among its homes, so a depot's slots leave by different links. No order on one link can mend that.
+
+## Reporting what still tears
+
+A home knew of a peer's writes only in its own ranges, and only as of the last second. So a tear was silent if the other slot's homes were out of
+reach, or the part went to a neighbour.
+
+| option | verdict |
+| --- | --- |
+| Take the highest dot that has arrived as saved in all the writer's ranges | Needs no message, but reports a loss after any burst of plain writes that ends within a second of the disk. |
+| A second actor that marks transactions, raised over all ranges | Travels by every path, couriers too. But it doubles the entries of every vector, and collection would have to know it. |
+| Tell the homes at once, from the mesh | Races with the frames, which leave on another thread. |
+| The sender names its transactions just before a batch, and its backlog at a link's start (chosen) | About 40 bytes for each range with new transactions in a batch. The receiver notes them when the link ends, and the ranges' homes strike out what has arrived. |
+
+Only the last was built. A depot names nothing to field cells, whose bytes are dear.

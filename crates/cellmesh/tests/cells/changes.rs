@@ -118,6 +118,22 @@ async fn a_mirror_ends_equal_to_the_store_under_writes_moves_and_crashes() -> Re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_pages_up_to_the_last_have_every_write_from_before_the_first() -> Result<()> {
+    let cluster = start(1, 0).await?;
+    let (mut mirror, mut client) = (Mirror::from("0"), cluster.connect("core-1").await?);
+    for round in 1..=3 {
+        run_all(&cluster, "core-1", (0..500).map(|key| command!["SET", format!("{{east}}{round}:{key}"), 1])).await?;
+        // A page that history overfills has the store written, so the next writes are only in history.
+        Mirror::from(&mirror.cursor).page(&mut client, "COUNT 100").await?;
+        run_all(&cluster, "core-1", (0..50).map(|key| command!["SET", format!("{{east}}{round}:late{key}"), 1]))
+            .await?;
+        while mirror.page(&mut client, "COUNT 100").await?.1["more"] == true {}
+        assert_eq!(mirror.values.len(), 550 * round);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_gives_up_the_writes_that_went_with_a_disk() -> Result<()> {
     let cluster = start(3, 1).await?;
     let mut mirror = Mirror::from("0");

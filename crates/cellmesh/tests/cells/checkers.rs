@@ -163,8 +163,6 @@ async fn verify_names_the_keys_that_differ() -> Result<()> {
     for write in ["MSET same 1 expiring 1 removed 1".to_owned()].into_iter().chain(writes(1)) {
         cluster.run("field-1", write).await?;
     }
-    // A key that reaches a cell after that was scanned would not be counted.
-    cluster.wait_for_reply_everywhere("EXISTS same expiring removed text hash set ranks graph document", "9").await?;
     let verify = |patience| format!("verify {} --patience {patience}", cluster.file_path().display());
     let agreeing = report(&verify("60s"), "").await?;
     assert!(agreeing["passed"] == true && agreeing["keys_compared"] == 9, "{agreeing:#}");

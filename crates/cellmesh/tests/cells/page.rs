@@ -123,6 +123,7 @@ async fn the_page_shows_a_forwarded_hot_key_as_text_a_move_a_drain_a_loss_and_a_
     wait_for("the unsent writes to be known", PATIENCE, is_known).await?;
     cluster.change_map(&others[0], "MESH RETIRE field-1 FORCE").await?;
     tab.wait_for_text("#losses", "field-1 lost saved writes").await?;
+    tab.wait_for_text("#losses", "The disk of field-1 was retired").await?;
 
     // The words differ from those for a request that has failed, which takes half a minute.
     cluster.pause(&others[0])?;

@@ -88,8 +88,11 @@ impl Executor {
         let count = step.count.clamp(1, self.config.scan_page_keys_max);
         // A client may ask for a write as soon as it is answered.
         self.replica.publish();
+        let published = self.replica.published().knowledge.within(span);
+        // The first of a range's pages sets the cap for the rest, so it must not lag.
+        let lags = |found: &Found| step.cap.is_none() && found.end < span.end && !found.known.covers_all(&published);
         let found = match self.find(&self.replica.stored_snapshot(span)?, told, span, count)? {
-            (found, true) => found,
+            (found, true) if !lags(&found) => found,
             _ => self.find(&self.replica.snapshot(span)?, told, span, count)?.0,
         };
         let walked = span.start.clone()..found.end.clone();
