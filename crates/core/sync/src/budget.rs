@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use cellmesh_replica::Source;
 use parking_lot::Mutex;
 
 use crate::background::Inline;
@@ -20,8 +21,22 @@ pub struct Budget {
     busy_halves: AtomicUsize,
     /// The priority of each backlog that is filling the cell's line.
     pressing: Mutex<Vec<i64>>,
-    /// Since when each link has held writers that does so now.
-    holding_since: Mutex<Vec<Duration>>,
+    /// The links to other homes that writers outrun.
+    outruns: Mutex<Vec<Outrun>>,
+    /// How many halves know of a link between homes that backlogs are to wait for.
+    lagging_halves: AtomicUsize,
+    /// The peers that send no backlog.
+    live_sources: Mutex<Vec<Source>>,
+    /// Until when the cell counts as merging one.
+    merges_backlog_until: Mutex<Duration>,
+}
+
+/// Writers outrun a link to another home.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Outrun {
+    pub since: Duration,
+    /// The weight that the link carries in a second.
+    pub rate: u64,
 }
 
 impl Budget {
@@ -39,13 +54,21 @@ impl Budget {
             spool: Arc::new(spool),
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
-            holding_since: Mutex::default(),
+            outruns: Mutex::default(),
+            lagging_halves: AtomicUsize::new(0),
+            live_sources: Mutex::default(),
+            merges_backlog_until: Mutex::default(),
         })
     }
 
-    /// Since when some link has held writers for a home that is behind.
-    pub(crate) fn holding_since(&self) -> Option<Duration> {
-        self.holding_since.lock().iter().min().copied()
+    /// The link that writers have outrun for longest.
+    pub(crate) fn outrun(&self) -> Option<Outrun> {
+        self.outruns.lock().iter().min().copied()
+    }
+
+    /// Whether some link's backlog has just been merged.
+    pub(crate) fn merges_backlog(&self, now: Duration) -> bool {
+        now < *self.merges_backlog_until.lock()
     }
 }
 
@@ -54,21 +77,19 @@ pub(crate) struct Share {
     budget: Arc<Budget>,
     busy: bool,
     pressing: Option<i64>,
-    holding_since: Option<Duration>,
+    outrun: Option<Outrun>,
+    is_lagging: bool,
+    live_source: Option<Source>,
 }
 
 impl Share {
     pub fn new(budget: Arc<Budget>) -> Self {
-        Self { budget, busy: false, pressing: None, holding_since: None }
+        Self { budget, busy: false, pressing: None, outrun: None, is_lagging: false, live_source: None }
     }
 
     /// Only halves with a backlog divide the budget.
     pub fn set_busy(&mut self, busy: bool) {
-        match (std::mem::replace(&mut self.busy, busy), busy) {
-            (false, true) => drop(self.budget.busy_halves.fetch_add(1, Ordering::Relaxed)),
-            (true, false) => drop(self.budget.busy_halves.fetch_sub(1, Ordering::Relaxed)),
-            _ => (),
-        }
+        count_if(&self.budget.busy_halves, &mut self.busy, busy);
     }
 
     /// Where a job runs. A light one is not worth the wait.
@@ -93,8 +114,39 @@ impl Share {
         replace_entry(&self.budget.pressing, &mut self.pressing, priority);
     }
 
-    pub fn set_holding_since(&mut self, since: Option<Duration>) {
-        replace_entry(&self.budget.holding_since, &mut self.holding_since, since);
+    pub fn set_outrun(&mut self, outrun: Option<Outrun>) {
+        replace_entry(&self.budget.outruns, &mut self.outrun, outrun);
+    }
+
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        count_if(&self.budget.lagging_halves, &mut self.is_lagging, is_lagging);
+    }
+
+    /// Whether a field cell's backlog is to wait, so that writers need not.
+    pub fn has_lagging_home(&self) -> bool {
+        self.budget.lagging_halves.load(Ordering::Relaxed) > 0
+    }
+
+    /// Names the peer, while it sends no backlog.
+    pub fn set_live_source(&mut self, source: Option<Source>) {
+        replace_entry(&self.budget.live_sources, &mut self.live_source, source);
+    }
+
+    pub fn is_live(&self, source: Source) -> bool {
+        self.budget.live_sources.lock().contains(&source)
+    }
+
+    /// Whether the peer of this receiving half sends a backlog.
+    pub fn takes_backlog(&self) -> bool {
+        self.live_source.is_none()
+    }
+
+    pub fn note_backlog_merged(&self, now: Duration) {
+        *self.budget.merges_backlog_until.lock() = now + crate::send::MEMORY;
+    }
+
+    pub fn merges_backlog(&self, now: Duration) -> bool {
+        self.budget.merges_backlog(now)
     }
 
     /// Whether another link is filling the cell's line with something more urgent.
@@ -106,6 +158,15 @@ impl Share {
     pub fn bytes(&self, config: &Config) -> usize {
         let halves = self.budget.busy_halves.load(Ordering::Relaxed) + usize::from(!self.busy);
         (self.budget.bytes / halves.max(1)).min(config.share_bytes_max).max(config.share_bytes_min)
+    }
+}
+
+/// Changes whether one half is among those that the cell counts.
+fn count_if(count: &AtomicUsize, own: &mut bool, new: bool) {
+    match (std::mem::replace(own, new), new) {
+        (false, true) => drop(count.fetch_add(1, Ordering::Relaxed)),
+        (true, false) => drop(count.fetch_sub(1, Ordering::Relaxed)),
+        _ => (),
     }
 }
 
@@ -123,7 +184,9 @@ impl Drop for Share {
     fn drop(&mut self) {
         self.set_busy(false);
         self.set_pressing(None);
-        self.set_holding_since(None);
+        self.set_outrun(None);
+        self.set_lagging(false);
+        self.set_live_source(None);
     }
 }
 

@@ -9,7 +9,7 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Span, Spans, Vector};
 use cellmesh_replica::{Lsn, Replica, Source, Taker};
 use parking_lot::Mutex;
 
-use crate::budget::Share;
+use crate::budget::{Outrun, Share};
 use crate::peer::Peer;
 use crate::receipts::{self, Page, ReceiptSender};
 use crate::receive::{self, Receiver};
@@ -264,16 +264,16 @@ impl Link {
             ToSender::Reject(id) => send::Event::Rejected(peer.handle_reject(id)?),
             ToSender::Need(id, need) => send::Event::Need(id, need),
             ToSender::Response(id, response) => send::Event::Response(id, response),
-            ToSender::BatchesWaiting(are_waiting) => {
-                peer.has_batches_waiting = are_waiting;
+            ToSender::Load(load) => {
+                peer.load = load;
                 return Ok(None);
             }
             ToSender::Transactions(transactions) => {
                 peer.transactions.join(&transactions);
                 return Ok(None);
             }
-            ToSender::HoldWriters(time) if self.config.is_in_core => send::Event::HoldWriters(time),
-            ToSender::HoldWriters(_) => return Err(Malformed("only a core cell may hold another's writers")),
+            ToSender::HoldWriters(time, rate) if self.config.is_in_core => send::Event::HoldWriters(time, rate),
+            ToSender::HoldWriters(..) => return Err(Malformed("only a core cell may hold another's writers")),
             ToSender::Answer(batch, answer) => send::Event::Answer(batch, answer),
             ToSender::Ack { batches, credit_bytes } => return peer.handle_ack(batches, credit_bytes).map(|()| None),
         }))
@@ -375,13 +375,14 @@ impl Link {
 
     /// Tells another home what its throttle needs to know.
     fn tell_of_load(&self, has_batch: bool, now: Duration, step: &mut Step) {
-        let are_waiting = step.again.is_some_and(|again| again <= now + self.config.retry);
-        if std::mem::replace(&mut self.peer.lock().told_batches_waiting, are_waiting) != are_waiting {
-            step.send(Lane::Control, &Message::ToSender(ToSender::BatchesWaiting(are_waiting)));
+        let has_batches_waiting = step.again.is_some_and(|again| again <= now + self.config.retry);
+        let load = wire::Load { has_batches_waiting, merges_backlog: self.budget.merges_backlog(now) };
+        if std::mem::replace(&mut self.peer.lock().told_load, load) != load {
+            step.send(Lane::Control, &Message::ToSender(ToSender::Load(load)));
         }
         // The longer holding this cell's own writers has not been enough, the longer the peer holds its own.
-        if let Some(since) = self.budget.holding_since().filter(|_| has_batch) {
-            step.send(Lane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since))));
+        if let Some(Outrun { since, rate }) = self.budget.outrun().filter(|_| has_batch) {
+            step.send(Lane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since), rate)));
         }
     }
 

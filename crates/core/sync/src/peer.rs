@@ -72,9 +72,9 @@ pub(crate) struct Peer {
     pub credit_bytes: usize,
     /// The weight of all the batches that it has confirmed.
     pub confirmed_weight: u64,
-    /// Whether it has batches that it has not yet merged, and whether it was last told that this end has.
-    pub has_batches_waiting: bool,
-    pub told_batches_waiting: bool,
+    /// What keeps it busy, and what it was last told of this end.
+    pub load: crate::wire::Load,
+    pub told_load: crate::wire::Load,
     pub incoming: Backlog,
     pub outgoing: Backlog,
     pub counters: Counters,

@@ -97,7 +97,8 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
+    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, mut share: Share) -> Self {
+        share.set_live_source(Some(source));
         Self {
             credit: Credit::new(config.share_bytes_min),
             intake: Arc::new(Mutex::new(Intake::new(share.spool()))),
@@ -138,6 +139,9 @@ impl Receiver {
             self.unpack(now.uptime, &mut step)?;
         }
         let yields = self.yields_to_writes(replica, now.uptime);
+        if !yields && !self.held.is_empty() && self.share.takes_backlog() {
+            self.share.note_backlog_merged(now.uptime);
+        }
         match if yields { Attempt::Yielded } else { self.merge_and_unpack(replica, now, &mut step)? } {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
@@ -200,11 +204,24 @@ impl Receiver {
             }
             Event::Message(ToReceiver::Question(question)) => self.intake.lock().bases.handle_question(question)?,
             Event::Message(ToReceiver::Offer(offer)) => self.intake.lock().handle_offer(offer)?,
+            Event::Message(ToReceiver::Cargo(cargo)) if self.config.is_in_core => {
+                self.share.set_live_source((!cargo.has_backlog).then_some(self.source));
+                self.share.set_lagging(cargo.is_lagging);
+            }
+            Event::Message(ToReceiver::Cargo(_)) => {
+                return Err(crate::wire::Malformed("only a core cell may hold backlogs").into());
+            }
             Event::Message(ToReceiver::Backlog(backlog)) => {
                 if backlog.bytes == 0 {
                     self.share.spool().tidy(replica);
                 }
                 self.share.set_busy(backlog.bytes > 0);
+                if !self.config.is_in_core {
+                    // Every window waits a moment for a slow link.
+                    let is_short = Duration::from_millis(backlog.milliseconds) < crate::send::MEMORY;
+                    let is_live = backlog.bytes == 0 || (is_short && !self.share.takes_backlog());
+                    self.share.set_live_source(is_live.then_some(self.source));
+                }
                 // A courier, a neighbour or another home may bring the same data meanwhile.
                 if Duration::from_millis(backlog.milliseconds) <= self.config.retell_every {
                     self.told_at = now;
@@ -218,9 +235,13 @@ impl Receiver {
     }
 
     /// A backlog would fill the disk's queues until writes are held back too. So while there are any, it stops short.
+    /// A field cell's also waits while a link between homes has no room for it beside new writes.
     fn yields_to_writes(&mut self, replica: &Replica, now: Duration) -> bool {
         if self.held.is_empty() || !self.share.is_busy() {
             return false;
+        }
+        if !self.config.is_in_core && self.share.takes_backlog() && self.share.has_lagging_home() {
+            return true;
         }
         let last_write = replica.last_dot().sequence;
         if last_write != self.last_write.0 {

@@ -15,6 +15,7 @@ mod sweep;
 mod tail;
 mod throttle;
 mod timer;
+mod traffic;
 mod unpacked;
 mod window;
 
@@ -31,6 +32,7 @@ use self::oversize::Oversize;
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
+pub(crate) use self::throttle::MEMORY;
 use self::throttle::{Facts, Throttle};
 use self::timer::WindowTimer;
 use self::unpacked::Unpacked;
@@ -61,7 +63,7 @@ pub(crate) enum Event {
     Need(FrameId, Need),
     Response(u64, Response),
     Answer(u64, Answer),
-    HoldWriters(Duration),
+    HoldWriters(Duration, u64),
 }
 
 pub(crate) struct Sender {
@@ -154,8 +156,7 @@ impl Sender {
 
     /// Holds no writers until the next poll, which may be far off.
     pub fn let_writers_go(&mut self) {
-        self.throttle.let_go();
-        self.share.set_holding_since(None);
+        self.throttle.let_go(&mut self.share);
     }
 
     /// Takes new records, and closes the window if it is time. Returns the end of history as it was before that.
@@ -205,8 +206,8 @@ impl Sender {
         self.sweep.note_means(self.share.slowdown() > level::SLOWDOWN_SPARE, now);
         self.report(replica, path, now, &mut step);
         if self.config.is_in_core {
-            self.throttle.review(&self.facts(is_full, credit_bytes, path, now), replica, now, &mut step);
-            self.share.set_holding_since(self.throttle.holding_since());
+            let facts = self.facts(is_full, credit_bytes, path, now);
+            self.throttle.review(facts, &mut self.share, replica, now, &mut step);
         }
         if !self.has_backlog()
             && let Some(rest_at) = self.outlet.rest_at(&self.config)
@@ -226,16 +227,19 @@ impl Sender {
         Ok(step)
     }
 
-    fn facts(&self, is_full: bool, credit_bytes: usize, path: Path, now: Duration) -> Facts {
+    fn facts(&mut self, is_full: bool, credit_bytes: usize, path: Path, now: Duration) -> Facts {
         let peer = self.peer.lock();
-        let waits_for_idle_peer = peer.credit_used_bytes() >= credit_bytes && !peer.has_batches_waiting;
+        let waits_for_idle_peer = peer.credit_used_bytes() >= credit_bytes && !peer.load.has_batches_waiting;
         Facts {
             queued_weight: self.tail.weight() + peer.weight_in_flight(),
             cursor: self.tail.cursor().unwrap_or(u64::MAX),
             is_full,
             confirmed_weight: peer.confirmed_weight,
             waits_for_link: waits_for_idle_peer || self.outlet.blocked_until(&self.config, path, now).is_some(),
-            has_backlog: self.has_backlog() || peer.has_batches_waiting,
+            has_backlog: self.has_backlog() || peer.load.has_batches_waiting,
+            is_sweeping: !self.sweep.is_done(),
+            peer_merges_backlog: peer.load.merges_backlog,
+            taken: std::mem::take(&mut self.tail.taken),
         }
     }
 
@@ -286,7 +290,7 @@ impl Sender {
             }
             Event::Response(id, response) => self.oversize.handle_response(id, response),
             Event::Answer(batch, answer) => self.unpacked.handle_answer(batch, answer),
-            Event::HoldWriters(time) => self.throttle.handle_request(time, replica, now),
+            Event::HoldWriters(time, rate) => self.throttle.handle_request(time, rate, replica, now),
             Event::Need(id, need) => {
                 let mut peer = self.peer.lock();
                 // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.

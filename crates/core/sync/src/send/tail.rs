@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 
 use super::queue::{Cutting, Queue};
+use super::traffic::Taken;
 use super::window::Window;
 use crate::peer::Peer;
 use crate::spans::{Priorities, entries_within};
@@ -28,12 +29,13 @@ pub(super) struct Tail {
     is_in_transaction: bool,
     pub queue: Queue,
     pub priorities: Priorities,
+    pub taken: Taken,
 }
 
 impl Tail {
     pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
-        let (cursors, window, cutting, queue, priorities) = Default::default();
-        Self { source, peer, cursors, window, cutting, is_in_transaction: false, queue, priorities }
+        let (cursors, window, cutting, queue, priorities, taken) = Default::default();
+        Self { source, peer, cursors, window, cutting, is_in_transaction: false, queue, priorities, taken }
     }
 
     pub fn weight(&self) -> usize {
@@ -102,13 +104,17 @@ impl Tail {
                         self.keep_transactions_whole(record, config);
                         self.is_in_transaction = record.has_transaction;
                     }
-                    if cursor <= reached && !self.take(record, &span, weight_max) {
+                    let weight_before = self.weight();
+                    let is_followed = cursor > reached || self.take(record, &span, weight_max);
+                    self.taken.count(&record.origin, self.weight().saturating_sub(weight_before), is_followed);
+                    if !is_followed {
                         self.abandon(&span);
                         lost.push(span);
                     }
                 }
                 self.is_in_transaction &= record.is_continued;
                 reached += 1;
+                self.taken.record_count += 1;
             }
             if reached == from {
                 break;

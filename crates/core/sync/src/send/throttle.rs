@@ -1,31 +1,41 @@
 //! Slows a home's writers to the rate at which it and another home can pass their writes on.
 //!
 //! Without it a tail that falls out of history is swept, which is slower still, and the lag grows for as long as the
-//! load lasts. Writers are held only on evidence that processors or disks are the limit: the link has room, and the peer
-//! keeps confirming. So a link that is slow, cut or paused holds nobody, and nor does a peer that returns or fills.
+//! load lasts. Nothing is slowed unless processors or disks are the limit: the link has room, and the peer keeps
+//! confirming. So a link that is slow, cut or paused holds nobody. When such a link lags, two steps follow in turn:
 //!
-//! A slot's first home passes on what the others write. So while it holds its own writers, it asks them to hold theirs.
+//! 1. If a good part of its traffic is new writes, field cells' backlogs wait at both ends.
+//! 2. If the lag still grows while neither end merges or sweeps any backlog, writers are held. That is only at the cells
+//!    that write much of what the link carries.
+//!
+//! A slot's first home passes on what the others write. So while its link is outrun, it asks them to hold theirs too.
 
 use std::time::Duration;
 
 use cellmesh_crdt::probe;
-use cellmesh_replica::{Origin, Replica, WriteHold};
+use cellmesh_replica::{Replica, WriteHold};
 
-use crate::{Step, weight};
+use super::traffic::{Taken, Traffic};
+use crate::budget::{Outrun, Share};
+use crate::wire::{Cargo, Message, ToReceiver};
+use crate::{Lane, Step};
 
 /// The lag that is allowed to stand. A write may meet it on two links.
 const LAG_MAX: Duration = Duration::from_secs(3);
 /// A peer that confirms nothing for this long may be paused or hung, and is no longer waited for.
 const PROGRESS_GAP_MAX: Duration = Duration::from_secs(1);
 /// Rates and shares are averaged over about this long.
-const MEMORY: Duration = Duration::from_secs(1);
+pub(crate) const MEMORY: Duration = Duration::from_secs(1);
 /// A link that was the limit for more than this share of the time is slow.
 const LINK_BOUND_SHARE_MAX: f64 = 0.25;
-/// Holding writers would not help if more of history than this is from sweeps, as when field cells return.
-const SWEPT_SHARE_MAX: f64 = 0.5;
+/// With this share of new writes in a lagging link's traffic, backlogs wait for them. With less, that would gain little.
+const LIVE_SHARE_TO_GO_FIRST: f64 = 0.4;
+/// A link with a smaller share of new writes carries a backlog.
+const LIVE_SHARE_ALONE: f64 = 0.8;
+/// A cell whose clients write less than this share of what the lagging link carries is a bystander.
+const BYSTANDER_SHARE_MAX: f64 = 1.0 / 6.0;
 /// While the lag is too long, this share of the peer's progress goes to shortening it, and the rest to new writes.
 const REPAID_SHARE: f64 = 0.25;
-const SAMPLED_RECORDS: u64 = 64;
 
 /// What a sender knows at the end of a poll.
 pub(super) struct Facts {
@@ -39,16 +49,23 @@ pub(super) struct Facts {
     /// Whether the next batch waits for the link: for its rate, or for its round trip.
     pub waits_for_link: bool,
     pub has_backlog: bool,
+    pub is_sweeping: bool,
+    /// Whether the peer has just merged some link's backlog.
+    pub peer_merges_backlog: bool,
+    pub taken: Taken,
 }
 
 #[derive(Default)]
 pub(super) struct Throttle {
-    /// Whether the lag is of this load's making: the link has been level, or its tail has lost ground.
+    /// Whether the lag is of the writers' making: that is proven, or no backlog has been in play since the link was level.
     is_armed: bool,
     /// None while nothing waits at either end.
     spell: Option<Spell>,
-    /// With when it began.
-    hold: Option<(WriteHold, Duration)>,
+    traffic: Traffic,
+    /// What the peer was last told.
+    cargo: Cargo,
+    outrun: Option<Outrun>,
+    hold: Option<WriteHold>,
     /// That which the peer asked for, with when it ends.
     asked_hold: Option<(WriteHold, Duration)>,
 }
@@ -61,8 +78,10 @@ struct Spell {
     progressed_at: Duration,
     /// Sums that fade: all seconds, those spent waiting for the link, and the weight confirmed.
     recent: [f64; 3],
-    /// While the lag is too long: the weight that writers are held to, and that of a record when it came to be.
+    /// While writers have made the lag too long: the weight that they are held to, and that of a record when it came to be.
     ceiling: Option<(f64, f64)>,
+    /// Whether the tail has lost ground with no backlog in play. One that then comes in the gaps changes nothing.
+    is_proven: bool,
     was_outrun: bool,
     /// When the tail was last compared with itself, with its weight and its unread records then.
     mark: (Duration, usize, u64),
@@ -72,30 +91,67 @@ impl Throttle {
     /// History ran out under the tail.
     pub fn note_outrun(&mut self) {
         self.spell.iter_mut().for_each(|spell| spell.was_outrun = true);
+        self.traffic.note_outrun(LIVE_SHARE_ALONE);
     }
 
-    pub fn let_go(&mut self) {
-        (self.hold, self.asked_hold) = (None, None);
+    pub fn let_go(&mut self, share: &mut Share) {
+        (self.hold, self.asked_hold, self.outrun) = Default::default();
+        share.set_outrun(None);
+        share.set_lagging(false);
     }
 
-    pub fn holding_since(&self) -> Option<Duration> {
-        self.hold.as_ref().map(|(_, since)| *since)
-    }
-
-    pub fn handle_request(&mut self, time: Duration, replica: &Replica, now: Duration) {
-        if live_record_weight(replica).is_some() {
+    /// The peer asks for a hold, for a link of its own that carries this much weight in a second.
+    pub fn handle_request(&mut self, time: Duration, rate: u64, replica: &Replica, now: Duration) {
+        if !self.is_bystander(rate) {
             self.asked_hold = Some((replica.hold_writes(), now + time.min(PROGRESS_GAP_MAX)));
         }
     }
 
-    /// Holds writers or lets them go, until the next call.
-    pub fn review(&mut self, facts: &Facts, replica: &Replica, now: Duration, step: &mut Step) {
+    fn is_bystander(&self, link_rate: u64) -> bool {
+        self.traffic.own_rate() <= link_rate as f64 * BYSTANDER_SHARE_MAX
+    }
+
+    /// Holds backlogs and writers or lets them go, until the next call.
+    pub fn review(&mut self, mut facts: Facts, share: &mut Share, replica: &Replica, now: Duration, step: &mut Step) {
         self.asked_hold.take_if(|(_, until)| *until <= now);
         self.asked_hold.iter().for_each(|(_, until)| step.again_at(*until));
-        if !facts.has_backlog && !facts.is_full {
-            (self.is_armed, self.spell, self.hold) = (true, None, None);
-            return;
+        self.traffic.advance(std::mem::take(&mut facts.taken), |source| share.is_live(source), facts.is_sweeping, now);
+        let is_level = !facts.has_backlog && !facts.is_full;
+        let has_backlog = !is_level && (self.traffic.sweeps_backlog() || self.traffic.live_share() < LIVE_SHARE_ALONE);
+        let has_rival = has_backlog || facts.peer_merges_backlog || share.merges_backlog(now);
+        let (is_lagging, outrun_rate) = if is_level {
+            (self.is_armed, self.spell) = (true, None);
+            (false, None)
+        } else {
+            self.judge(&facts, has_rival, replica, now, step)
+        };
+
+        let cargo =
+            Cargo { has_backlog, is_lagging: is_lagging && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST };
+        if std::mem::replace(&mut self.cargo, cargo) != cargo {
+            step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Cargo(cargo)));
         }
+        share.set_lagging(cargo.is_lagging);
+        self.outrun = outrun_rate.map(|rate| Outrun { since: self.outrun.map_or(now, |outrun| outrun.since), rate });
+        share.set_outrun(self.outrun);
+        if outrun_rate.is_some_and(|rate| !self.is_bystander(rate)) {
+            probe!("sync: writers were held for another home");
+            self.hold.get_or_insert_with(|| replica.hold_writes());
+        } else {
+            self.hold = None;
+        }
+    }
+
+    /// Whether processing has made the lag too long, and the link's weight a second if writers are to wait for it now.
+    /// Writers have a rival while the link carries a backlog, or either end merges one.
+    fn judge(
+        &mut self,
+        facts: &Facts,
+        has_rival: bool,
+        replica: &Replica,
+        now: Duration,
+        step: &mut Step,
+    ) -> (bool, Option<u64>) {
         let spell = self.spell.get_or_insert_with(|| Spell::new(facts, now));
         let repaid_weight = spell.advance(facts, now) * REPAID_SHARE;
         let [seconds, link_seconds, confirmed_weight] = spell.recent;
@@ -103,8 +159,11 @@ impl Throttle {
             now < spell.progressed_at + PROGRESS_GAP_MAX && link_seconds <= seconds * LINK_BOUND_SHARE_MAX;
         let history = replica.published().history;
         let unread_records = history.end.saturating_sub(facts.cursor);
-        let has_lost_ground = spell.has_lost_ground(facts, unread_records, is_processing_bound, now);
-        self.is_armed = is_processing_bound && (self.is_armed || has_lost_ground);
+        let may_blame = is_processing_bound && !has_rival;
+        let has_lost_ground = spell.has_lost_ground(facts, unread_records, may_blame, now);
+        let is_live = self.traffic.live_share() >= LIVE_SHARE_ALONE;
+        spell.is_proven = is_processing_bound && is_live && (spell.is_proven || has_lost_ground);
+        self.is_armed = spell.is_proven || (self.is_armed && may_blame);
         let lag_weight = |record_weight: f64| facts.queued_weight as f64 + unread_records as f64 * record_weight;
         let is_too_long = |record_weight| {
             // A rate is known only once the spell has lasted.
@@ -112,22 +171,15 @@ impl Throttle {
             let is_late = is_known && lag_weight(record_weight) * seconds > confirmed_weight * LAG_MAX.as_secs_f64();
             is_late || (facts.is_full && unread_records > (history.end - history.start) / 2)
         };
-        spell.ceiling = match spell.ceiling {
-            _ if !self.is_armed => None,
-            Some((ceiling, record_weight)) => Some((ceiling - repaid_weight, record_weight)),
-            None if facts.is_full || is_too_long(0.0) => {
-                live_record_weight(replica).map(|record_weight| (lag_weight(record_weight), record_weight))
-            }
-            None => None,
-        };
-        spell.ceiling.take_if(|(_, record_weight)| !is_too_long(*record_weight));
-        if spell.ceiling.is_some_and(|(ceiling, record_weight)| lag_weight(record_weight) >= ceiling) {
-            probe!("sync: writers were held for another home");
-            self.hold.get_or_insert_with(|| (replica.hold_writes(), now));
+        let record_weight = spell.ceiling.map_or(self.traffic.record_weight(), |(_, record_weight)| record_weight);
+        let is_lagging = is_processing_bound && is_too_long(record_weight);
+        let ceiling = spell.ceiling.map_or(lag_weight(record_weight), |(ceiling, _)| ceiling - repaid_weight);
+        spell.ceiling = (self.is_armed && is_lagging).then_some((ceiling, record_weight));
+        if is_lagging {
             step.again_at(spell.progressed_at + PROGRESS_GAP_MAX);
-        } else {
-            self.hold = None;
         }
+        let is_outrun = spell.ceiling.is_some() && lag_weight(record_weight) >= ceiling;
+        (is_lagging, is_outrun.then(|| (confirmed_weight / seconds.max(f64::EPSILON)) as u64))
     }
 }
 
@@ -140,27 +192,22 @@ impl Spell {
             progressed_at: now,
             recent: [0.0; 3],
             ceiling: None,
+            is_proven: false,
             was_outrun: false,
             mark: (now, usize::MAX, u64::MAX),
         }
     }
 
-    /// Whether the tail has fallen back although the peer worked without a pause.
-    fn has_lost_ground(
-        &mut self,
-        facts: &Facts,
-        unread_records: u64,
-        is_processing_bound: bool,
-        now: Duration,
-    ) -> bool {
+    /// Whether the tail has fallen back although the peer worked on nothing else, and without a pause.
+    fn has_lost_ground(&mut self, facts: &Facts, unread_records: u64, may_blame: bool, now: Duration) -> bool {
         let ((marked_at, weight, unread), was_outrun) = (self.mark, std::mem::take(&mut self.was_outrun));
-        if !is_processing_bound {
+        if !may_blame {
             self.mark = (now, usize::MAX, u64::MAX);
         } else if now >= marked_at + MEMORY {
             self.mark = (now, facts.queued_weight, unread_records);
             return was_outrun || if facts.is_full { unread_records > unread } else { facts.queued_weight > weight };
         }
-        was_outrun
+        was_outrun && may_blame
     }
 
     /// Returns the weight that was confirmed since the last call.
@@ -176,18 +223,4 @@ impl Spell {
         self.recent = std::array::from_fn(|index| self.recent[index] * kept + added[index]);
         news as f64
     }
-}
-
-/// The mean weight of history's last records, unless they are mostly from sweeps.
-fn live_record_weight(replica: &Replica) -> Option<f64> {
-    let history = replica.published().history;
-    let from = history.end.saturating_sub(SAMPLED_RECORDS).max(history.start);
-    let records = replica.history(from, SAMPLED_RECORDS as usize)?;
-    let [mut all_weight, mut swept_weight] = [0.0; 2];
-    for record in &records {
-        let weight = record.keys.iter().map(weight::of_key).sum::<usize>() as f64;
-        all_weight += weight;
-        swept_weight += if matches!(record.origin, Origin::Frame { swept: true, .. }) { weight } else { 0.0 };
-    }
-    (swept_weight < all_weight * SWEPT_SHARE_MAX).then(|| all_weight / records.len() as f64)
 }

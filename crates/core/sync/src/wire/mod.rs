@@ -170,10 +170,11 @@ pub(crate) enum ToSender {
     Reject(FrameId),
     /// All else in the first `batches` batches is on my disk, and this much more may be under way.
     Ack { batches: u64, credit_bytes: usize },
-    /// Whether batches wait here for a processor or the disk. Only core cells tell each other.
-    BatchesWaiting(bool),
-    /// A home that I pass your writes on to is behind, so hold your writers for this long.
-    HoldWriters(std::time::Duration),
+    /// What keeps me busy has changed. Only core cells tell each other.
+    Load(Load),
+    /// A home that I pass your writes on to is behind, so hold your writers for this long, unless they write little of
+    /// the weight that it takes in a second.
+    HoldWriters(std::time::Duration, u64),
     /// I need more to find the removals of this chunk.
     Need(FrameId, Need),
     /// The answer to the [`Offer`] with this id.
@@ -193,6 +194,8 @@ pub(crate) enum ToReceiver {
     Evidence(FrameId, Evidence),
     /// About this much is still to come, besides the open window.
     Backlog(Backlog),
+    /// What the link carries has changed. Only core cells tell each other.
+    Cargo(Cargo),
     /// This frame is too large for a batch.
     Offer(Offer),
     Question(Question),
@@ -211,6 +214,24 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
         VERSION => Ok(input.get()?),
         theirs => Err(Error::Version { theirs }),
     }
+}
+
+/// What keeps a receiving home busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Load {
+    /// Whether this link's batches wait for a processor or the disk.
+    pub has_batches_waiting: bool,
+    /// Whether it has just merged some link's backlog.
+    pub merges_backlog: bool,
+}
+
+/// What a link between homes carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cargo {
+    /// Whether much of it is a backlog, for which no writer is to be held.
+    pub has_backlog: bool,
+    /// Whether new writes are so far behind that field cells' backlogs are to wait.
+    pub is_lagging: bool,
 }
 
 /// The spans of a message as a set. The set's own type cannot hold an empty span.

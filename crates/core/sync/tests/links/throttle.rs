@@ -17,7 +17,7 @@ fn homes(history_bytes: usize) -> Net {
 }
 
 /// Writes 800 kB a second unless writers are held. Returns the share of the time that they were, and the last
-/// cell's longest lag.
+/// home's longest lag.
 fn flood(net: &mut Net, seconds: u64) -> (f64, Duration) {
     let (ticks, mut held_ticks, mut lag_max) = (seconds * 1000 / TICK.as_millis() as u64, 0, Duration::ZERO);
     let mut unmerged = std::collections::VecDeque::new();
@@ -33,7 +33,10 @@ fn flood(net: &mut Net, seconds: u64) -> (f64, Duration) {
         }
         net.tick();
         let has = |key: &str| {
-            net.cells[net.cells.len() - 1].replica.unit(key.as_bytes(), &[0; 4]).is_ok_and(|unit| unit.is_some())
+            net.cells[net.cells.len() - net.ships.len() - 1]
+                .replica
+                .unit(key.as_bytes(), &[0; 4])
+                .is_ok_and(|unit| unit.is_some())
         };
         while unmerged.pop_front_if(|(key, _)| has(key)).is_some() {}
         lag_max = lag_max.max(unmerged.front().map_or(Duration::ZERO, |(_, at)| net.now - *at));
@@ -106,4 +109,52 @@ fn writers_are_slowed_too_if_their_writes_reach_the_slow_home_through_another() 
     let (held_share, lag) = flood(&mut net, 30);
     assert!((0.5..0.95).contains(&held_share) && lag < Duration::from_secs(10), "{held_share} {lag:?}");
     net.catch_up();
+}
+
+/// Has a ship return to the first of these homes with 10 MB, while the last of them merges slowly. `is_remembered` says
+/// whether the ship still has its writes in history.
+fn ship_returns(home_count: usize, is_remembered: bool) -> Net {
+    let mut net = homes(if is_remembered { 64 << 20 } else { 2 << 20 });
+    for home in 2..home_count {
+        net.add_cell();
+        net.connect(home - 1, home);
+    }
+    let ship = net.add_cell();
+    net.ships.push(ship);
+    net.set(ship, "cargo", b"known");
+    net.connect(0, ship);
+    net.catch_up();
+    net.cut(0, ship);
+    (0..1000).for_each(|index| net.set(ship, &format!("cargo:{index}"), &noise(index, 10_000)));
+    net.run(Duration::from_secs(1));
+    net.merges_every.insert(home_count - 1, Duration::from_millis(150));
+    net.connect(0, ship);
+    net.link(ship, 0).set_rate_limit(Some(2_000_000));
+    net
+}
+
+#[test]
+fn a_returning_ship_holds_no_writer_at_any_home() {
+    for (home_count, is_remembered) in [(2, false), (2, true), (3, true)] {
+        let mut net = ship_returns(home_count, is_remembered);
+        for tick in 0..2400 {
+            for home in 0..home_count {
+                assert!(!net.cells[home].replica.holds_writes(), "{home} of {home_count}, {is_remembered}: {tick}");
+                // Together they write under half of what the slow home can merge.
+                net.set(home, &format!("order:{home}:{tick}"), &noise(tick, 100));
+            }
+            net.tick();
+        }
+    }
+}
+
+#[test]
+fn writers_that_outrun_a_home_by_themselves_are_slowed_while_a_ship_returns_too() {
+    for is_remembered in [false, true] {
+        let mut net = ship_returns(2, is_remembered);
+        net.merges_every.insert(1, Duration::from_millis(100));
+        net.link(net.ships[0], 0).set_rate_limit(Some(50_000));
+        let (held_share, lag) = flood(&mut net, 30);
+        assert!(held_share > 0.3 && lag < Duration::from_secs(10), "{is_remembered}: {held_share} {lag:?}");
+    }
 }
