@@ -15,6 +15,9 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it runs under a token or asks about one. All such work for one cell stays in order.
     fn has_token(&self) -> bool;
 
+    /// Whether it goes over many keys, which may take a replica seconds.
+    fn is_walk(&self) -> bool;
+
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;
 }

@@ -18,7 +18,12 @@ const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
 
 /// How many threads of a home one link can keep busy.
-pub const STREAMS: usize = 4;
+pub const STREAMS: usize = QUICK_STREAMS + 2;
+/// Commands on keys take turns on the first streams. A walk over many keys may take seconds, and a question to a named
+/// cell must wait for neither, so each kind has its own.
+pub(crate) const QUICK_STREAMS: usize = 4;
+pub(crate) const WALK_STREAM: usize = QUICK_STREAMS;
+pub(crate) const QUESTION_STREAM: usize = QUICK_STREAMS + 1;
 
 /// Names the requests that a session has sent since it last had none unanswered. Once a replica has sent one of them
 /// back it sends back the rest, so that none overtakes an earlier one.

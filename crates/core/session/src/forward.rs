@@ -21,6 +21,10 @@ impl cellmesh_forward::Work for Work {
         matches!(self, Self::Recall { .. }) || matches!(self, Self::Script(script) if script.attempt.is_some())
     }
 
+    fn is_walk(&self) -> bool {
+        matches!(self, Self::Scan(_) | Self::Changes(_) | Self::Median(_))
+    }
+
     fn fits(&self, reply: &[u8]) -> bool {
         !matches!(self, Self::Command(_) | Self::Read(..) | Self::Script(_) | Self::Change(_)) || is_one_reply(reply)
     }

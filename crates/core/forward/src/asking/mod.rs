@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use router::Router;
 pub use survey::is_one_key;
 
-use crate::{Config, Table, WireError, Work, wire};
+use crate::{Config, Direction, Table, WireError, Work, wire};
 
 /// Names a session among those of one run of a cell. A later session has a higher one.
 pub type SessionId = u64;
@@ -75,7 +75,8 @@ struct Census {
 pub struct Forwarder<W> {
     router: Mutex<Router<W>>,
     letters: Queue<Letter<W>>,
-    own_asks: Queue<Vec<u8>>,
+    /// Those of walks come second.
+    own_asks: [Queue<Vec<u8>>; 2],
     census: Arc<Census>,
 }
 
@@ -84,7 +85,7 @@ impl<W: Work> Forwarder<W> {
     pub fn new(setup: Setup) -> Self {
         let census = Arc::<Census>::default();
         let router = Mutex::new(Router::new(setup, census.clone()));
-        Self { router, letters: Queue::default(), own_asks: Queue::default(), census }
+        Self { router, letters: Queue::default(), own_asks: Default::default(), census }
     }
 
     /// Names a new session.
@@ -145,17 +146,17 @@ impl<W: Work> Forwarder<W> {
     /// Routes the connections' requests, runs the timers, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
         let mut transmits = self.with_router(now, |router| router.poll(self.letters.collect(waker), waker, now));
-        let own = transmits.messages.extract_if(.., |(link, _)| *link == link::OWN_LINK);
-        let own = Vec::from_iter(own.map(|(_, message)| message));
-        if !own.is_empty() {
-            self.own_asks.deliver(own);
+        for (_, message) in transmits.messages.extract_if(.., |(link, _)| *link == link::OWN_LINK) {
+            let is_walk = Direction::of(&message) == Ok(Direction::Asks(wire::WALK_STREAM));
+            self.own_asks[usize::from(is_walk)].deliver(vec![message]);
         }
         transmits
     }
 
-    /// Takes the messages of asks for this cell's own replica, which serves them as it would a peer's.
-    pub fn collect_own_asks(&self, waker: &Waker) -> Vec<Vec<u8>> {
-        self.own_asks.collect(waker)
+    /// Takes the messages of asks for this cell's own replica, which serves them as it would a peer's: those of walks, or
+    /// all others.
+    pub fn collect_own_asks(&self, of_walks: bool, waker: &Waker) -> Vec<Vec<u8>> {
+        self.own_asks[usize::from(of_walks)].collect(waker)
     }
 
     /// Threads are woken only once the router is unlocked, or they would wake just to wait for it.

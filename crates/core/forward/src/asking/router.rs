@@ -17,7 +17,7 @@ use super::link::{Link, Sent};
 use super::peers::{HERE, PeerIndex, Peers};
 use super::routes::{Routes, around};
 use super::session::{Request, Session};
-use crate::wire::Item;
+use crate::wire::{Item, QUESTION_STREAM};
 use crate::{
     Answer, Failure, Goal, Letter, LinkFacts, Mailbox, Outcome, STREAMS, SessionId, Setup, Submission, Table, Ticket,
     Transmits, WireError, Work,
@@ -446,8 +446,9 @@ impl<W: Work> Router<W> {
         self.peers.want(peer, now);
         let (flight, is_dialing) = (session.next_flight_id(), self.peers.is_dialing(peer, now));
         let user = self.peers.is_field.then_some(&*session.user);
+        let stream = request.stream().unwrap_or(QUESTION_STREAM);
         match &mut self.peers[peer].link {
-            Some(link) if !session.has_given_up => link.send(request, 0, flight, user),
+            Some(link) if !session.has_given_up => link.send(request, stream, flight, user),
             None if is_dialing && !session.has_given_up => self.direct.push(request),
             _ => {
                 session.fail(&request, Failure::NoReplica);

@@ -15,7 +15,8 @@ use smallvec::SmallVec;
 use super::ledger::Stamp;
 use super::peers::{HERE, PeerIndex, Peers};
 use super::routes::{Routes, Way};
-use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, STREAMS, SessionId, Ticket, Work};
+use crate::wire::{QUICK_STREAMS, WALK_STREAM};
+use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
 const REQUESTS_PER_STREAM_TURN: u64 = 256;
@@ -38,6 +39,15 @@ pub(super) struct Request<W> {
     pub is_spared: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
+}
+
+impl<W: Work> Request<W> {
+    /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
+    /// sessions sent them.
+    #[inline]
+    pub fn stream(&self) -> Option<usize> {
+        if self.job.work.has_token() { Some(0) } else { self.job.work.is_walk().then_some(WALK_STREAM) }
+    }
 }
 
 /// The requests that a session has sent since it last had none unanswered.
@@ -145,11 +155,10 @@ impl<W: Work> Session<W> {
             self.fail(&request, failure);
             return None;
         }
-        // A question about a token must not overtake that token's write, whichever sessions sent them.
-        let stream = request.job.work.has_token().then_some(0);
+        let stream = request.stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
-            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % STREAMS;
+            let turn = (request.order / REQUESTS_PER_STREAM_TURN) as usize % QUICK_STREAMS;
             let stream = stream.unwrap_or(if self.flight.is_closed { self.flight.stream } else { turn });
             self.flight = Flight { id: self.next_flight_id(), stream, since: peers.next_number(), ..Flight::default() };
         } else {

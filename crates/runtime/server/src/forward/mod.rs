@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_mesh::View;
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
-use cellmesh_session::{Direction, LinkFacts, Service, limit_requests};
+use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, limit_requests};
 use parking_lot::RwLock;
 use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
@@ -44,7 +44,9 @@ pub(crate) fn start(
     mesh: &MeshHandle,
     clock: Clock,
 ) {
-    workers.adopt(Box::new(OwnStream::new(service.clone()))).expect("a cell that starts can start one thread");
+    for home in OwnHome::pair(service) {
+        workers.adopt(Box::new(OwnStream::new(home))).expect("a cell that starts can start one thread");
+    }
     let forwarding = Arc::new(Forwarding {
         service: service.clone(),
         workers,

@@ -132,8 +132,8 @@ pub(super) struct OwnStream {
 }
 
 impl OwnStream {
-    pub fn new(service: Arc<Service>) -> Self {
-        Self { home: OwnHome::new(service), wake_at: None }
+    pub fn new(home: OwnHome) -> Self {
+        Self { home, wake_at: None }
     }
 }
 
