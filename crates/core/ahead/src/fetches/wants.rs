@@ -10,6 +10,7 @@ use cellmesh_crdt::{Border, Vector};
 use super::Claim;
 use super::responder::Request;
 use crate::goals::Reach;
+use crate::knowledge::most;
 use crate::{Config, Mode, Name};
 
 /// The most keys that one connection has fetched at once.
@@ -134,23 +135,29 @@ impl Wants {
         now: Duration,
     ) -> Progress {
         let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
-        for want in self.keys.remove(name).into_iter().flatten() {
+        for mut want in self.keys.remove(name).into_iter().flatten() {
+            // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
+            if let Need::Word(mode) = want.need
+                && !reach.is_unheard(mode, &span)
+            {
+                want.need = Need::Goal(mode, most(reach.goal(mode), &span));
+            }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
                 Waiter::Reader { polled_at, .. } => (None, now >= *polled_at + config.gap()),
             };
-            // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
-            let is_passed_on = matches!(&want.need, Need::Goal(_, writes) if from.is_some()
-                && now < want.since + config.tick()
-                && !reach.within(&span, from).covers(&lacks(writes)));
-            let lacking = match &want.need {
+            let mut lacking = match &want.need {
                 Need::Word(_) => Vector::default(),
-                Need::Goal(_, writes) if is_passed_on => lacks(writes),
-                Need::Goal(_, writes) => lacks(&lacks(writes).meet(&reach.within(&span, from))),
-                Need::Seen(writes) => lacks(writes),
+                Need::Goal(_, writes) | Need::Seen(writes) => lacks(writes),
             };
-            let is_unheard = matches!(want.need, Need::Word(mode) if reach.is_unheard(mode, &span));
-            if is_gone || (lacking.is_empty() && !is_unheard) {
+            let mut is_passed_on = false;
+            if matches!(want.need, Need::Goal(..)) && !lacking.is_empty() {
+                let in_reach = reach.within(&span, from);
+                // A peer's session may have seen writes at a home beyond this one, which has not announced them yet.
+                is_passed_on = from.is_some() && now < want.since + config.tick() && !in_reach.covers(&lacking);
+                lacking = if is_passed_on { lacking } else { lacks(&lacking.meet(&in_reach)) };
+            }
+            if is_gone || (lacking.is_empty() && !matches!(want.need, Need::Word(_))) {
                 self.end(want, is_gone, &mut progress);
                 continue;
             }
