@@ -132,7 +132,7 @@ impl World {
                 ReplicaEvent::WriteBackDue => self.run_within(cell, Task::WriteBack, disk_time),
                 ReplicaEvent::SpareNeeded => self.run_within(cell, Task::PrepareLog, disk_time),
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
-                ReplicaEvent::Relieved => {}
+                ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken => {}
                 ReplicaEvent::HealthChanged => {
                     for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack] {
                         self.run_soon(cell, task);

@@ -79,7 +79,7 @@ impl Config {
         Self {
             shards: 1024,
             cache_bytes: bytes / 16 * 9,
-            room_bytes: bytes / 2 * 3 + 32 * MIB,
+            room_bytes: (bytes / 2 * 3).max(32 * MIB),
             value_bytes_max: 512 * MIB,
             unwritten_bytes_max: (bytes / 8).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),

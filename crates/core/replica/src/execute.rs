@@ -149,7 +149,7 @@ impl Replica {
 
     /// The cell's own work goes in small steps, and has nobody to be refused to.
     fn allowance(&self, access: Access) -> Allowance<'_> {
-        Allowance::new(&self.cache, if access.is_load() { self.config.room_bytes } else { usize::MAX })
+        Allowance::new(self, if access.is_load() { self.config.room_bytes } else { usize::MAX })
     }
 
     fn admit(&self, access: Access) -> Result<(), Refusal> {

@@ -25,6 +25,8 @@ pub enum Event {
     TrimDue,
     /// Writes are no longer refused as [`Refusal::Busy`].
     Relieved,
+    /// A large command or a client's buffers have taken much memory, and the cache has freed some of its own.
+    MemoryTaken,
     /// The disk is full, has room again, or has failed: see [`Replica::health`](crate::Replica::health).
     HealthChanged,
 }

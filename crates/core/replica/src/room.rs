@@ -6,8 +6,7 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use crate::cache::Cache;
-use crate::{Refusal, Replica};
+use crate::{Event, Refusal, Replica};
 
 /// What a changed item takes until the store has it, beside its names and payload: in the cache, in history, in the
 /// store's batch and in the journals.
@@ -19,7 +18,7 @@ const STEPS: usize = 64;
 
 /// What one command has taken.
 pub(crate) struct Allowance<'a> {
-    cache: &'a Cache,
+    replica: &'a Replica,
     room_bytes: usize,
     /// All that it needs but for the largest thing, and that thing. One value can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
@@ -30,8 +29,8 @@ pub(crate) struct Allowance<'a> {
 struct Abandoned;
 
 impl<'a> Allowance<'a> {
-    pub fn new(cache: &'a Cache, room_bytes: usize) -> Self {
-        Self { cache, room_bytes, needed_bytes: Cell::default(), taken_bytes: Cell::default() }
+    pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
+        Self { replica, room_bytes, needed_bytes: Cell::default(), taken_bytes: Cell::default() }
     }
 
     /// Runs a command, unless it is abandoned.
@@ -56,7 +55,7 @@ impl<'a> Allowance<'a> {
 
     #[cold]
     fn take_step(&self, bytes: usize) {
-        if bytes > self.room_bytes || self.cache.lend(self.taken_bytes.replace(bytes), bytes) > self.room_bytes {
+        if bytes > self.room_bytes || self.replica.lend(self.taken_bytes.replace(bytes), bytes) > self.room_bytes {
             resume_unwind(Box::new(Abandoned));
         }
     }
@@ -65,7 +64,7 @@ impl<'a> Allowance<'a> {
 impl Drop for Allowance<'_> {
     fn drop(&mut self) {
         if self.taken_bytes.get() > 0 {
-            self.cache.lend(self.taken_bytes.get(), 0);
+            self.replica.lend(self.taken_bytes.get(), 0);
         }
     }
 }
@@ -73,6 +72,20 @@ impl Drop for Allowance<'_> {
 impl Replica {
     /// Says that a client's buffers have gone from one size to another. The cache and large commands get that much less.
     pub fn note_buffers(&self, earlier_bytes: usize, bytes: usize) {
-        self.cache.lend(earlier_bytes, bytes);
+        self.lend(earlier_bytes, bytes);
+    }
+
+    /// What large commands and clients' buffers take now.
+    pub fn lent_bytes(&self) -> usize {
+        self.cache.lent_bytes()
+    }
+
+    /// Changes the size of one loan, and returns the size of all.
+    fn lend(&self, earlier_bytes: usize, bytes: usize) -> usize {
+        let (all_bytes, step_bytes) = (self.cache.lend(earlier_bytes, bytes), self.config.room_bytes.div_ceil(STEPS));
+        if all_bytes / step_bytes > (all_bytes - bytes + earlier_bytes) / step_bytes {
+            self.health.announce(Event::MemoryTaken);
+        }
+        all_bytes
     }
 }

@@ -145,9 +145,13 @@ impl Cache {
         others + bytes
     }
 
+    pub fn lent_bytes(&self) -> usize {
+        self.lent_bytes.load(Ordering::Relaxed)
+    }
+
     fn budget_bytes(&self) -> usize {
         let bytes = self.budget_bytes.load(Ordering::Relaxed);
-        bytes.saturating_sub(self.lent_bytes.load(Ordering::Relaxed)).max(bytes / BUDGET_KEPT_DIVISOR)
+        bytes.saturating_sub(self.lent_bytes()).max(bytes / BUDGET_KEPT_DIVISOR)
     }
 
     fn is_over_budget(&self) -> bool {

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use cellmesh_replica::Replica;
+use mimalloc::sys::mi_option_purge_delay;
 
 use crate::allow_huge_pages;
 
@@ -17,6 +18,8 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
 const GIVE_BACK_GAP: Duration = Duration::from_millis(250);
+/// How long the allocator keeps freed pages by default.
+const PURGE_DELAY_MS: std::ffi::c_long = 1000;
 const FREE_BYTES_MIN: usize = 24 * MIB;
 /// The least share of its budget that the key cache keeps, and how much of it comes or goes in a second.
 const CACHE_SHARE_MIN: f64 = 0.25;
@@ -78,7 +81,7 @@ impl Governor {
         let earlier_bytes = std::mem::replace(&mut self.resident_bytes, resident_bytes());
         let has_grown = self.resident_bytes > earlier_bytes + MIB / 4;
         self.patience = if has_grown { LOOK_GAP } else { (self.patience * 2).min(LOOK_GAP_MAX) };
-        self.give_back_pages();
+        self.give_back_pages(replica.lent_bytes());
         let rate = if self.is_over { -CACHE_SHARE_FALL } else { CACHE_SHARE_RISE };
         let share = (self.cache_share + rate * gap.as_secs_f64().min(0.1)).clamp(CACHE_SHARE_MIN, 1.0);
         if std::mem::replace(&mut self.cache_share, share) != share {
@@ -93,10 +96,14 @@ impl Governor {
         self.looked_at = Instant::now();
     }
 
-    fn give_back_pages(&mut self) {
+    fn give_back_pages(&mut self, lent_bytes: usize) {
         // What a batch of the store may take between two looks is kept free.
         let margin_bytes = (self.budget_bytes / 8 + 8 * MIB).min(512 * MIB);
-        let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes);
+        // What is lent may double by then, and its thread cannot use the pages that others have freed.
+        let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes + 2 * lent_bytes);
+        // Large buffers come and go faster than the looks do, so near the budget their pages go back as they are freed.
+        let is_tight = free_bytes < margin_bytes && lent_bytes >= MIB;
+        mimalloc::option_set(mi_option_purge_delay, if is_tight { 0 } else { PURGE_DELAY_MS });
         if free_bytes >= margin_bytes {
             self.is_over = false;
         } else if free_bytes < FREE_BYTES_MIN.max(margin_bytes / 2) || self.gave_back_at.elapsed() >= GIVE_BACK_GAP {

@@ -86,6 +86,8 @@ impl Shared {
                 self.bells.publish.ring();
             }
             Event::Published => self.published.send_replace(()),
+            // That thread also keeps the process within its memory.
+            Event::MemoryTaken => self.bells.publish.ring(),
             Event::Changed => self.bells.changed.ring(),
             Event::WriteBackDue => self.bells.write_back_due.ring(),
             Event::SpareNeeded => self.request(Rare::Spare),
