@@ -71,7 +71,15 @@ impl<'a> OpenKey<'a> {
     /// Takes back all that the command did.
     pub fn undo(&mut self) {
         self.gathered = Gathered::default();
-        or_stop(self.replica, take(&mut self.undo).restore(self.entry, &self.replica.cache.backing, self.epoch));
+        match take(&mut self.undo) {
+            Undo { is_in_store: true, .. } => self.leave(),
+            undo => _ = or_stop(self.replica, undo.restore(self.entry, &self.replica.cache.backing, self.epoch)),
+        }
+    }
+
+    fn leave(&mut self) {
+        *self.entry = Entry::absent(self.entry.position, &self.entry.key);
+        self.residence = Residence::Away;
     }
 
     /// Takes the room for a change with this many bytes of names and payload, and makes the key ready for it.
@@ -117,7 +125,7 @@ impl<'a> OpenKey<'a> {
     #[inline]
     fn load(&mut self) {
         if self.residence == Residence::Away {
-            self.residence = Residence::Visiting;
+            (self.residence, self.undo.is_in_store) = (Residence::Visiting, true);
             or_stop(self.replica, self.entry.load(&self.replica.cache.backing));
         }
     }
@@ -251,8 +259,7 @@ impl Key for OpenKey<'_> {
 
     fn rest(&mut self) {
         if self.residence == Residence::Visiting && !self.is_changed() && !self.entry.unwritten {
-            *self.entry = Entry::absent(self.entry.position, &self.entry.key);
-            self.residence = Residence::Away;
+            self.leave();
         }
     }
 

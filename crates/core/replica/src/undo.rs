@@ -24,6 +24,8 @@ pub(crate) struct Undo {
     items: Items,
     /// What the key held when it was first cleared, and the changes that had led to that.
     cleared: Option<Box<(Taken, Items)>>,
+    /// Whether the store has what the key held, so that none of that need stay in memory.
+    pub is_in_store: bool,
 }
 
 impl Undo {
@@ -38,13 +40,16 @@ impl Undo {
 
     #[inline]
     pub fn note_change(&mut self, unit: Blob, part: Blob, before: Versions) {
-        if !before.is_empty() && !self.is_cleared() {
+        if !before.is_empty() && !self.is_cleared() && !self.is_in_store {
             self.items.before.push((self.items.names.len(), before));
         }
         self.items.names.push((unit, part));
     }
 
-    pub fn note_clearing(&mut self, content: Taken) {
+    pub fn note_clearing(&mut self, mut content: Taken) {
+        if self.is_in_store {
+            content.free_row();
+        }
         let items = take(&mut self.items);
         self.cleared.get_or_insert_with(|| Box::new((content, items)));
     }

@@ -73,6 +73,15 @@ pub(crate) struct Taken {
     unit_bytes: usize,
 }
 
+impl Taken {
+    /// Frees its units, if they were one row. It cannot be put back after this.
+    pub fn free_row(&mut self) {
+        if let Body::Whole(units) = &mut self.body {
+            *units = Units::new();
+        }
+    }
+}
+
 pub(crate) struct Entry {
     pub position: Position,
     pub key: Blob,

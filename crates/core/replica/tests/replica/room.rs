@@ -44,14 +44,16 @@ fn content(cell: &Cell) -> [Vec<Unit>; 2] {
 
 proptest! {
     #[test]
-    fn a_command_with_no_room_leaves_no_trace(rounds in prop::collection::vec((changes(), changes(), any::<bool>()), 1..5)) {
+    fn a_command_with_no_room_leaves_no_trace(rounds in prop::collection::vec((changes(), changes(), 0..3), 1..5)) {
         let (mut cell, twin, keys) = (Cell::new(1), Cell::new(1), KEYS.map(str::as_bytes));
         for (saved, undone, writes_back) in rounds {
             for cell in [&cell, &twin] {
                 cell.execute(&keys, Access::Write, NOW, |keys, _| make(keys, &saved)).unwrap();
             }
-            if writes_back {
+            if writes_back > 0 {
                 cell.write_back().unwrap();
+                // With no cache, the second key is in memory only while the command has it.
+                cell.set_cache_share(f64::from(writes_back - 1));
             }
             let refused = cell.execute(&keys, Access::Write, NOW, |keys, _| {
                 make(keys, &undone);

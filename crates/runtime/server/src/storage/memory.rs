@@ -102,7 +102,7 @@ impl Governor {
         // What is lent may double by then, and its thread cannot use the pages that others have freed.
         let free_bytes = self.budget_bytes.saturating_sub(self.resident_bytes + 2 * lent_bytes);
         // Large buffers come and go faster than the looks do, so near the budget their pages go back as they are freed.
-        let is_tight = free_bytes < margin_bytes && lent_bytes >= MIB;
+        let is_tight = free_bytes < if lent_bytes >= MIB { 2 * margin_bytes } else { margin_bytes / 2 };
         mimalloc::option_set(mi_option_purge_delay, if is_tight { 0 } else { PURGE_DELAY_MS });
         if free_bytes >= margin_bytes {
             self.is_over = false;
