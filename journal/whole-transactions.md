@@ -18,7 +18,14 @@ Small windows coalesce less, so history is used only while at most half of it re
 ## Across ranges, and at depots
 
 Each range's writes made records of their own, so a transfer between two slots still tore. Now, once a transaction has crossed
-ranges, all open records end together, at 64 KiB in all. They share a window, and the window's frames share a batch. Links between core cells do the same.
+ranges, all open records end together, at 64 KiB in all. They share a window, and the window's frames share a batch. Links between core cells do the same,
+with larger windows. CPU of three depots for each pipelined `MSET`, as medians of four runs on a loaded machine:
+
+| core links' windows with transactions | two keys of one tag, one of them hot | ten keys in any slots |
+| --- | --- | --- |
+| cut anywhere, as before | 35 µs | 270 µs, 73 bytes |
+| close at 64 KiB, as a ship's do | 37 µs | 289 µs, 79 bytes |
+| close at 512 KiB (chosen) | 34 µs | 281 µs, 76 bytes |
 
 A wrong guess: that this would make a depot's transactions whole. With keys in any slots, 5 of 6 runs still tore 6 to 37 transfers, and with
 one tag none of 6 did. Each slot has its own root among its homes, so a depot's slots leave by different links. No order on one link can mend that.

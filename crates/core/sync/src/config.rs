@@ -24,6 +24,9 @@ pub struct Config {
     /// Whether history that has transactions is sent in their order, in frames that are not cut. The peer then has each
     /// whole or not at all, should this cell's disk be lost in mid-upload. It is also told of them ahead of their frames.
     pub keeps_transactions_whole: bool,
+    /// A window with transactions closes at this weight. One that is lighter coalesces less, and one that is heavier
+    /// takes a slow link longer.
+    pub transactions_bytes_max: usize,
     /// A batch is what the link carries in about this time. A cut link loses half a batch on average.
     pub batch_time: Duration,
     /// The least weight that a batch is filled to, if there is that much to send.
@@ -68,6 +71,7 @@ impl Default for Config {
             is_to_holder: false,
             is_in_core: false,
             keeps_transactions_whole: false,
+            transactions_bytes_max: 64 << 10,
             receipts_at_once: 4096,
             receipts_per_read: 4096,
             batch_time: Duration::from_millis(200),
@@ -102,6 +106,7 @@ impl Config {
                     pace: core_pace,
                     is_in_core: true,
                     keeps_transactions_whole: true,
+                    transactions_bytes_max: 512 << 10,
                     share_bytes_min,
                     oversize_bytes,
                     ..Self::default()

@@ -74,7 +74,7 @@ impl Tail {
     fn keep_transactions_whole(&mut self, record: &Record, config: &Config) {
         if record.has_transaction || self.cutting == Cutting::Avoided {
             let weight = self.window.weight() + record.keys.iter().map(weight::of_key).sum::<usize>();
-            if weight > 2 * config.batch_bytes_min && !self.is_in_transaction {
+            if weight > config.transactions_bytes_max && !self.is_in_transaction {
                 self.close_window();
             }
             if record.has_transaction {
