@@ -32,6 +32,8 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--serve", default="--threads 2 --memory 512MiB --log warn", help="the options of each cell")
     parser.add_argument("--program", default="target/release/cellmesh", help="runs the drill")
     parser.add_argument("--cells", help="runs the cells, if another program should")
+    parser.add_argument("--driver", help="a program that takes the drill's place, such as the long_backlog example")
+    parser.add_argument("--lit", type=int, default=0, help="how many of the last field cells are never cut off")
     return parser.parse_known_args()
 
 
@@ -47,10 +49,12 @@ def main() -> int:
         for number in range(options.field):
             field = stack.enter_context(namespace(f"field{number + 1}"))
             line = Line((core, CORE_ADDRESS), (field, f"198.51.100.{number + 2}"), shape)
-            stack.enter_context(line.carried(cut.exists, lambda: not capped.exists()))
+            is_cut = cut.exists if number < options.field - options.lit else bool
+            stack.enter_context(line.carried(is_cut, lambda: not capped.exists()))
             places[f"field-{number + 1}"] = (field, join_directly(core, field, number))
 
-        drill = [options.program, "drill", "--core", str(options.core), "--field", str(options.field)]
+        drill = [options.driver] if options.driver else [options.program, "drill"]
+        drill += ["--core", str(options.core), "--field", str(options.field)]
         drill += ["--hosts", ",".join(address for _, address in places.values()), "--password", "lossy-drill"]
         with open(f"{folder}/cluster.toml", "w") as file:
             subprocess.check_call([*drill, "--print-cluster"], stdout=file)

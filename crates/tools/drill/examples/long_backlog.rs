@@ -1,7 +1,8 @@
 //! Reads ahead of a backlog that would take an hour, and checks every answer.
 //!
 //! A ship changes and removes some shared keys in the dark, and writes the backlog. Once it is back, a depot and a camp
-//! read keys of each kind, drawn evenly, so that most reads are their key's first.
+//! read keys of each kind, drawn evenly, so that most reads are their key's first. `scripts/lossy_drill.py --driver` runs it
+//! over lines that lose packets.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cellmesh_drill::Latencies;
-use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, ReplyExt, Shape, command};
+use cellmesh_drill::blackout::run_hook;
+use cellmesh_harness::{CellPlan, Client, Cluster, ClusterPlan, Command, Cut, Remote, ReplyExt, Shape, command};
 use clap::Parser;
 use futures_util::future::try_join_all;
 use humantime::parse_duration;
@@ -24,7 +26,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 const SHARED_KEYS: usize = 20_000;
 /// Of this many shared keys, the ship changes one and removes one.
 const TOUCHED_ONE_IN: usize = 20;
-const READERS: [&str; 2] = ["core-1", "camp"];
+const SHIP: &str = "field-1";
+const CAMP: &str = "field-2";
+const READERS: [&str; 2] = ["core-1", CAMP];
 const UNCHANGED_READS_PER_SECOND: f64 = 100.0;
 const CALM: Duration = Duration::from_secs(10);
 /// Reads from then on must be right, and are reported apart.
@@ -35,7 +39,13 @@ const DARK: Duration = Duration::from_secs(20);
 #[derive(Parser)]
 struct Options {
     /// The cellmesh program
+    #[arg(default_value = "target/release/cellmesh")]
     program: PathBuf,
+    #[arg(long, default_value_t = 3)]
+    core: usize,
+    /// The ship, the camp, and any that only follow
+    #[arg(long, default_value_t = 2)]
+    field: usize,
     #[arg(long, default_value_t = 2.0)]
     link_mbit: f64,
     #[arg(long, default_value = "600ms", value_parser = parse_duration)]
@@ -56,6 +66,27 @@ struct Options {
     /// Then cut the ship off again, and measure what its fetched keys cost once they are merged
     #[arg(long)]
     lose_ship: bool,
+    #[command(flatten)]
+    hosts: Hosts,
+}
+
+/// As for `cellmesh drill`.
+#[derive(clap::Args)]
+struct Hosts {
+    #[arg(long, value_delimiter = ',', requires = "password", conflicts_with = "lose_ship")]
+    hosts: Vec<String>,
+    #[arg(long, requires = "hosts")]
+    password: Option<String>,
+    #[arg(long)]
+    print_cluster: bool,
+    #[arg(long, default_value = "true")]
+    cap: String,
+    #[arg(long, default_value = "true")]
+    cut: String,
+    #[arg(long, default_value = "true")]
+    restart: String,
+    #[arg(long, default_value = "true")]
+    restore: String,
 }
 
 /// The keys are numbered: first the shared ones, then those of the backlog.
@@ -95,6 +126,8 @@ impl Keys {
 struct Tally {
     /// Before and after [`BOUND`].
     latencies: [Latencies; 2],
+    /// Those after it that took half a round trip or more, and so waited for their key.
+    waits: Latencies,
     /// Older values, before and after it.
     stale: [u64; 2],
     refused: u64,
@@ -115,7 +148,7 @@ async fn read(
     cell: &str,
     keys: Keys,
     (is_pending, rate): (bool, f64),
-    time: Duration,
+    (time, round_trip): (Duration, Duration),
     is_after: bool,
 ) -> Result<Tally> {
     let (idle, tally) = (Arc::<Mutex<Vec<Client>>>::default(), Arc::<Mutex<Tally>>::default());
@@ -129,7 +162,9 @@ async fn read(
         reads.spawn(async move {
             let reply = client.call(command!["GET", format!("{{cargo}}:{index}")]).await?;
             let mut tally = tally.lock();
-            tally.latencies[usize::from(due >= BOUND)].record((start + due).elapsed());
+            let took = (start + due).elapsed();
+            tally.latencies[usize::from(due >= BOUND)].record(took);
+            (due >= BOUND && took >= round_trip / 2).then(|| tally.waits.record(took));
             if reply.is_error() {
                 tally.refused += 1;
             } else if reply.as_bytes() != keys.value(index, is_after).as_deref().map(str::as_bytes) {
@@ -161,13 +196,13 @@ async fn watch_key(cluster: &Cluster, cell: &str, keys: Keys) -> Result<()> {
 async fn watch_writes(cluster: &Cluster, periods: usize) -> Result<()> {
     let (mut client, mut ticks) = (cluster.connect("core-1").await?, tokio::time::interval(Duration::from_millis(10)));
     for _ in 0..periods {
-        let (mut latencies, before) = (Latencies::default(), cluster.relay.traffic("camp").received_bytes);
+        let (mut latencies, before) = (Latencies::default(), cluster.relay.traffic(CAMP).received_bytes);
         for _ in 0..1000 {
             let due = ticks.tick().await;
             client.run("INCR {cargo}:count").await?;
             latencies.record(due.elapsed());
         }
-        let bytes = cluster.relay.traffic("camp").received_bytes - before;
+        let bytes = cluster.relay.traffic(CAMP).received_bytes - before;
         println!("writes at core-1: {}; the camp received {} B/s", latencies.percentiles(), bytes / 10);
     }
     Ok(())
@@ -180,41 +215,56 @@ async fn main() -> Result<()> {
     let (link_bytes, value_wire_bytes) = (options.link_mbit * 1e6 / 8.0, 0.75 * options.value_bytes as f64);
     let count = SHARED_KEYS + (link_bytes * options.backlog.as_secs_f64() / value_wire_bytes) as usize;
     let keys = Keys { count, value_bytes: options.value_bytes };
-    let mut plan = ClusterPlan::new(options.program, 3, 0);
-    plan.cells.extend(["ship", "camp"].map(|name| CellPlan::field(name, ["{cargo}".to_owned()])));
+    let mut plan = ClusterPlan::new(options.program, options.core, 0);
+    plan.cells.extend((1..=options.field).map(|number| CellPlan::field(format!("field-{number}"), ["{cargo}"])));
     plan.serve_arguments = vec!["--threads=2".into(), format!("--memory={}", options.memory)];
-    let cluster = Cluster::start(plan).await?;
+    let Hosts { hosts, password, print_cluster, cap, cut, restart, restore } = options.hosts;
+    let cluster = match password.map(|password| Remote { hosts, password }) {
+        Some(remote) if print_cluster => return remote.cluster_file(&plan).map(|file| print!("{file}")),
+        Some(remote) => Cluster::attach(plan, &remote)?,
+        None => Cluster::start(plan).await?,
+    };
+    cluster.wait_until_caught_up().await?;
     cluster.change_map("core-1", "MESH BALANCE OFF").await?;
     write(&cluster, "core-1", (0..SHARED_KEYS).map(|index| keys.write(index, false))).await?;
     cluster.wait_until_caught_up().await?;
     let shape = Shape { bytes_per_second: Some(link_bytes), round_trip: options.round_trip };
-    ["ship", "camp"].into_iter().for_each(|cell| cluster.relay.shape(cell, shape));
+    [SHIP, CAMP].into_iter().for_each(|cell| cluster.relay.shape(cell, shape));
+    run_hook(&cap).await?;
+    run_hook(&restart).await?;
+    cluster.wait_until_caught_up().await?;
 
     // The last announcement of the first data is still on its way.
     sleep(4 * options.round_trip).await;
     let unchanged = (false, UNCHANGED_READS_PER_SECOND);
-    let calm = READERS.map(|cell| read(&cluster, cell, keys, unchanged, CALM, false));
+    let calm = READERS.map(|cell| read(&cluster, cell, keys, unchanged, (CALM, options.round_trip), false));
     for (cell, tally) in READERS.iter().zip(try_join_all(calm).await?) {
-        println!("{cell}, calm: {:?}", tally.latencies[0].percentiles());
+        println!("{cell}, calm: {}", tally.latencies[0].percentiles());
     }
-    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    run_hook(&cut).await?;
     sleep(DARK).await;
-    write(&cluster, "ship", (0..count).filter(|index| Keys::is_pending(*index)).map(|index| keys.write(index, true)))
+    write(&cluster, SHIP, (0..count).filter(|index| Keys::is_pending(*index)).map(|index| keys.write(index, true)))
         .await?;
     cluster.relay.heal();
+    run_hook(&restore).await?;
 
     let pending = (true, options.share * link_bytes / value_wire_bytes / READERS.len() as f64);
     let kinds = READERS.into_iter().cartesian_product([unchanged, pending]).collect_vec();
-    let reads = kinds.iter().map(|(cell, kind)| read(&cluster, cell, keys, *kind, options.duration, true));
+    let reads = kinds
+        .iter()
+        .map(|(cell, kind)| read(&cluster, cell, keys, *kind, (options.duration, options.round_trip), true));
     let watches = READERS.map(|cell| watch_key(&cluster, cell, keys));
     let (tallies, _) = tokio::try_join!(try_join_all(reads), try_join_all(watches))?;
     for ((cell, (is_pending, _)), tally) in kinds.iter().zip(tallies) {
         let ([first, later], kind) = (&tally.latencies, if *is_pending { "pending" } else { "unchanged" });
         let [early, late] = tally.stale;
         println!("{cell}, {kind} keys: {early} stale in time, {late} too late, {} refused", tally.refused);
-        println!("  first {BOUND:?}: {:?}\n  later: {:?}", first.percentiles(), later.percentiles());
+        println!("  first {BOUND:?}: {}\n  later: {}", first.percentiles(), later.percentiles());
+        let (waits, p90_ms) = (tally.waits.percentiles(), tally.waits.quantile_ms(0.9));
+        println!("  {} of those {} waited: p90 {p90_ms:.0} ms, {waits}", waits.count, later.percentiles().count);
     }
-    for cell in ["core-1", "camp", "ship"] {
+    for cell in ["core-1", CAMP, SHIP] {
         let status = cluster.connect(cell).await?.status().await?;
         let (fetched, stale, traffic) = (status.fetched_reads, status.stale_reads, cluster.relay.traffic(cell));
         let (sent, received) = (status.fetch_bytes_sent, status.fetch_bytes_received);
@@ -223,7 +273,7 @@ async fn main() -> Result<()> {
         );
     }
     if options.lose_ship {
-        cluster.relay.isolate("ship", Cut::Reset);
+        cluster.relay.isolate(SHIP, Cut::Reset);
         watch_writes(&cluster, 8).await?;
     }
     Ok(())

@@ -55,9 +55,14 @@ impl Latencies {
         steps.map(|step| (step.value_iterated_to() as f64 / 1000.0, step.count_since_last_iteration())).collect()
     }
 
+    /// The milliseconds within which this share of the requests was answered.
+    pub fn quantile_ms(&self, share: f64) -> f64 {
+        self.0.value_at_quantile(share) as f64 / 1000.0
+    }
+
     /// The usual percentiles.
     pub fn percentiles(&self) -> Percentiles {
-        let at = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;
+        let at = |share| self.quantile_ms(share);
         Percentiles { count: self.0.len(), p50_ms: at(0.5), p99_ms: at(0.99), p999_ms: at(0.999), max_ms: at(1.0) }
     }
 }

@@ -6,7 +6,8 @@ use futures_util::future::try_join_all;
 
 use super::Drill;
 
-async fn run_hook(command: &str) -> Result<()> {
+/// Runs a shell command that acts on cells on other hosts.
+pub async fn run_hook(command: &str) -> Result<()> {
     let status = tokio::process::Command::new("sh").args(["-c", command]).stdout(std::io::stderr()).status().await;
     let status = status.with_context(|| format!("cannot run `{command}`"))?;
     ensure!(status.success(), "`{command}` ended with {status}");

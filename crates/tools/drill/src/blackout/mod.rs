@@ -20,6 +20,7 @@ use futures_util::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish};
 use tokio::time::sleep;
 
+pub use self::links::run_hook;
 use self::merge::Merge;
 pub use self::options::{Options, Return};
 pub use self::report::Report;
