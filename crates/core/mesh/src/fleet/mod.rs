@@ -57,6 +57,8 @@ pub(crate) enum Message {
     Losses(Vec<Loss>),
     /// Those that the sender has not told on this link yet.
     LostDisks(LostDisks),
+    /// In place of those, from a field cell to a core cell: the runs that found themselves on a copy.
+    Restored(Vec<(CellId, Actor)>),
 }
 
 /// The rest of the cell, as the roster needs it.

@@ -171,13 +171,13 @@ impl Roster {
                     self.found_disks.learn(disk.clone(), Finding { is_accepted, ..finding.clone() });
                 }
             }
-            Message::LostDisks(told) => {
+            Message::Restored(runs) if around.own.is_core() => {
                 let near = map.neighborhood(from);
-                let is_believed = |disk: &LostDisk| matches!(disk.fate, Fate::Restored(_)) && near.contains(&disk.cell);
-                told.iter()
-                    .filter(|(disk, _)| is_believed(disk))
-                    .for_each(|(disk, _)| self.find(disk.clone(), None, around));
+                for (cell, run) in runs.into_iter().filter(|(cell, _)| near.contains(cell)) {
+                    self.find(LostDisk { cell, fate: Fate::Restored(run) }, None, around);
+                }
             }
+            Message::LostDisks(_) | Message::Restored(_) => {}
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),
@@ -219,7 +219,7 @@ impl Roster {
         self.follow_map(around);
         self.publish_lost_disks(around);
         for (cell, line) in &mut self.lines {
-            let urgent = [line.told.own_writes(cell, around), line.told.lost_disks(&self.lost_disks)];
+            let urgent = [line.told.own_writes(cell, around), line.told.lost_disks(cell, &self.lost_disks, around)];
             self.outbox.extend(urgent.into_iter().flatten().map(|message| (cell.clone(), message)));
         }
         if self.is_reading_due(uptime) {

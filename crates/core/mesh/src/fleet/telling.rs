@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::board::{Board, Facts};
 use super::line::Line;
 use super::unsent::{Hearsay, own_writes};
-use super::{Fleet, Loss, LostDisks, Message, Surroundings};
+use super::{Fate, Fleet, Loss, LostDisks, Message, Surroundings};
 use crate::view::affinity;
 
 /// What one peer has been told on the present link.
@@ -67,10 +67,17 @@ impl Told {
         is_news.then_some(Message::Hearsay(hearsay))
     }
 
-    pub fn lost_disks(&mut self, known: &Arc<LostDisks>) -> Option<Message> {
+    pub fn lost_disks(&mut self, peer: &CellId, known: &Arc<LostDisks>, around: &Surroundings) -> Option<Message> {
         let told = std::mem::replace(&mut self.lost_disks, known.clone());
         let news = (!Arc::ptr_eq(&told, known)).then(|| known.beyond(&told))?;
-        (news != LostDisks::default()).then_some(Message::LostDisks(news))
+        if around.own.is_core() || around.peers[peer].tier == Tier::Field {
+            return (news != LostDisks::default()).then_some(Message::LostDisks(news));
+        }
+        let restored = news.unaccepted().filter_map(|(disk, _)| match disk.fate {
+            Fate::Restored(run) => Some((disk.cell.clone(), run)),
+            Fate::Replaced(_) | Fate::Retired(_) => None,
+        });
+        Some(restored.collect_vec()).filter(|runs| !runs.is_empty()).map(Message::Restored)
     }
 
     /// Asks, once for each run, whether the peer still has the writes that this home is waiting for.
