@@ -1,20 +1,18 @@
-//! The client port of a real cell: TLS, notifications, clients that misbehave, and a home that fails.
+//! The client port of a real cell: TLS, notifications, and clients that misbehave.
 
 mod signing_in;
 
-use std::collections::BTreeSet;
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use cellmesh_harness::{CellPlan, Client, Cluster, Command, PATIENCE, ReplyExt, Shape};
+use anyhow::Result;
+use cellmesh_harness::{Client, Cluster, Command, PATIENCE, Shape};
 use cellmesh_settings::CellFolder;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, interval, sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
@@ -96,83 +94,6 @@ async fn the_map_changes_with_its_voters_a_satellite_hop_apart() -> Result<()> {
         cluster.change_map(cell, format!("MESH PRIORITY {slot} 1")).await?;
         cluster.serve(away).await?;
         cluster.wait_until_caught_up().await?;
-    }
-    Ok(())
-}
-
-/// What one client met after its home failed.
-#[derive(Default)]
-struct Experience {
-    longest_silence: Duration,
-    errors: BTreeSet<String>,
-    last_error_at: Option<Instant>,
-    request_count: usize,
-    refused_count: usize,
-}
-
-/// One write to four reads, on 16 keys of its own, until the end. It connects anew as a pool does.
-async fn use_own_keys(address: SocketAddr, id: usize, period: Duration, ends: Instant) -> Result<Experience> {
-    let (mut experience, mut ticks, mut last_answer) = (Experience::default(), interval(period), Instant::now());
-    let mut client = Client::connect(address, None).await?;
-    while ticks.tick().await < ends {
-        let name = if experience.request_count.is_multiple_of(5) { "INCR" } else { "GET" };
-        let error = match client.call(format!("{name} k:{id}:{}", experience.request_count % 16)).await {
-            Ok(reply) => reply.error_code().map(String::from),
-            Err(_) => {
-                client = Client::connect(address, None).await?;
-                Some("closed".into())
-            }
-        };
-        experience.request_count += 1;
-        if let Some(error) = error {
-            (experience.refused_count, experience.last_error_at) = (experience.refused_count + 1, Some(Instant::now()));
-            experience.errors.insert(error);
-        } else {
-            experience.longest_silence = experience.longest_silence.max(last_answer.elapsed());
-            last_answer = Instant::now();
-        }
-    }
-    Ok(experience)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "a measurement, for docs/performance/serving.md"]
-async fn measure_failover() -> Result<()> {
-    const CLIENTS: usize = 256;
-    // The client requests of one core cell at peak.
-    let period = Duration::from_secs(CLIENTS as u64) / 37_500;
-    for fault in ["kill", "pause"].repeat(3) {
-        let cluster = Cluster::start(plan(3, 0).with(CellPlan::field("front", [""; 0]))).await?;
-        let (mut clients, ends) = (JoinSet::new(), Instant::now() + Duration::from_secs(6));
-        for id in 0..CLIENTS {
-            clients.spawn(use_own_keys(cluster.address("front")?, id, period, ends));
-        }
-        sleep(Duration::from_secs(3)).await;
-        let mut busiest = (0, String::new());
-        for core in ["core-1", "core-2", "core-3"] {
-            let status: serde_json::Value = serde_json::from_str(&cluster.run(core, "MESH STATUS").await?)?;
-            busiest = busiest.max((status["served_for_peers"].as_u64().unwrap_or(0), core.into()));
-        }
-        ensure!(busiest.0 > 0, "no home has served");
-        let failed_at = Instant::now();
-        if fault == "kill" {
-            cluster.kill(&busiest.1).await?
-        } else {
-            cluster.pause(&busiest.1)?
-        }
-        let all = clients.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
-        let met = |error: &str| all.iter().filter(|client| client.errors.contains(error)).count();
-        println!(
-            "{fault}: longest silence {:.0?}; last error after {:.0?}; of {CLIENTS} clients {} met UNCERTAIN, {} BEHIND \
-             and {} were closed; {} of {} requests failed",
-            all.iter().map(|client| client.longest_silence).max().unwrap_or_default(),
-            all.iter().filter_map(|client| client.last_error_at).max().map(|at| at - failed_at),
-            met("UNCERTAIN"),
-            met("BEHIND"),
-            met("closed"),
-            all.iter().map(|client| client.refused_count).sum::<usize>(),
-            all.iter().map(|client| client.request_count).sum::<usize>(),
-        );
     }
     Ok(())
 }

@@ -17,7 +17,7 @@ use crate::world::{self, World};
 
 /// How long an end may take to give up on a silent connection.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
-const STALL_TIME: Duration = Duration::from_millis(500);
+const STALL_TIME: Duration = Duration::from_millis(750);
 const RESEND_DELAY: Duration = Duration::from_millis(700);
 const REDIAL_DELAY_MAX: Duration = Duration::from_secs(2);
 

@@ -10,8 +10,6 @@ pub struct Config {
     /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
     /// also what writes under way between two homes get to arrive, before they count as out of reach.
     pub ask_interval: Duration,
-    /// How long a link may be reported as stalled before its peer counts as out of reach.
-    pub stall_wait: Duration,
     /// How long a cell that is being dialed counts as in reach, beyond the round trips of a handshake.
     pub dial_wait: Duration,
     /// How long after its start a field cell waits for its own disk to be cleared for use. If it forwarded meanwhile, it
@@ -28,7 +26,6 @@ impl Default for Config {
         Self {
             wait_max: Duration::from_millis(2600),
             ask_interval: Duration::from_millis(100),
-            stall_wait: Duration::from_millis(250),
             dial_wait: Duration::from_secs(1),
             start_wait: Duration::from_secs(5),
             disk_wait: Duration::from_secs(10),

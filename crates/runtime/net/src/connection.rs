@@ -23,6 +23,8 @@ use crate::{Lane, Link, NetError};
 
 /// Reading stops after this much, so that acknowledgements and replies get out under a flood.
 const READ_BYTES_PER_TURN: usize = 256 * 1024;
+/// The kernel counts time in steps up to this long.
+const KERNEL_TICK_MAX: Duration = Duration::from_millis(10);
 /// A timer that fires this late shows that the process itself was not running.
 const OWN_PAUSE_MIN: Duration = Duration::from_millis(250);
 
@@ -65,6 +67,7 @@ impl Connection {
     ) -> Self {
         let flow = Flow::new(Instant::now(), role != Role::Acceptor, link.round_trip());
         let flow = if carrier == Carrier::Second { flow.for_second_connection() } else { flow };
+        let flow = if link.state().is_in_core && carrier == Carrier::First { flow.watching_host() } else { flow };
         let (decoder, (input, output)) = (Decoder::new(link.account()), Default::default());
         Self {
             stream,
@@ -249,7 +252,13 @@ impl Connection {
                 wire::put_ping_or_release(&mut self.output, wanted);
                 self.flow.handle_ping_sent(now, wanted);
             }
-            Due::Stalled => self.flow.handle_stall(self.link.state().heard_at),
+            Due::HostLook if !self.flow.is_host_gone(now, &self.stream.get_ref().0.info()?) => {}
+            Due::HostLook => self.flow.handle_stall(self.link.state().heard_at),
+            Due::Stalled => {
+                // If it is this process that has stood, the answer may be in the socket already.
+                let unread_at = now.checked_sub(self.stream.get_ref().0.info()?.since_last_data + KERNEL_TICK_MAX);
+                self.flow.handle_stall(self.link.state().heard_at.max(unread_at.unwrap_or(self.flow.heard_at)));
+            }
             Due::Doubtful | Due::Silent if self.stream.get_mut().0.is_repairing()? => self.flow.handle_progress(now),
             Due::Doubtful => self.flow.handle_doubt(),
             Due::Silent if now - due_at >= OWN_PAUSE_MIN && self.flow.handle_own_pause(now) => {}

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use crate::pacer::{ACK_BYTES, Pacer};
+use crate::tcp_info::TcpInfo;
 use crate::wire::{self, Ack};
 
 /// An acknowledgement waits this long for data to travel with.
@@ -24,7 +25,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(4);
 const DOUBT_AFTER: Duration = Duration::from_millis(1500);
 const DOUBT_ROUND_TRIPS: u32 = 3;
 /// Silence that marks a link as stalled while a client's request is unacknowledged.
-const STALL_AFTER: Duration = Duration::from_millis(500);
+const STALL_AFTER: Duration = Duration::from_millis(750);
+/// The time between two looks at whether a silent peer's kernel acknowledges, beyond two round trips. It does within 40 ms,
+/// also for a process that is paused or busy.
+const HOST_LOOK_GAP: Duration = Duration::from_millis(75);
 /// Enough for TCP to repair two losses of the same packet.
 const SILENCE_ROUND_TRIPS: u32 = 4;
 /// How long a link that neither side wants may carry nothing.
@@ -35,6 +39,7 @@ const UNUSED_AFTER: Duration = Duration::from_secs(20);
 pub(crate) enum Due {
     Ack,
     Ping,
+    HostLook,
     Stalled,
     Doubtful,
     Silent,
@@ -52,6 +57,8 @@ pub(crate) struct Flow {
     forgiven_silence: Option<Instant>,
     /// The start of the last silence that counted as a stall.
     stalled_silence: Option<Instant>,
+    /// When the peer's kernel was last looked for, and whether it owed an acknowledgement then. None if it never is.
+    host_look: Option<(Instant, bool)>,
     /// The start of the last silence that was long enough to dial a spare.
     doubtful_silence: Option<Instant>,
 
@@ -78,6 +85,7 @@ impl Flow {
             heard_at: now,
             forgiven_silence: None,
             stalled_silence: None,
+            host_look: None,
             doubtful_silence: None,
             received_bytes: 0,
             received_at: now,
@@ -92,6 +100,17 @@ impl Flow {
 
     pub(crate) fn for_second_connection(self) -> Self {
         Self { ping_interval: self.ping_interval + SECOND_PING_DELAY, ..self }
+    }
+
+    /// For a link that loses no packets, so that a silent kernel means a machine or cable that is gone.
+    pub(crate) fn watching_host(self) -> Self {
+        Self { host_look: Some((self.started_at, false)), ..self }
+    }
+
+    /// Takes what this end's kernel knows. Returns whether the peer's has owed an acknowledgement since the last look.
+    pub(crate) fn is_host_gone(&mut self, now: Instant, info: &TcpInfo) -> bool {
+        let earlier = self.host_look.replace((now, info.has_unacknowledged));
+        earlier.is_some_and(|(at, owed)| owed && info.has_unacknowledged && info.since_last_packet >= now - at)
     }
 
     /// The socket delivered bytes that complete no piece yet. The sender must hear that they move.
@@ -210,11 +229,14 @@ impl Flow {
     fn next_verdict(&self) -> (Instant, Due) {
         let (since, round_trip) = (self.heard_at.max(self.waiting_since), self.pacer.round_trip);
         let repairs = round_trip * SILENCE_ROUND_TRIPS;
-        let stalled = (self.pacer.acked_bytes < self.urgent_end_bytes && !self.is_stalled())
-            .then(|| (self.heard_at.max(self.urgent_since) + STALL_AFTER + repairs, Due::Stalled));
+        let is_awaited = self.pacer.acked_bytes < self.urgent_end_bytes && !self.is_stalled();
+        let silent_since = is_awaited.then(|| self.heard_at.max(self.urgent_since));
+        let stalled = silent_since.map(|since| (since + STALL_AFTER + repairs, Due::Stalled));
+        let looked_at = silent_since.zip(self.host_look).map(|(since, (looked_at, _))| since.max(looked_at));
+        let look = looked_at.map(|at| (at + HOST_LOOK_GAP + round_trip * 2, Due::HostLook));
         let doubtful =
             (!self.is_doubtful()).then(|| (since + DOUBT_AFTER + round_trip * DOUBT_ROUND_TRIPS, Due::Doubtful));
-        stalled.into_iter().chain(doubtful).fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
+        stalled.into_iter().chain(look).chain(doubtful).fold((since + SILENCE_MAX + repairs, Due::Silent), Ord::min)
     }
 }
 
@@ -253,6 +275,21 @@ mod tests {
             Ack { received_bytes: 200, received_at: Duration::ZERO, delay: Duration::ZERO },
         );
         assert!(!flow.is_stalled() && !flow.is_doubtful());
+    }
+
+    #[test]
+    fn a_host_is_gone_once_its_kernel_has_owed_an_acknowledgement_from_one_look_to_the_next() {
+        let start = Instant::now();
+        let mut flow = Flow::new(start, true, Duration::ZERO).watching_host();
+        flow.handle_sent(start, 100, true);
+        // A paused process has its kernel acknowledge each new packet, and then the power fails.
+        let looks = [(false, 70), (true, 145), (true, 10), (true, 85)].map(|(has_unacknowledged, silent_ms)| {
+            let (at, due) = flow.next_due(true, true);
+            assert_eq!(due, Due::HostLook);
+            let since_last_packet = Duration::from_millis(silent_ms);
+            flow.is_host_gone(at, &TcpInfo { has_unacknowledged, since_last_packet, ..TcpInfo::default() })
+        });
+        assert_eq!(looks, [false, false, false, true]);
     }
 
     #[test]

@@ -111,6 +111,8 @@ pub(crate) struct LinkState {
     pub(crate) stalled: [bool; 2],
     /// Whether a client waits for the next `Control` message.
     pub(crate) is_awaited: bool,
+    /// Whether both ends are core cells.
+    pub(crate) is_in_core: bool,
     pub(crate) heard_at: Instant,
     pub(crate) is_lossy: bool,
     pub(crate) orders: [Order; Lane::ALL.len()],
@@ -134,6 +136,7 @@ impl Link {
             close_reason: None,
             stalled: [false; 2],
             is_awaited: false,
+            is_in_core: false,
             heard_at: Instant::now(),
             is_lossy: false,
             orders: Default::default(),
@@ -194,8 +197,8 @@ impl Link {
         self.state().rate_bytes_per_second
     }
 
-    /// Whether the peer has been silent for half a second and a few round trips since a `Forward` message went out.
-    /// It may be paused or only busy, so the link stays up for some seconds more, but new work should go elsewhere.
+    /// Whether the peer has been silent for 0.75 s and a few round trips since a `Forward` message went out, or a core
+    /// cell's whole machine for 0.15 s. It may be paused or only busy, so the link stays up for some seconds more, but new work should go elsewhere.
     pub fn is_stalled(&self) -> bool {
         self.state().stalled.contains(&true)
     }

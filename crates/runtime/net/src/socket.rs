@@ -77,6 +77,10 @@ impl Socket {
         Ok(bytes / 2)
     }
 
+    pub(crate) fn info(&self) -> io::Result<TcpInfo> {
+        TcpInfo::of(&self.stream)
+    }
+
     /// Whether TCP runs all the way to the peer. A relay or satellite proxy acknowledges much sooner than the peer can.
     /// It is judged once, since our own round trip later comes to include the queue.
     pub(crate) fn is_end_to_end(&self, round_trip: Duration) -> io::Result<bool> {

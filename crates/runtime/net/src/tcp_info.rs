@@ -4,8 +4,6 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
-
 /// The start of the kernel's `tcp_info`, as words. Linux has had all of it since 4.6.
 type Words = [u32; 39];
 
@@ -24,11 +22,13 @@ pub(crate) struct TcpInfo {
     pub(crate) received_segments: u32,
     /// Whether the peer has segments that wait behind a lost one.
     pub(crate) peer_has_gap: bool,
+    pub(crate) has_unacknowledged: bool,
     pub(crate) since_last_packet: Duration,
+    pub(crate) since_last_data: Duration,
 }
 
 impl TcpInfo {
-    pub(crate) fn of(stream: &TcpStream) -> io::Result<Self> {
+    pub(crate) fn of(stream: &impl AsFd) -> io::Result<Self> {
         let words = nix::sys::socket::getsockopt(stream, option::TcpInfo)?;
         let [low, high] = if cfg!(target_endian = "little") { [30, 31] } else { [31, 30] };
         let acknowledged_bytes = u64::from(words[high]) << 32 | u64::from(words[low]);
@@ -37,13 +37,14 @@ impl TcpInfo {
             delivered_bytes: acknowledged_bytes + u64::from(words[7]) * u64::from(words[4]),
             received_segments: words[38],
             peer_has_gap: words[7] > 0,
+            has_unacknowledged: words[6] > 0,
             since_last_packet: Duration::from_millis(words[14].into()),
+            since_last_data: Duration::from_millis(words[13].into()),
         })
     }
 }
 
 /// For a peer that has just closed its side: the time between its last data and its last packet.
 pub fn quiet_time_before_close(socket: &impl AsFd) -> io::Result<Duration> {
-    let words = nix::sys::socket::getsockopt(socket, option::TcpInfo)?;
-    Ok(Duration::from_millis(words[13].saturating_sub(words[14]).into()))
+    TcpInfo::of(socket).map(|info| info.since_last_data.saturating_sub(info.since_last_packet))
 }

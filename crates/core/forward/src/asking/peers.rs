@@ -28,7 +28,6 @@ pub(super) struct Remote<W> {
     pub link: Option<Link<W>>,
     /// The link, while it is up but given up for its silence.
     pub silent_link: Option<Link<W>>,
-    pub stalled_since: Option<Duration>,
     pub want: Option<Want>,
     pub reports: Reports,
 }
@@ -78,8 +77,8 @@ impl<W: Work> Peers<W> {
 
     pub fn index_of(&mut self, name: &CellId) -> PeerIndex {
         *self.indexes.entry(name.clone()).or_insert_with(|| {
-            let (link, silent_link, stalled_since, want, reports) = Default::default();
-            self.list.push(Remote { name: name.clone(), link, silent_link, stalled_since, want, reports });
+            let (link, silent_link, want, reports) = Default::default();
+            self.list.push(Remote { name: name.clone(), link, silent_link, want, reports });
             self.list.len() - 1
         })
     }
@@ -137,17 +136,11 @@ impl<W: Work> Peers<W> {
         }
     }
 
-    /// A peer whose link has been stalled for too long.
-    pub fn silent(&self, now: Duration) -> Option<PeerIndex> {
-        self.list.iter().position(|peer| peer.stalled_since.is_some_and(|since| now >= since + self.config.stall_wait))
-    }
-
     /// Hands over what is to be sent and dialed.
     pub fn transmit(&mut self, now: Duration) -> Transmits {
         let mut transmits = Transmits::default();
         let mut wake_by = |due: Duration| transmits.wake_at = Some(transmits.wake_at.map_or(due, |at| at.min(due)));
         for peer in &mut self.list {
-            peer.stalled_since.inspect(|since| wake_by(*since + self.config.stall_wait));
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);

@@ -98,13 +98,13 @@ impl<W: Work> Router<W> {
 
     pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool, now: Now) {
         let peer = self.peers.index_of(cell);
-        self.peers[peer].stalled_since = is_stalled.then_some(now.uptime);
-        if let Some(link) = self.peers[peer].silent_link.take_if(|_| !is_stalled) {
+        if is_stalled {
+            self.give_up(peer, now.uptime);
+        } else if let Some(link) = self.peers[peer].silent_link.take() {
             // It will not report again what was taken for lost meanwhile.
             self.peers.record(peer, link.shown.clone());
             self.start_using(peer, link, now.uptime);
         }
-        self.needs_driver = true;
     }
 
     fn start_using(&mut self, peer: PeerIndex, link: Link<W>, now: Duration) {
@@ -131,7 +131,6 @@ impl<W: Work> Router<W> {
 
     /// Counts the peer as out of reach, and expects no answer to what it was sent.
     fn give_up(&mut self, peer: PeerIndex, now: Duration) {
-        self.peers[peer].stalled_since = None;
         let Some(link) = &mut self.peers[peer].link else { return };
         let unanswered = link.abandon(|_| true);
         let was_in_use = self.peers[peer].want.as_mut().map(|want| want.dialing_until = now).is_some();
@@ -474,9 +473,6 @@ impl<W: Work> Router<W> {
                     self.sessions.remove(&session);
                 }
             }
-        }
-        while let Some(peer) = self.peers.silent(now.uptime) {
-            self.give_up(peer, now.uptime);
         }
         self.has_news |= self.is_waiting() && now.uptime >= self.next_look;
         self.settle(now.uptime);

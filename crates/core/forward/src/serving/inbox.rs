@@ -12,6 +12,9 @@ use crate::{Ask, Run, STREAMS, WireError, Work};
 
 /// With this many held, no other request has a turn until some have ended.
 const HELD_MAX: usize = 4096;
+/// Looking at a held request takes some microseconds. With more than a few, that is kept to a small share of the thread.
+const HELD_FEW: usize = 32;
+const REST_PER_HELD: Duration = Duration::from_micros(20);
 /// A cell stops using a flight within a round trip of the first request that is sent back.
 const REFUSED_FLIGHTS_MAX: usize = 4096;
 
@@ -35,6 +38,7 @@ pub struct Inbox<W> {
     held: Vec<Asked<W>>,
     held_keys: BTreeSet<(FlightId, Position)>,
     holds_token: bool,
+    rewound_at: Duration,
     /// What each stream's requests need.
     needs: [Knowledge; STREAMS],
     refused_flights: BTreeSet<FlightId>,
@@ -52,8 +56,8 @@ impl<W: Work> Inbox<W> {
     /// An inbox that keeps no request for longer than this. By then its client has had an error, and only a link that
     /// has failed can have kept the withdrawal from coming.
     pub fn new(wait_max: Duration) -> Self {
-        let (queue, held, held_keys, needs, refused_flights, withdrawn) = Default::default();
-        Self { wait_max, queue, held, held_keys, holds_token: false, needs, refused_flights, withdrawn }
+        let (queue, held, held_keys, rewound_at, needs, refused_flights, withdrawn) = Default::default();
+        Self { wait_max, queue, held, held_keys, holds_token: false, rewound_at, needs, refused_flights, withdrawn }
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
@@ -83,13 +87,21 @@ impl<W: Work> Inbox<W> {
         self.queue.is_empty() || self.held.len() >= HELD_MAX
     }
 
-    /// Gives the held requests another turn. Returns how many they are, and the numbers of those that were withdrawn.
-    pub fn rewind(&mut self) -> (usize, Vec<u64>) {
-        let count = self.held.len();
+    /// Takes the numbers of the requests that have been withdrawn.
+    pub fn take_withdrawn(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.withdrawn)
+    }
+
+    /// Gives the held requests another turn, and returns how many they are. If it is too soon, it returns when to try again.
+    pub fn rewind(&mut self, now: Duration) -> Result<usize, Duration> {
+        let (count, due_at) = (self.held.len(), self.rewound_at + REST_PER_HELD * self.held.len() as u32);
+        if count > HELD_FEW && now < due_at {
+            return Err(due_at);
+        }
         self.held.drain(..).rev().for_each(|asked| self.queue.push_front(asked));
         self.held_keys.clear();
-        self.holds_token = false;
-        (count, std::mem::take(&mut self.withdrawn))
+        (self.holds_token, self.rewound_at) = (false, now);
+        Ok(count)
     }
 
     /// The asks whose turn may come now, in order.

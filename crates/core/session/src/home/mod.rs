@@ -85,12 +85,13 @@ impl Home {
     /// Runs requests until a message is full. It may read the disk. Returns the uptime at which to call it again.
     pub fn poll(&mut self, waker: &Waker, now: Now) -> Option<Duration> {
         let service = self.service.clone();
-        let (executor, (held_count, withdrawn)) = (&service.executor, self.inbox.rewind());
+        let (executor, rewound) = (&service.executor, self.inbox.rewind(now.uptime));
         let mut batch = self.outbox.start(self.inbox.upcoming().len());
-        batch.answers.extend(withdrawn.into_iter().map(|number| (number, Answer::SentBack)));
-        self.preload.note_put_back(held_count);
+        batch.answers.extend(self.inbox.take_withdrawn().into_iter().map(|number| (number, Answer::SentBack)));
+        self.preload.note_put_back(rewound.unwrap_or(0));
         let is_disk_bound = self.inbox.upcoming().len() > 0 && executor.replica.is_disk_bound();
-        let was_looking = std::mem::take(&mut self.must_look_again);
+        let was_looking = self.must_look_again;
+        self.must_look_again &= rewound.is_err();
         while self.outbox.has_room()
             && !batch.is_full()
             && !(is_disk_bound && self.preload.must_wait(self.inbox.upcoming(), executor, waker))
@@ -118,7 +119,8 @@ impl Home {
         self.outbox.seal(batch, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
         let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
         let look_at = self.must_look_again.then_some(now.uptime + service.config.tick);
-        [has_more.then_some(now.uptime), look_at, self.inbox.spoils_at(), overdue_at].into_iter().flatten().min()
+        let held_at = rewound.map_or_else(Some, |_| look_at.into_iter().chain(self.inbox.spoils_at()).min());
+        [has_more.then_some(now.uptime), held_at, overdue_at].into_iter().flatten().min()
     }
 
     /// The next message for the forwarding lane, if the log is synced far enough. Poll again after taking any.

@@ -194,11 +194,14 @@ fn a_stalled_home_is_given_up_and_its_late_answer_is_ignored() {
         world.stick_disk(first, is_stalled);
         world[FIELD].service.handle_link_stall(&first.into(), is_stalled, world.clock(FIELD));
     };
+    world.stick_disk(first, true);
+    world.send(client, "INCR k");
+    world.pass(STEP * 50);
     stall(&mut world, true);
     let started = world.clock(FIELD).uptime;
-    assert_eq!(world.run(client, "INCR k"), "-UNCERTAIN");
+    assert_eq!(world.receive(client, 1), "-UNCERTAIN");
     assert_eq!(world.run(client, "INCRBY k 10"), "10");
-    assert!(world.clock(FIELD).uptime - started < world.config.forward.stall_wait + STEP * 10);
+    assert!(world.clock(FIELD).uptime - started < STEP * 10);
     stall(&mut world, false);
     world.pass(STEP * 10);
     assert_eq!(world.run(client, "GET k"), "10");
@@ -231,7 +234,7 @@ fn a_read_is_not_sent_for_ever_over_links_that_keep_stalling() {
     for [stalled, heard] in [homes, [homes[1], homes[0]]].repeat(3) {
         world[FIELD].service.handle_link_stall(&heard.into(), false, world.clock(FIELD));
         world[FIELD].service.handle_link_stall(&stalled.into(), true, world.clock(FIELD));
-        world.pass(world.config.forward.stall_wait + STEP * 4);
+        world.pass(STEP * 54);
     }
     assert_eq!(world.receive(client, 1), "-BEHIND");
 }
