@@ -7,6 +7,7 @@ mod changes;
 mod checkers;
 mod clients;
 mod clocks;
+mod cluster_clients;
 mod collection;
 mod data;
 mod deadlines;

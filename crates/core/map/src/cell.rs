@@ -11,6 +11,7 @@ pub struct DiskId(pub u64);
 
 /// A cell as the cluster file describes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredSpec", into = "StoredSpec")]
 pub struct CellSpec {
     /// Its name.
     pub name: CellId,
@@ -26,6 +27,40 @@ pub struct CellSpec {
     pub neighbors: Vec<CellId>,
     /// The bytes a second that syncing may use each way on each of its links.
     pub sync_limit: Option<u64>,
+    /// The host and port at which a core cell serves cluster clients.
+    pub cluster_address: Option<(String, u16)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredSpec(CellId, Tier, Option<String>, Option<String>, Vec<Stretch>, Vec<CellId>, Extras);
+
+/// The first two are stored like an `Option`, as releases up to 0.2.0 stored the limit.
+#[derive(Serialize, Deserialize)]
+enum Extras {
+    Nothing,
+    Limit(u64),
+    LimitAndAddress(Option<u64>, (String, u16)),
+}
+
+impl From<CellSpec> for StoredSpec {
+    fn from(spec: CellSpec) -> Self {
+        let extras = match spec.cluster_address {
+            Some(address) => Extras::LimitAndAddress(spec.sync_limit, address),
+            None => spec.sync_limit.map_or(Extras::Nothing, Extras::Limit),
+        };
+        Self(spec.name, spec.tier, spec.zone, spec.peer, spec.holds, spec.neighbors, extras)
+    }
+}
+
+impl From<StoredSpec> for CellSpec {
+    fn from(StoredSpec(name, tier, zone, peer, holds, neighbors, extras): StoredSpec) -> Self {
+        let (sync_limit, cluster_address) = match extras {
+            Extras::Nothing => (None, None),
+            Extras::Limit(limit) => (Some(limit), None),
+            Extras::LimitAndAddress(limit, address) => (limit, Some(address)),
+        };
+        Self { name, tier, zone, peer, holds, neighbors, sync_limit, cluster_address }
+    }
 }
 
 impl CellSpec {
@@ -39,6 +74,7 @@ impl CellSpec {
             holds: Vec::new(),
             neighbors: Vec::new(),
             sync_limit: None,
+            cluster_address: None,
         }
     }
 
@@ -103,7 +139,7 @@ impl Cell {
     /// Whether the map has what these settings say of the cell. Holds do not count, since operators change them.
     pub fn is_described_by(&self, spec: &CellSpec) -> bool {
         (&self.spec.zone, &self.spec.peer, &self.spec.neighbors) == (&spec.zone, &spec.peer, &spec.neighbors)
-            && self.spec.sync_limit == spec.sync_limit
+            && (self.spec.sync_limit, &self.spec.cluster_address) == (spec.sync_limit, &spec.cluster_address)
     }
 
     /// Whether both cells name the same zone.

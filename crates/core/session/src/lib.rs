@@ -19,12 +19,14 @@ mod directory;
 mod forward;
 mod home;
 mod host;
+mod leaders;
 mod notify;
 mod service;
 mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
 pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, limit_requests};
+pub use commands::Entrance;
 pub use config::Config;
 pub use connection::Connection;
 pub use home::{Home, OwnHome};

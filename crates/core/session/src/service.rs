@@ -7,7 +7,7 @@ use std::task::Waker;
 use cellmesh_ahead::ReadAhead;
 use cellmesh_crdt::{CellId, Now, Tier};
 use cellmesh_forward::Forwarder;
-use cellmesh_mesh::View;
+use cellmesh_mesh::{Fleet, View};
 use cellmesh_replica::{Refusal, Replica};
 use parking_lot::{Mutex, MutexGuard};
 use serde_json::{Map, Value, json};
@@ -86,19 +86,30 @@ impl Service {
     pub fn handle_view(&self, view: Arc<View>, now: Now) {
         let old = self.executor.view.swap(view.clone());
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
+        if version(&old) != version(&view) {
+            self.executor.leaders.handle_map(view.map.clone());
+        }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
             self.forwarder.handle_view(&view, now);
         }
     }
 
+    /// Follows a change in which cells are linked anywhere.
+    pub fn handle_fleet(&self, fleet: &Fleet) {
+        self.executor.leaders.handle_fleet(fleet);
+    }
+
     /// A link came up.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
+        let peer = link.peer.clone();
         self.forwarder.handle_link_up(link, now);
+        self.executor.leaders.handle_link(&peer, true);
     }
 
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_down(peer, now);
+        self.executor.leaders.handle_link(peer, false);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.

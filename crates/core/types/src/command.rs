@@ -133,6 +133,15 @@ impl Command {
         destination.into_iter().chain(rest.step_by(step)).filter(move |position| *position < argument_count)
     }
 
+    /// The index of the argument that says how many keys follow it, if there is one.
+    pub fn key_count_position(&self) -> Option<usize> {
+        match self.handler {
+            Handler::Many(KeyLayout::Counted, _) => Some(1),
+            Handler::Many(KeyLayout::DestinationAndCounted, _) => Some(2),
+            _ => None,
+        }
+    }
+
     /// The keys that [`Self::run`] needs.
     pub fn keys<'a>(&self, args: &[&'a [u8]]) -> KeyNames<'a> {
         match self.handler {

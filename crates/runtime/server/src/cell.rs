@@ -62,7 +62,15 @@ impl Cell {
         }
         let clock = Clock::start();
         let syncer = Syncer::start(&network, storage.clone(), clock, options);
-        let mesh = MeshHandle::start(&settings, &options.folder, &network, &storage, &syncer, clock)?;
+        let mesh = MeshHandle::start(
+            &settings,
+            client_ports.cluster_address(),
+            &options.folder,
+            &network,
+            &storage,
+            &syncer,
+            clock,
+        )?;
         Control::start(&options.folder, &network, &storage, mesh.view(), clock)?;
         let ahead = read_ahead::start(&network, &storage, &syncer, clock, options);
         let config = cellmesh_session::Config::for_memory(options.memory_bytes);

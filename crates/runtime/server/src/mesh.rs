@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use cellmesh_consensus::{Consensus, ProposeError};
 use cellmesh_crdt::{CellId, HASH_SLOTS, Position, Tier, Vector};
-use cellmesh_map::{Change, Map, Version};
+use cellmesh_map::{CellSpec, Change, Map, Version};
 use cellmesh_mesh::{
     Config, Effect, Fleet, Identity, LinkBacklog, Loss, LostDisk, LostDisks, Mesh, Proof, ProposalError, RoundsConfig,
     Shortage, Ticket, UNSENT_WRITES_KNOWN_AFTER, View,
@@ -76,6 +76,7 @@ impl MeshHandle {
     /// Starts the mesh, and Raft on a core cell. The network must not have started yet.
     pub fn start(
         settings: &CellSettings,
+        cluster_address: Option<(String, u16)>,
         folder: &CellFolder,
         network: &Network,
         storage: &Storage,
@@ -89,7 +90,8 @@ impl MeshHandle {
             Tier::Field => Proof::Permit(settings.permit.clone()),
         };
         let place = folder.place();
-        let identity = Identity { spec: spec_of(settings.cell())?, seeds, proof, place, entropy: rand::random() };
+        let spec = CellSpec { cluster_address, ..spec_of(settings.cell())? };
+        let identity = Identity { spec, seeds, proof, place, entropy: rand::random() };
         let config = Config { rounds: RoundsConfig::for_horizon(settings.cluster.horizon), ..Config::default() };
         let mut mesh = Mesh::open(config, identity, storage.replica().clone(), clock.uncorrected())
             .context("reading the map from the data folder")?;

@@ -15,5 +15,7 @@ pub fn spec_of(cell: &CellEntry) -> Result<CellSpec> {
         holds: holds.collect::<Result<_>>()?,
         neighbors: cell.neighbors.clone(),
         sync_limit: cell.sync_limit.map(|limit| limit.as_u64()),
+        // Only the cell itself knows whether it has got the port.
+        cluster_address: None,
     })
 }

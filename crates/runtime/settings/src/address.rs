@@ -25,6 +25,12 @@ impl Address {
         self.port
     }
 
+    /// The same host with another port.
+    #[must_use]
+    pub fn with_port(&self, port: u16) -> Self {
+        Self { port, ..self.clone() }
+    }
+
     /// The IP address, unless the host is given by name.
     pub fn ip(&self) -> Option<IpAddr> {
         self.host.parse().ok()

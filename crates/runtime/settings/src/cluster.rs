@@ -61,6 +61,21 @@ impl ClusterFile {
         (self, users)
     }
 
+    /// Where a core cell listens for cluster clients, and the address that they are told.
+    ///
+    /// By default it is above the `client` port, by as many thousands as it takes to miss every port in the file.
+    pub fn cluster_port_of(&self, cell: &CellEntry) -> Option<(Address, Address)> {
+        let peer = cell.peer.as_ref().filter(|_| cell.tier == Tier::Core)?;
+        let is_free = |port: &u16| self.cells.iter().flat_map(CellEntry::addresses).all(|(_, it)| it.port() != *port);
+        let usual = || {
+            // The other cells' clients could not reach it.
+            (peer.is_loopback() || !cell.client.is_loopback()).then_some(())?;
+            (cell.client.port()..=u16::MAX).step_by(1000).find(is_free).map(|port| cell.client.with_port(port))
+        };
+        let bound = cell.cluster_client.clone().or_else(usual)?;
+        Some((bound.clone(), if bound.is_wildcard() { peer.with_port(bound.port()) } else { bound }))
+    }
+
     /// The entry of the cell with this name.
     pub fn cell(&self, name: &CellId) -> Option<&CellEntry> {
         self.cells.iter().find(|cell| cell.name == *name)
@@ -85,6 +100,8 @@ pub struct CellEntry {
     pub client: Address,
     /// Where to listen for clients that use TLS, with the certificate in the folder's `client-tls.pem`.
     pub client_tls: Option<Address>,
+    /// Where a core cell listens for clients in cluster mode, if not at the usual port.
+    pub cluster_client: Option<Address>,
     /// Where to serve the status page, metrics and the health check.
     pub http: Option<Address>,
     /// What a field cell replicates: hash tags, spans of hash slots, or `*`.
@@ -112,12 +129,26 @@ impl CellEntry {
             listen: None,
             client,
             client_tls: None,
+            cluster_client: None,
             http: None,
             sync_limit: None,
             holds,
             neighbors,
             via,
         }
+    }
+
+    /// Each address that it names, with the setting.
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = (&'static str, &Address)> {
+        let addresses = [
+            ("peer", self.peer.as_ref()),
+            ("listen", self.listen.as_ref().filter(|_| self.listen != self.peer)),
+            ("client", Some(&self.client)),
+            ("client_tls", self.client_tls.as_ref()),
+            ("cluster_client", self.cluster_client.as_ref()),
+            ("http", self.http.as_ref()),
+        ];
+        addresses.into_iter().filter_map(|(setting, address)| Some((setting, address?)))
     }
 
     /// The address to bind for other cells, unless this cell only dials out.

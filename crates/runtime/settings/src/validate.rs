@@ -85,7 +85,7 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         None if cell.listen.is_some() => return Err("`listen` needs a `peer` address for others to dial".into()),
         _ => {}
     }
-    let open = [Some(&cell.client), cell.client_tls.as_ref(), cell.http.as_ref()]
+    let open = [Some(&cell.client), cell.client_tls.as_ref(), cell.cluster_client.as_ref(), cell.http.as_ref()]
         .into_iter()
         .flatten()
         .find(|address| !address.is_loopback());
@@ -93,6 +93,9 @@ fn entry(cluster: &ClusterFile, cell: &CellEntry, has_password: bool) -> Result<
         && !has_password
     {
         return Err(format!("{address} is not a loopback address, so the file needs a `password` above its cells"));
+    }
+    if cell.cluster_client.is_some() && cell.tier == Tier::Field {
+        return Err("`cluster_client` is for core cells; a field cell serves cluster clients at `client`".into());
     }
     if cell.sync_limit.is_some_and(|limit| limit < SYNC_LIMIT_MIN) {
         return Err("`sync_limit` is in bytes a second, such as \"50kB\", and at least 1kB".into());
@@ -127,16 +130,7 @@ fn distinct_addresses(cluster: &ClusterFile) -> Result<(), String> {
     let mut users = BTreeMap::new();
     for cell in &cluster.cells {
         let host = if one_host { "" } else { cell.peer.as_ref().map_or(cell.name.as_str(), Address::host) };
-        let listen = cell.listen.as_ref().filter(|_| cell.listen != cell.peer);
-        let uses = [
-            ("peer", cell.peer.as_ref()),
-            ("listen", listen),
-            ("client", Some(&cell.client)),
-            ("client_tls", cell.client_tls.as_ref()),
-            ("http", cell.http.as_ref()),
-        ];
-        for (field, address) in uses {
-            let Some(address) = address else { continue };
+        for (field, address) in cell.addresses() {
             if let Some((other_field, other)) = users.insert((host, address), (field, &cell.name)) {
                 return Err(format!(
                     "duplicate address {address}: it is both `{other_field}` of `{other}` and `{field}` of `{}`",

@@ -4,7 +4,7 @@ use cellmesh_crdt::{Blob, Now};
 use cellmesh_resp::{Protocol, Reply, parse_integer};
 use itertools::Itertools;
 
-use super::server::REDIS_VERSION;
+use super::server::{REDIS_VERSION, mode};
 use super::{SYNTAX, error, integer, keyword, quoted, unknown_subcommand, wrong_arity};
 use crate::access::{Credentials, DEFAULT_USER};
 use crate::connection::{Ending, Next, Session};
@@ -103,7 +103,7 @@ fn greet(session: &mut Session, protocol: Protocol, name: Option<Blob>) -> Reply
         ("version", Reply::bulk(REDIS_VERSION)),
         ("proto", Reply::Integer(if protocol == Protocol::Resp3 { 3 } else { 2 })),
         ("id", Reply::count(session.id as usize)),
-        ("mode", Reply::bulk("standalone")),
+        ("mode", Reply::bulk(mode(session))),
         ("role", Reply::bulk("master")),
         ("modules", Reply::Array(Vec::new())),
     ];

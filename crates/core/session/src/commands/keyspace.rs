@@ -55,6 +55,7 @@ pub(super) fn scan_page(
     is_held_only: bool,
 ) -> Result<Next, Reply> {
     let walk = Walk { is_held_only, ..Walk::parse(cursor, options, DEFAULT_COUNT)? };
+    let walk = if is_held_only { walk } else { walk.of(session) };
     let mode = session.ahead.mode;
     Ok(session.task(async move |port| {
         let page = walk.run(&port, mode).await?;
@@ -63,23 +64,24 @@ pub(super) fn scan_page(
 }
 
 pub(super) fn keys(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let walk = Walk::everything(Filter { pattern: Some(args[0].into()), ..Filter::default() }, Purpose::List);
+    let walk =
+        Walk::everything(Filter { pattern: Some(args[0].into()), ..Filter::default() }, Purpose::List).of(session);
     let mode = session.ahead.mode;
     Ok(session.task(async move |port| Ok(list(walk.run(&port, mode).await?.keys).into())))
 }
 
 pub(super) fn size(session: &mut Session, _: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let walk = Walk::everything(Filter::default(), Purpose::Count);
+    let walk = Walk::everything(Filter::default(), Purpose::Count).of(session);
     let mode = session.ahead.mode;
     Ok(session.task(async move |port| Ok(Reply::count(walk.run(&port, mode).await?.wanted_count).into())))
 }
 
 pub(super) fn random_key(session: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let random = Position::of(&(now.uptime.as_nanos() ^ u128::from(session.id)).to_le_bytes());
-    let mode = session.ahead.mode;
+    let walk_from = |from| Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) }.of(session);
+    let (walks, mode) = ([random, Position(0)].map(walk_from), session.ahead.mode);
     Ok(session.task(async move |port| {
-        for from in [random, Position(0)] {
-            let walk = Walk { from, count: 0, ..Walk::everything(Filter::default(), Purpose::List) };
+        for walk in walks {
             if let Some(key) = walk.run(&port, mode).await?.keys.pop() {
                 return Ok(Reply::Bulk(key).into());
             }
@@ -95,6 +97,6 @@ pub(super) fn flush(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Nex
     if !session.user.as_ref().is_some_and(|user| user.may_use_all_keys(true)) {
         return Err(error("NOPERM No permissions to access all keys"));
     }
-    let walk = Walk::everything(Filter::default(), Purpose::Delete);
+    let walk = Walk::everything(Filter::default(), Purpose::Delete).of(session);
     Ok(session.task(async |port| walk.run(&port, ReadMode::Local).await.map(|_| Reply::OK.into())))
 }

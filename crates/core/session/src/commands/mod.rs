@@ -2,10 +2,12 @@
 
 mod changes;
 mod client;
+mod cluster;
 mod fleet;
 mod keyspace;
 mod mesh;
 mod once;
+mod redirect;
 mod server;
 mod subscribe;
 mod transaction;
@@ -20,6 +22,8 @@ use itertools::Itertools;
 pub(crate) use keyspace::stretch_of_pattern;
 pub(crate) use mesh::{MapCommand, propose};
 pub(crate) use once::Batch;
+pub use redirect::Entrance;
+pub(crate) use redirect::Pass;
 pub(crate) use subscribe::Subscriptions;
 pub(crate) use transaction::Transaction;
 
@@ -70,6 +74,7 @@ const BUILTINS: &[Builtin] = &[
     Builtin::new("auth", -2, CONNECTION, Timing::Alone, client::auth),
     Builtin::new("hello", -1, CONNECTION, Timing::Alone, client::hello),
     Builtin::new("client", -2, CONNECTION, Timing::Anytime, client::client),
+    Builtin::new("cluster", -2, CONNECTION, Timing::Anytime, cluster::cluster),
     Builtin::new("echo", 2, CONNECTION, Timing::Anytime, |_, args, _| Ok(Reply::bulk(args[0]).into())),
     Builtin::new("select", 2, CONNECTION, Timing::Anytime, client::select),
     // Every cell takes reads and writes. Tools send these in case it is a replica.
@@ -194,6 +199,10 @@ fn keyword(arg: &[u8]) -> String {
 /// The start of an argument, for an error's text.
 fn quoted(arg: &[u8]) -> Cow<'_, str> {
     String::from_utf8_lossy(&arg[..arg.len().min(128)])
+}
+
+fn fields<const COUNT: usize>(fields: [(&str, Reply); COUNT]) -> Reply {
+    Reply::Map(fields.into_iter().map(|(name, value)| (Reply::bulk(name), value)).collect())
 }
 
 fn integer(arg: &[u8]) -> Result<i64, Reply> {

@@ -8,12 +8,16 @@ use cellmesh_resp::Reply;
 use cellmesh_types::{Command, glob_matches};
 use itertools::Itertools;
 
-use super::{Builtin, error, keyword, unknown_subcommand};
+use super::{Builtin, error, fields, keyword, unknown_subcommand};
 use crate::access::Action;
 use crate::connection::{Next, Session};
 
 /// The release of Redis whose replies the commands follow. Clients choose features by it.
 pub(super) const REDIS_VERSION: &str = "7.2.4";
+
+pub(super) fn mode(session: &Session) -> &'static str {
+    if session.is_on_cluster_port() { "cluster" } else { "standalone" }
+}
 
 pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let parts = [now.unix_ms / 1000, now.unix_ms % 1000 * 1000];
@@ -23,8 +27,9 @@ pub(super) fn time(_: &mut Session, _: &[&[u8]], now: Now) -> Result<Next, Reply
 pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Next, Reply> {
     let (executor, counts) = (&session.service.executor, &session.service.counts);
     let server = format!(
-        "redis_version:{REDIS_VERSION} server_name:cellmesh cellmesh_version:{} redis_mode:standalone cell:{} uptime_in_seconds:{}",
+        "redis_version:{REDIS_VERSION} server_name:cellmesh cellmesh_version:{} redis_mode:{} cell:{} uptime_in_seconds:{}",
         env!("CARGO_PKG_VERSION"),
+        mode(session),
         executor.cell,
         now.uptime.as_secs()
     );
@@ -40,7 +45,7 @@ pub(super) fn info(session: &mut Session, args: &[&[u8]], now: Now) -> Result<Ne
         ("Persistence", "loading:0 aof_enabled:1".into()),
         ("Stats", stats),
         ("Replication", "role:master".into()),
-        ("Cluster", "cluster_enabled:0".into()),
+        ("Cluster", format!("cluster_enabled:{}", u8::from(session.is_on_cluster_port()))),
     ];
     let wanted = args.iter().map(|arg| keyword(arg)).collect_vec();
     let is_wanted = |title: &str| {
@@ -99,21 +104,61 @@ pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, R
     Ok(reply.into())
 }
 
-/// One entry of `COMMAND INFO`: name, arity, flags, first key, last key, key step, categories, and three empty lists.
+/// The subcommands of `MESH` that name a key, each with its arity and the key's place.
+const MESH_KEYS: [(&str, i32, i64); 4] = [("once", -4, 4), ("locate", 3, 2), ("keyinfo", 3, 2), ("conflicts", -2, 2)];
+
+/// One entry of `COMMAND INFO`.
 fn describe(name: &[u8]) -> Option<Reply> {
-    let (action, arity, flag, keys) = match Command::find(name) {
-        Some(command) => {
-            let flag = if command.is_write { "write" } else { "readonly" };
-            (Action::of(command), command.arity, flag, key_layout(command))
-        }
-        None => Builtin::find(name).map(|builtin| (builtin.action(b""), builtin.arity, "stale", [0; 3]))?,
+    if let Some(command) = Command::find(name) {
+        let (keys, counted) = (key_layout(command), command.key_count_position());
+        let flags =
+            [if command.is_write { "write" } else { "readonly" }].into_iter().chain(counted.map(|_| "movablekeys"));
+        let specs = key_specs(keys, counted, command.is_write);
+        return Some(entry(command.name, command.arity, flags, keys, Action::of(command), [specs, Vec::new()]));
+    }
+    let builtin = Builtin::find(name)?;
+    let subcommand = |&(name, arity, at): &(&str, i32, i64)| {
+        let (action, lists) =
+            (builtin.action(name.as_bytes()), [key_specs([at, at, 1], None, name == "once"), Vec::new()]);
+        entry(&format!("mesh|{name}"), arity, ["stale"], [at, at, 1], action, lists)
     };
+    let subcommands = MESH_KEYS.iter().filter(|_| builtin.name == "mesh").map(subcommand).collect();
+    Some(entry(builtin.name, builtin.arity, ["stale"], [0; 3], builtin.action(b""), [Vec::new(), subcommands]))
+}
+
+/// Its name, arity, flags, first key, last key, key step, categories, tips, key specs and subcommands.
+fn entry(
+    name: &str,
+    arity: i32,
+    flags: impl IntoIterator<Item = &'static str>,
+    keys: [i64; 3],
+    action: Action,
+    [specs, subcommands]: [Vec<Reply>; 2],
+) -> Reply {
     let categories = action.categories.iter().dedup().map(|category| Reply::Status(format!("@{category}").into()));
-    let mut entry = vec![Reply::bulk(action.name), i64::from(arity).into(), Reply::Set(vec![Reply::status(flag)])];
+    let mut entry =
+        vec![Reply::bulk(name), i64::from(arity).into(), Reply::Set(flags.into_iter().map(Reply::status).collect())];
     entry.extend(keys.map(Reply::Integer));
-    entry.push(Reply::Set(categories.collect()));
-    entry.extend(std::iter::repeat_n(Reply::Set(Vec::new()), 3));
-    Some(Reply::Array(entry))
+    entry.extend([categories.collect(), Vec::new()].map(Reply::Set));
+    entry.extend([specs, subcommands].map(Reply::Array));
+    Reply::Array(entry)
+}
+
+/// One for the keys in fixed places, and one for those that follow their number.
+fn key_specs([first, last, step]: [i64; 3], counted: Option<usize>, is_write: bool) -> Vec<Reply> {
+    let search = |kind: &str, spec| fields([("type", Reply::bulk(kind)), ("spec", spec)]);
+    let spec = |index: i64, kind, names: [&str; 3], values: [i64; 3]| {
+        let found = Reply::Map(names.map(Reply::bulk).into_iter().zip(values.map(Reply::Integer)).collect());
+        fields([
+            ("flags", Reply::Set(vec![Reply::status(if is_write { "RW" } else { "RO" })])),
+            ("begin_search", search("index", fields([("index", index.into())]))),
+            ("find_keys", search(kind, found)),
+        ])
+    };
+    let reach = if last < 0 { last } else { last - first };
+    let fixed = (first > 0).then(|| spec(first, "range", ["lastkey", "keystep", "limit"], [reach, step, 0]));
+    let counted = counted.map(|at| spec(at as i64, "keynum", ["keynumidx", "firstkey", "keystep"], [0, 1, 1]));
+    fixed.into_iter().chain(counted).collect()
 }
 
 /// The first key, the last key and the step, read off where the keys of a long call would be.

@@ -28,6 +28,11 @@ impl Transaction {
         self.bytes
     }
 
+    /// Where its keys lie, unless it will not run.
+    pub(super) fn positions(&self) -> Option<&[Position]> {
+        (!self.is_spoiled).then_some(&self.positions)
+    }
+
     pub(super) fn add_command(&mut self, command: &Command, args: &[&[u8]], keys: &[&[u8]]) {
         self.positions.extend(keys.iter().map(|key| Position::of(key)));
         self.is_write |= command.is_write;

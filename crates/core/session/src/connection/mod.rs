@@ -29,9 +29,9 @@ use farewell::Farewell;
 pub(crate) use joins::Joins;
 use replies::Replies;
 pub(crate) use session::{Next, Session};
-pub(crate) use task::{Ending, Port};
+pub(crate) use task::{Ending, Port, Task};
 
-use crate::Service;
+use crate::{Entrance, Service};
 
 /// A buffer that has grown beyond this is freed once it is empty.
 const IDLE_BUFFER_BYTES_MAX: usize = 16 << 10;
@@ -78,6 +78,13 @@ impl Connection {
             is_dropped: false,
             charged_bytes: 0,
         }
+    }
+
+    /// Says which port the client has connected to.
+    #[must_use]
+    pub fn through(mut self, entrance: Entrance) -> Self {
+        self.session.entrance = Some(entrance);
+        self
     }
 
     /// Takes the client's next bytes, if any, and runs all that can run. It may read the disk.

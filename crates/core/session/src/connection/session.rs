@@ -24,7 +24,7 @@ use super::timekeeping::Presence;
 use super::unsaved::Basis;
 use crate::Service;
 use crate::access::User;
-use crate::commands::{self, Batch, Subscriptions, Transaction};
+use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
 
@@ -36,6 +36,8 @@ pub(crate) enum Next {
     Task(Task),
     /// It has not run, and must be offered again.
     Later,
+    /// The same, once this task has ended.
+    Prelude(Task),
 }
 
 impl From<Reply> for Next {
@@ -48,6 +50,8 @@ pub(crate) struct Session {
     pub service: Arc<Service>,
     pub id: SessionId,
     pub address: String,
+    pub entrance: Option<Entrance>,
+    pub pass: Pass,
     pub listing: Listing,
     pub user: Option<Arc<User>>,
     pub protocol: Protocol,
@@ -93,6 +97,8 @@ impl Session {
             id,
             listing: service.directory.add(id, address.clone()),
             address,
+            entrance: None,
+            pass: Pass::default(),
             user: service.executor.users.anonymous(),
             protocol: Protocol::default(),
             name: None,
@@ -126,7 +132,7 @@ impl Session {
         let mut fresh = Self::new(self.service.clone(), self.address.clone());
         std::mem::swap(&mut fresh.replies, &mut self.replies);
         std::mem::swap(&mut fresh.deadline, &mut self.deadline);
-        (fresh.presence, fresh.waited_since) = (self.presence, self.waited_since);
+        (fresh.presence, fresh.waited_since, fresh.entrance) = (self.presence, self.waited_since, self.entrance);
         *self = fresh;
     }
 
@@ -201,6 +207,9 @@ impl Session {
         if !self.once_batch.is_empty() {
             self.start_once_batch(waker, now);
         }
+        if self.is_on_cluster_port() {
+            self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
+        }
         self.collect_messages(waker);
         if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
             self.service.forwarder.handle_late_answers(&self.table, now);
@@ -221,8 +230,9 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
+        let detour = self.is_on_cluster_port().then(|| self.detour(args)).flatten();
         if !self.once_batch.is_empty() {
-            let is_added = self.extend_once_batch(args);
+            let is_added = detour.is_none() && self.extend_once_batch(args);
             if !is_added {
                 self.start_once_batch(waker, now);
                 // The batch may have ended at once, and nothing else would bring this command back.
@@ -230,11 +240,12 @@ impl Session {
             }
             return is_added;
         }
-        let next = match Command::find(name) {
-            Some(command) if self.transaction.is_none() && !self.is_listening_only() => {
+        let next = match (detour, Command::find(name)) {
+            (Some(detour), _) => self.take_detour(detour, args, now),
+            (None, Some(command)) if self.transaction.is_none() && !self.is_listening_only() => {
                 self.run_data(command, args, now)
             }
-            command => commands::run(self, command, args, now),
+            (None, command) => commands::run(self, command, args, now),
         };
         match next {
             Next::Reply(reply) => self.replies.push(&reply, self.protocol),
@@ -244,6 +255,13 @@ impl Session {
                 self.poll_task(waker, now);
             }
             Next::Later => return false,
+            Next::Prelude(task) => {
+                self.task = Some(task);
+                self.poll_task(waker, now);
+                // If it has ended at once, nothing else would bring the command back.
+                waker.wake_by_ref();
+                return false;
+            }
         }
         true
     }
@@ -309,6 +327,7 @@ impl Session {
                 self.replies.push(&reply, self.protocol);
             }
             Ending::Jobs(jobs, join) => self.queue(jobs, join, now),
+            Ending::Nothing => {}
         }
     }
 

@@ -51,8 +51,10 @@ impl Session {
             calls.push((command, request.args, used));
         }
         let key = calls.get(1)?.1[1];
-        let (position, executor) = (Position::of(key), &self.service.executor);
-        self.is_local(&[position]).then_some(())?;
+        let position = Position::of(key);
+        let has_detour = self.is_on_cluster_port() && self.detour_for(&[position]).is_some();
+        (self.is_local(&[position]) && !has_detour).then_some(())?;
+        let executor = &self.service.executor;
         let view = executor.view.load();
         let run_all = |locked: &mut [&mut dyn Key]| {
             locked[0].prefetch(&mut calls.iter().flat_map(|(command, args, _)| command.likely_units(args)));

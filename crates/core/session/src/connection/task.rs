@@ -31,6 +31,8 @@ pub(crate) enum Ending {
     Encoded(Blob, Lsn),
     /// The reply is made from those of these jobs, and later commands need not wait for them.
     Jobs(Vec<Job>, Join),
+    /// It was a [prelude](super::Next::Prelude), and has no reply.
+    Nothing,
 }
 
 impl From<Reply> for Ending {

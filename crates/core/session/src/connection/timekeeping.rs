@@ -27,7 +27,7 @@ impl Session {
     }
 
     /// Whether the command at hand, which cannot run yet, is to be refused.
-    pub(super) fn must_stop_waiting(&mut self, now: Now) -> bool {
+    pub fn must_stop_waiting(&mut self, now: Now) -> bool {
         self.note_obstacle();
         self.is_waiting_here = self.may_wait(now);
         !self.is_waiting_here

@@ -21,11 +21,13 @@ use crate::Setup;
 use crate::access::User;
 use crate::commands::Builtin;
 use crate::forward::{Failure, Job, Outcome, Table};
+use crate::leaders::Leaders;
 
 /// The parts of a cell that work needs.
 pub(crate) struct Executor {
     setup: Setup,
     pub tokens: Tokens,
+    pub leaders: Leaders,
     pub answered: Answered,
     pub view: ArcSwap<View>,
     pub table: Arc<ArcSwap<Table>>,
@@ -124,6 +126,7 @@ impl Executor {
         let view = ArcSwap::from_pointee(View::empty(setup.cell.clone()));
         let tokens = Tokens::open(setup.replica.clone(), setup.config.token_life)?;
         Ok(Self {
+            leaders: Leaders::new(setup.cell.clone()),
             answered: Answered::open(setup.replica.clone(), &setup.cell)?,
             setup,
             tokens,
@@ -231,6 +234,21 @@ impl Executor {
                 let (map, fleet) = (self.view.load().map.clone().ok_or(Stop::NotServed)?, self.host.fleet());
                 let rows = serde_json::json!(fleet.rows(&map, now.unix_ms));
                 Ok(Ran::value(&rows.to_string(), Lsn::default(), &[]))
+            }
+            Work::Agrees(..) | Work::Known { .. } if !caller.is_trusted => {
+                Err(Stop::Failed("ERR only a core cell leads hash slots".into()))
+            }
+            Work::Agrees(hash_slots, leader) => {
+                Ok(Ran::value(&self.leaders.agrees(hash_slots, leader), Lsn::default(), &[]))
+            }
+            Work::Known { stretch, must_serve: true } if !self.view.load().serves(stretch.start) => {
+                Err(Stop::NotServed)
+            }
+            Work::Known { stretch, must_serve } => {
+                // A new leader waits for what this says.
+                self.host.hurry();
+                let (known, lsn) = self.replica.latest(&stretch.span());
+                Ok(Ran::value(&known, lsn, must_serve.then_some(stretch.start).as_slice()))
             }
             Work::Change(_) | Work::Join(_) => Err(Stop::Failed("ERR only a core cell can change the map".into())),
         }

@@ -7,9 +7,11 @@ mod scan;
 mod stock;
 mod tokens;
 
+use std::ops::RangeInclusive;
+
 pub(crate) use answered::{Answered, Disks, Writes};
 use cellmesh_ahead::Freshness;
-use cellmesh_crdt::{Blob, Dot, Position};
+use cellmesh_crdt::{Blob, CellId, Dot, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
@@ -55,6 +57,14 @@ pub(crate) enum Work {
     Change(Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
     Join(Blob),
+    /// Whether the cell takes this one for the leader of these hash slots, and has stopped leading them if that is
+    /// another: a `bool`.
+    Agrees(RangeInclusive<u16>, CellId),
+    /// What the replica knows there: a `Knowledge`.
+    Known {
+        stretch: Stretch,
+        must_serve: bool,
+    },
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.

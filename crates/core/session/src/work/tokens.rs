@@ -29,6 +29,9 @@ const RUNNING_TIME_NAME: &[u8] = b"once1-running-time";
 /// At one call a minute, this passes over 140 million tokens a day.
 const SWEPT_PER_CALL_MAX: usize = 100_000;
 
+/// Stands for the cell in the receipts of shared tokens. No cell can have this name.
+const CLUSTER_PORTS: &str = "*";
+
 pub(crate) const MISUSED: &str = "ERR this token was used for another command";
 const FORGOTTEN: &str = "UNCERTAIN this token's write has run, but its reply was lost with a disk";
 
@@ -37,6 +40,8 @@ const FORGOTTEN: &str = "UNCERTAIN this token's write has run, but its reply was
 pub(crate) struct Token {
     pub user: Blob,
     pub text: Blob,
+    /// Whether it came to a cluster port, whose client may send it again to another cell.
+    pub is_shared: bool,
 }
 
 /// One try of a write with a token.
@@ -99,7 +104,13 @@ pub(crate) struct Tokens {
 
 impl Token {
     fn id(&self, origin: &CellId) -> TokenId {
-        TokenId::new(origin, Some(&*self.user).filter(|user| *user != DEFAULT_USER.as_bytes()), &self.text)
+        let user = Some(&*self.user).filter(|user| *user != DEFAULT_USER.as_bytes());
+        let own = TokenId::new(origin, user, &self.text);
+        if self.is_shared {
+            TokenId { taker: own.taker, ..TokenId::new(&CLUSTER_PORTS.into(), user, &self.text) }
+        } else {
+            own
+        }
     }
 
     fn note_name(&self, kind: Kind) -> Blob {

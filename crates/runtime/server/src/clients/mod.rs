@@ -1,17 +1,20 @@
 //! Drives client connections. Each belongs to one worker, which runs its commands and does its IO.
 
 mod client;
+mod cluster_port;
 mod passwords;
 mod socket;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arc_swap::ArcSwap;
-use cellmesh_session::{Account, Connection, Service, Users};
+use cellmesh_session::{Account, Connection, Entrance, Service, Users};
 use cellmesh_settings::{CellFolder, CellSettings, User};
 use client::Client;
+use cluster_port::ClusterPort;
 use passwords::PasswordChecker;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
@@ -66,6 +69,7 @@ impl ClientTls {
 pub(crate) struct ClientPorts {
     plain: TcpListener,
     secure: Option<(TcpListener, Arc<ClientTls>)>,
+    cluster: Option<ClusterPort>,
 }
 
 impl ClientPorts {
@@ -77,22 +81,32 @@ impl ClientPorts {
             }
             None => None,
         };
-        Ok(Self { plain: listen(&settings.cell().client, "clients").await?, secure })
+        let plain = listen(&settings.cell().client, "clients").await?;
+        Ok(Self { plain, secure, cluster: ClusterPort::bind(settings).await? })
+    }
+
+    pub fn cluster_address(&self) -> Option<(String, u16)> {
+        self.cluster.as_ref().map(|port| port.address.clone())
     }
 
     pub fn serve(self, service: Arc<Service>, workers: Arc<Workers>) -> Option<Arc<ClientTls>> {
-        let reception = Reception { service, workers };
-        tokio::spawn(reception.clone().accept(self.plain, None));
+        let reception = |entrance: fn(SocketAddr) -> Entrance| Reception {
+            service: service.clone(),
+            workers: workers.clone(),
+            entrance,
+        };
+        tokio::spawn(reception(Entrance::Client).accept(self.plain, None));
+        self.cluster.map(|port| tokio::spawn(reception(Entrance::Cluster).accept(port.listener, None)));
         let (listener, tls) = self.secure?;
-        tokio::spawn(reception.accept(listener, Some(tls.clone())));
+        tokio::spawn(reception(Entrance::Secure).accept(listener, Some(tls.clone())));
         Some(tls)
     }
 }
 
-#[derive(Clone)]
 struct Reception {
     service: Arc<Service>,
     workers: Arc<Workers>,
+    entrance: fn(SocketAddr) -> Entrance,
 }
 
 impl Reception {
@@ -109,7 +123,10 @@ impl Reception {
     }
 
     fn adopt(&self, stream: TcpStream, address: String, tls: Option<&ClientTls>) -> Result<()> {
+        let entrance = (self.entrance)(stream.local_addr()?);
         let socket = Socket::new(stream.into_std()?, tls.map(|tls| tls.config.load_full()))?;
-        Ok(self.workers.adopt(Box::new(Client::new(socket, Connection::new(self.service.clone(), address))))?)
+        Ok(self
+            .workers
+            .adopt(Box::new(Client::new(socket, Connection::new(self.service.clone(), address).through(entrance))))?)
     }
 }

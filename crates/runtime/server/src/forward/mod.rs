@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
-use cellmesh_mesh::View;
+use cellmesh_mesh::{Fleet, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, limit_requests};
 use parking_lot::RwLock;
 use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, sleep_until};
 
 use crate::workers::Workers;
@@ -59,6 +59,8 @@ pub(crate) fn start(
     link_runtime.spawn(forwarding.send_requests(network.clone()));
     tokio::spawn(maintain(service.clone(), clock));
 
+    tokio::spawn(follow_fleet(service.clone(), mesh.watch_fleet()));
+
     let (service, mesh, mut view) = (service.clone(), mesh.clone(), mesh.view());
     let follow = move |view: Arc<View>| {
         service.handle_view(view.clone(), clock.now());
@@ -71,6 +73,14 @@ pub(crate) fn start(
             follow(latest);
         }
     });
+}
+
+async fn follow_fleet(service: Arc<Service>, mut fleet: watch::Receiver<Arc<Fleet>>) {
+    fleet.mark_changed();
+    while fleet.changed().await.is_ok() {
+        let latest = fleet.borrow_and_update().clone();
+        service.handle_fleet(&latest);
+    }
 }
 
 async fn maintain(service: Arc<Service>, clock: Clock) {

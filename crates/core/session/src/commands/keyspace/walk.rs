@@ -8,7 +8,7 @@ use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 
 use super::stretch_of_pattern;
-use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode};
+use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
 use crate::work::{Filter, Page, Purpose, Scan, Work};
 
@@ -25,6 +25,8 @@ pub(crate) struct Walk {
     pub purpose: Purpose,
     /// Whether it passes over the ranges that this cell does not serve.
     pub is_held_only: bool,
+    /// What it covers, in order.
+    pub within: Vec<Stretch>,
 }
 
 /// What is left of one range, and its next page if that has come.
@@ -32,14 +34,22 @@ type Step = (Stretch, Option<Result<Page, Failure>>);
 
 impl Walk {
     pub fn everything(filter: Filter, purpose: Purpose) -> Self {
-        Self { from: Position(0), count: usize::MAX, filter, purpose, is_held_only: false }
+        Self { from: Position(0), count: usize::MAX, filter, purpose, is_held_only: false, within: vec![Stretch::RING] }
+    }
+
+    /// The same over what this session's listings cover.
+    pub fn of(self, session: &Session) -> Self {
+        Self { within: session.listed_stretches(), ..self }
     }
 
     /// The pages joined into one, whose `next` is the cursor.
     pub async fn run(self, port: &Port, mode: ReadMode) -> Result<Page, Failure> {
         let bounds = self.filter.pattern.as_deref().map_or(Stretch::RING, stretch_of_pattern);
-        let rest = Stretch::try_from((self.from.max(bounds.start), bounds.end)).ok();
-        let mut steps = VecDeque::from_iter(rest.into_iter().flat_map(|rest| self.steps_in(rest, port)));
+        let clip = |part: &Stretch| {
+            Stretch::try_from((self.from.max(bounds.start).max(part.start), bounds.end.min(part.end))).ok()
+        };
+        let mut steps =
+            VecDeque::from_iter(self.within.iter().filter_map(clip).flat_map(|rest| self.steps_in(rest, port)));
         let (mut all, mut bytes, mut walked_share) = (Page::default(), 0, 0.0);
         while all.seen_count <= self.count
             && let Some((stretch, page)) = steps.pop_front()

@@ -1,0 +1,122 @@
+//! Which core cell leads each of Redis' hash slots.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position};
+use cellmesh_map::{Cell, Map, Slot, Stretch};
+use itertools::Itertools;
+
+/// A cell, and where cluster clients reach it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Node {
+    pub cell: CellId,
+    pub host: String,
+    pub port: u16,
+}
+
+/// Neighbouring hash slots with one leader.
+#[derive(Debug)]
+pub(crate) struct Lead {
+    pub hash_slots: RangeInclusive<u16>,
+    pub leader: Node,
+    /// The cells that led any of them when this one last let a client pass.
+    pub former: BTreeSet<CellId>,
+    /// What the homes knew once the former leaders had stopped. Only the leader asks.
+    pub goal: OnceLock<Knowledge>,
+    is_confirmed: AtomicBool,
+}
+
+impl Lead {
+    pub fn stretch(&self) -> Stretch {
+        Position::of_hash_slots(self.hash_slots.clone()).into()
+    }
+
+    /// Whether the handover is over, as far as this cell has a part in it.
+    #[inline]
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.load(Ordering::Acquire)
+    }
+
+    pub fn confirm(&self) {
+        self.is_confirmed.store(true, Ordering::Release);
+    }
+}
+
+/// The leads in order. It has none while no core cell is known to have a cluster port.
+#[derive(Debug, Default)]
+pub(crate) struct Layout {
+    pub leads: Vec<Lead>,
+}
+
+impl Layout {
+    /// Cells with the same map that take the same cells for up come to the same leaders.
+    pub fn new(map: &Map, up: &BTreeSet<CellId>) -> Self {
+        let node = |cell: &Cell| {
+            let (host, port) = cell.spec.cluster_address.clone().filter(|_| cell.is_core() && !cell.is_retired())?;
+            up.contains(cell.name()).then(|| Node { cell: cell.name().clone(), host, port })
+        };
+        let spares = map.cells().filter_map(node).collect_vec();
+        let shares = map.slots().flat_map(|slot| {
+            let homes = map.range_at(slot.stretch.start).active_homes().map(|home| map.cell(home).and_then(node));
+            share_out(slot, &homes.collect_vec(), &spares)
+        });
+        let joined = shares.coalesce(|first, next| match first.1 == next.1 {
+            true => Ok((*first.0.start()..=*next.0.end(), first.1)),
+            false => Err((first, next)),
+        });
+        let lead = |(hash_slots, leader)| {
+            let (former, goal, is_confirmed) = Default::default();
+            Lead { hash_slots, leader, former, goal, is_confirmed }
+        };
+        Self { leads: joined.map(lead).collect() }
+    }
+
+    /// Keeps what an earlier layout had confirmed, where the leader is the same and `may_keep` agrees.
+    pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool) {
+        for lead in &mut self.leads {
+            let before = earlier.leads_in(&lead.hash_slots);
+            let unconfirmed = before.iter().filter(|old| !old.is_confirmed()).flat_map(|old| &old.former);
+            lead.former = before.iter().map(|old| &old.leader.cell).chain(unconfirmed).cloned().collect();
+            let is_same = |old: &Lead| old.leader == lead.leader && old.is_confirmed();
+            *lead.is_confirmed.get_mut() = !before.is_empty() && before.iter().all(is_same) && may_keep(lead);
+        }
+    }
+
+    pub fn has_same_leaders(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|layout| layout.leads.iter().map(|lead| (&lead.hash_slots, &lead.leader)));
+        own.eq(other)
+    }
+
+    #[inline]
+    pub fn index_of(&self, hash_slot: u16) -> usize {
+        self.leads.partition_point(|lead| *lead.hash_slots.end() < hash_slot)
+    }
+
+    pub fn leads_in(&self, hash_slots: &RangeInclusive<u16>) -> &[Lead] {
+        self.leads.get(self.index_of(*hash_slots.start())..=self.index_of(*hash_slots.end())).unwrap_or_default()
+    }
+}
+
+/// Gives each home an equal part of the hash slots that begin in a slot, as the balancer assumes. A home that cannot lead
+/// is `None`, and the others share its part.
+fn share_out(slot: &Slot, homes: &[Option<Node>], spares: &[Node]) -> Vec<(RangeInclusive<u16>, Node)> {
+    let first_from = |position: Position| {
+        let is_border = *Position::of_hash_slots(position.hash_slot()..=position.hash_slot()).start() == position;
+        usize::from(position.hash_slot()) + usize::from(!is_border)
+    };
+    let (start, end) = (first_from(slot.stretch.start), slot.stretch.next().map_or(HASH_SLOTS.into(), first_from));
+    let (turn, heir_count) = (slot.id as usize, homes.len().saturating_sub(1).max(1));
+    let piece_count = homes.len().max(1) * heir_count;
+    let border = |piece: usize| (start + (end - start) * piece / piece_count) as u16;
+    let share = |piece: usize| {
+        let (own, heir) = (turn + piece / heir_count, piece % heir_count);
+        let mut order = [own].into_iter().chain((0..heir_count).map(|next| own + 1 + (heir + next) % heir_count));
+        let home = order.find_map(|index| homes.get(index % homes.len().max(1))?.as_ref());
+        let leader = home.or(spares.get(turn % spares.len().max(1)))?;
+        (border(piece) < border(piece + 1)).then(|| (border(piece)..=border(piece + 1) - 1, leader.clone()))
+    };
+    (0..piece_count).filter_map(share).collect()
+}
