@@ -1,7 +1,7 @@
 """Counts with redis-py in cluster mode until its input closes, and prints what became of each increment.
 
-The arguments are a port, and `plain` or `once`. Each line is `ok`, `failed` or `stale`, and the name of an order. An order
-adds 1 to its own field of one of many hashes, and then reads it.
+The arguments are a port, and `plain` or `once`. Each line is `ok`, `failed` or `stale`, and the name of an order.
+An order adds 1 to its own field of one of many hashes, and then reads it.
 """
 
 import itertools

@@ -88,7 +88,8 @@ class ClusterMode(unittest.TestCase):
             for key in HASHES:
                 client.set(key, key)
             self.assertEqual(client.mget_nonatomic(HASHES), HASHES)
-            self.assertEqual((client.dbsize(), sorted(client.scan_iter())), (len(HASHES), sorted(HASHES)))
+            self.assertEqual(client.dbsize(target_nodes=client.PRIMARIES), len(HASHES))
+            self.assertEqual(sorted(client.scan_iter()), sorted(HASHES))
             self.assertEqual(client.execute_command("STOCK.ADD", "tents", 5), 5)
             self.assertEqual(client.execute_command("EDGE.ADD", "{a}roads", "port", "camp", 2), 1)
             self.assertEqual(client.execute_command("EDGE.PATH", 1, "{a}roads", "port", "camp")[1], ["port", "camp"])

@@ -97,7 +97,10 @@ fn the_greetings_of_stock_clients_are_answered() {
     let described = world.run(client, "COMMAND INFO mset json.mget no");
     assert_eq!(
         described,
-        "[[mset -3 [write] 1 -1 2 [@write @string] [] [] []] [json.mget -3 [readonly] 1 -2 1 [@read @json] [] [] []] nil]"
+        "[[mset -3 [write] 1 -1 2 [@write @string] [] [{flags=[RW] begin_search={type=index spec={index=1}} \
+         find_keys={type=range spec={lastkey=-1 keystep=2 limit=0}}}] []] \
+         [json.mget -3 [readonly] 1 -2 1 [@read @json] [] [{flags=[RO] begin_search={type=index spec={index=1}} \
+         find_keys={type=range spec={lastkey=-2 keystep=1 limit=0}}}] []] nil]"
     );
     assert!(world.run(client, "INFO persistence").starts_with("# Persistence\r\nloading:0\r\n"));
     world.send(client, "QUIT; PING");
