@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
 
 use crate::costs::SMALL_JOURNALS;
 use crate::net::{Net, TICK, everything};
@@ -134,15 +135,11 @@ fn run(seed: u64, reads_ahead: bool, journal: JournalLimits) {
 }
 
 /// Runs this many seeds, or as many as `SYNC_SEEDS` says.
-pub fn run_seeds(seeds: u64, run: impl Fn(u64) + Sync + RefUnwindSafe) {
+pub fn run_seeds(seeds: usize, run: impl Fn(u64) + Sync + RefUnwindSafe) {
     let seeds = std::env::var("SYNC_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
-    let threads = std::thread::available_parallelism().expect("there are processors").get();
-    let run_share = &|first: u64| {
-        for seed in (first..seeds).step_by(threads) {
-            assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
-        }
-    };
-    std::thread::scope(|scope| (0..threads as u64).for_each(|first| _ = scope.spawn(move || run_share(first))));
+    // A few seeds take most of the time, so each is a job of its own.
+    let seeds = (0..seeds).into_par_iter().with_max_len(1);
+    seeds.for_each(|seed| assert!(std::panic::catch_unwind(|| run(seed as u64)).is_ok(), "seed {seed} failed"));
 }
 
 #[test]
