@@ -1,8 +1,7 @@
 //! Picks how hard to compress by what holds a backlog back: the link or the CPU.
 //!
-//! While the link is full, each byte saved shortens the merge, so the effort rises as far as half a core can keep up
-//! with, if the cell has time to spare. Once the link has room, a processor at one of its ends is behind, and it falls.
-//! So it does when the cell is starved of processor time, though less on a thin link, where a strong effort costs little.
+//! Each byte saved shortens the merge, so the effort rises until packing takes half the time, with its waits for a
+//! processor. It falls when the link has room though the sender never rests, as on a slow machine.
 //!
 //! It goes by the bytes that really left. The network's own figure is the best burst, which a shaper lets through.
 
@@ -26,15 +25,10 @@ const HOLD_MIN: Duration = Duration::from_secs(1);
 const HOLD_MAX: Duration = Duration::from_secs(60);
 /// A link that has had no backlog for this long forgets the last.
 const CALM_AFTER: Duration = Duration::from_secs(10);
-/// Up to this slowdown the cell has time to spare. From the second on, even a full link's effort starves other links.
-pub(super) const SLOWDOWN_SPARE: f32 = 1.5;
-const SLOWDOWN_STARVED: f32 = 3.0;
-/// Up to this many bytes a second on the wire, a strong effort takes a twentieth of a core and saves an eighth of them.
-const THIN_BYTES_PER_SECOND: f64 = 350e3;
 /// The strongest effort takes this much more memory than the others.
 const STRONGEST_BYTES: usize = 4 << 20;
 
-/// Each effort, with the most bytes a second on the wire that it is worth its time for. No satellite or mobile link
+/// Each effort, with the bytes a second on the wire at which it takes about half a core. No satellite or mobile link
 /// passes that of `Usual`, so beyond it bytes are not billed.
 const LADDER: [(Effort, f64); 6] = [
     (Effort::Lightest, f64::INFINITY),
@@ -57,8 +51,8 @@ pub(super) struct Level {
     last_period: Option<(Duration, f64)>,
     hold: Duration,
     held_until: Duration,
-    /// Until when the cell counts as having no time to spare, after it was starved.
-    frugal_until: Duration,
+    /// Since when the sender has had nothing that it may do.
+    resting_since: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -68,6 +62,7 @@ struct Period {
     batches: u32,
     /// The bytes of the batches that were ready before the link had run dry.
     timely_bytes: usize,
+    rested: Duration,
 }
 
 /// What the cell can spend on a backlog.
@@ -80,17 +75,19 @@ pub(super) struct Means {
 }
 
 impl Means {
-    fn affordable(self) -> Effort {
-        if self.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest }
+    /// The strongest effort that keeps up with this rate.
+    fn effort_for(self, bytes_per_second: f64) -> Effort {
+        let affordable = if self.bytes < STRONGEST_BYTES { Effort::Strong } else { Effort::Strongest };
+        strongest_for(bytes_per_second * f64::from(self.slowdown)).clamp(Effort::Light, affordable)
     }
 }
 
 impl Level {
     pub fn new(bytes_are_dear: bool) -> Self {
         let effort = if bytes_are_dear { Effort::Usual } else { Effort::Light };
-        let (round_trip, period, unseen_bytes, last_period, held_until, frugal_until) = Default::default();
+        let (round_trip, period, unseen_bytes, last_period, held_until, resting_since) = Default::default();
         let hold = HOLD_MIN;
-        Self { bytes_are_dear, effort, round_trip, period, unseen_bytes, last_period, hold, held_until, frugal_until }
+        Self { bytes_are_dear, effort, round_trip, period, unseen_bytes, last_period, hold, held_until, resting_since }
     }
 
     pub fn get(&self) -> Effort {
@@ -98,11 +95,19 @@ impl Level {
     }
 
     /// Notes what waits in the network. Right after a batch, only what is older shows that the link was still busy.
-    pub fn note_path(&mut self, queued_bytes: usize, round_trip: Duration) {
+    pub fn note_path(&mut self, queued_bytes: usize, round_trip: Duration, now: Duration) {
         self.round_trip = round_trip;
+        if let Some((since, period)) = self.resting_since.take().zip(self.period.as_mut()) {
+            period.rested += now.saturating_sub(since);
+        }
         if let Some((bytes, period)) = self.unseen_bytes.take().zip(self.period.as_mut()) {
             period.timely_bytes += if queued_bytes > bytes { bytes } else { 0 };
         }
+    }
+
+    /// Notes that the sender waits for its link, its peer or more data.
+    pub fn note_rest(&mut self, now: Duration) {
+        self.resting_since = Some(now);
     }
 
     /// Notes a batch, and the means if a backlog waits behind it. Only then does a link show what it can carry.
@@ -118,10 +123,6 @@ impl Level {
             };
             return;
         };
-        if means.slowdown >= SLOWDOWN_STARVED {
-            self.effort = self.effort.min(frugal_for(self.last_period.map_or(f64::INFINITY, |(_, rate)| rate)));
-            self.frugal_until = now + self.hold;
-        }
         period.bytes += wire_bytes;
         period.batches += 1;
         self.unseen_bytes = Some(wire_bytes);
@@ -130,7 +131,8 @@ impl Level {
             return;
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
-        self.effort = if 2 * period.timely_bytes >= period.bytes {
+        let has_time = self.bytes_are_dear && 2 * period.rested >= lasted;
+        self.effort = if 2 * period.timely_bytes >= period.bytes || has_time {
             self.for_full_link(rate, means, now)
         } else {
             self.for_link_with_room(rate, now)
@@ -141,22 +143,15 @@ impl Level {
 
     /// A long link is slow at first whatever its rate. One that drops often would never get past those first periods.
     fn for_new_backlog(&self, means: Means) -> Effort {
-        let may_rise = self.bytes_are_dear && self.last_period.is_none() && means.slowdown <= SLOWDOWN_SPARE;
-        let first = strongest_for(FIRST_BYTES_PER_ROUND_TRIP / self.round_trip.as_secs_f64()).min(means.affordable());
-        if may_rise { first.max(self.effort) } else { self.effort }
+        let first = means.effort_for(FIRST_BYTES_PER_ROUND_TRIP / self.round_trip.as_secs_f64());
+        if self.bytes_are_dear && self.last_period.is_none() { first.max(self.effort) } else { self.effort }
     }
 
     fn for_full_link(&self, rate: f64, means: Means, now: Duration) -> Effort {
         // A new connection's rate doubles with each round trip, and a slow compressor would stop that.
         let growth = self.last_period.map_or(FIRST_GROWTH, |(_, earlier)| (rate / earlier).clamp(1.0, FIRST_GROWTH));
-        let rising = if now < self.held_until {
-            Effort::Light
-        } else if means.slowdown <= SLOWDOWN_SPARE && now >= self.frugal_until {
-            strongest_for(rate * growth)
-        } else {
-            frugal_for(rate * growth)
-        };
-        rising.max(self.effort).min(strongest_for(rate / HYSTERESIS)).min(means.affordable())
+        let rising = if now < self.held_until { Effort::Light } else { means.effort_for(rate * growth) };
+        rising.max(self.effort).min(means.effort_for(rate / HYSTERESIS)).min(strongest_for(rate / HYSTERESIS))
     }
 
     fn for_link_with_room(&mut self, rate: f64, now: Duration) -> Effort {
@@ -176,10 +171,6 @@ fn strongest_for(bytes_per_second: f64) -> Effort {
     LADDER.iter().rfind(|(_, limit)| bytes_per_second <= *limit).map_or(Effort::Lightest, |(effort, _)| *effort)
 }
 
-fn frugal_for(bytes_per_second: f64) -> Effort {
-    if bytes_per_second <= THIN_BYTES_PER_SECOND { Effort::Strong } else { Effort::Light }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -187,15 +178,24 @@ mod tests {
     const STEP: Duration = Duration::from_millis(10);
     const AMPLE: Means = Means { slowdown: 1.0, bytes: usize::MAX };
 
-    /// The effort after each phase of (seconds, bytes a second, whether the link is full), on a link that may be billed.
-    fn efforts<const N: usize>(means: Means, phases: [(usize, usize, bool); N]) -> [Effort; N] {
+    /// What holds a backlog back.
+    #[derive(Clone, Copy, PartialEq)]
+    enum Limit {
+        Link,
+        Sender,
+        Receiver,
+    }
+
+    /// The effort after each phase of (seconds, bytes a second, limit), on a link that may be billed.
+    fn efforts<const N: usize>(means: Means, phases: [(usize, usize, Limit); N]) -> [Effort; N] {
         let (mut level, mut now) = (Level::new(true), Duration::ZERO);
-        phases.map(|(seconds, bytes_per_second, is_full)| {
+        phases.map(|(seconds, bytes_per_second, limit)| {
             for _ in 0..100 * seconds {
                 now += STEP;
                 let bytes = bytes_per_second / 100;
                 level.note_batch(bytes, Some(means), now);
-                level.note_path(if is_full { 2 * bytes } else { bytes }, Duration::ZERO);
+                (limit != Limit::Sender).then(|| level.note_rest(now));
+                level.note_path(if limit == Limit::Link { 2 * bytes } else { bytes }, Duration::ZERO, now + STEP);
             }
             level.get()
         })
@@ -203,36 +203,42 @@ mod tests {
 
     #[test]
     fn the_slower_a_full_link_the_harder_it_is_compressed() {
-        let phases = [40_000_000, 6_000_000, 1_750_000, 250_000, 1_750_000].map(|rate| (1, rate, true));
+        let phases = [40_000_000, 6_000_000, 1_750_000, 250_000, 1_750_000].map(|rate| (1, rate, Limit::Link));
         let expected = [Effort::Light, Effort::Firm, Effort::Strong, Effort::Strongest, Effort::Strong];
         assert_eq!(efforts(AMPLE, phases), expected);
-        assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, true)]), [Effort::Strong]);
+        assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, Limit::Link)]), [Effort::Strong]);
     }
 
     #[test]
     fn a_long_link_starts_hard() {
         let first = |round_trip_ms, means| {
             let mut level = Level::new(true);
-            level.note_path(0, Duration::from_millis(round_trip_ms));
+            level.note_path(0, Duration::from_millis(round_trip_ms), STEP);
             level.note_batch(8000, Some(means), STEP);
             level.get()
         };
         assert_eq!([0, 70, 600].map(|ms| first(ms, AMPLE)), [Effort::Usual, Effort::Strong, Effort::Strongest]);
-        assert_eq!(first(600, Means { slowdown: 2.0, ..AMPLE }), Effort::Usual);
+        assert_eq!(first(600, Means { slowdown: 2.0, ..AMPLE }), Effort::Strong);
     }
 
     #[test]
-    fn a_link_with_room_spares_the_processor_and_tries_again_later() {
-        let phases = [(1, 250_000, true), (2, 100_000, false), (1, 250_000, true), (9, 250_000, true)];
+    fn a_sender_that_leaves_its_link_room_spares_the_processor_and_tries_again_later() {
+        let full = |seconds| (seconds, 250_000, Limit::Link);
+        let phases = [full(1), (2, 100_000, Limit::Sender), full(1), full(9)];
         assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
-        assert_eq!(efforts(AMPLE, [(1, 40_000_000, false)]), [Effort::Lightest]);
+        assert_eq!(efforts(AMPLE, [(1, 40_000_000, Limit::Sender)]), [Effort::Lightest]);
     }
 
     #[test]
-    fn a_busy_cell_compresses_hard_only_for_thin_links_that_are_full() {
-        let [busy, starved] = [2.0, 9.0].map(|slowdown| Means { slowdown, ..AMPLE });
-        assert_eq!(efforts(busy, [(1, 1_750_000, true), (1, 250_000, true)]), [Effort::Usual, Effort::Strong]);
-        let phases = [(1, 1_750_000, true), (1, 250_000, true), (1, 250_000, false)];
-        assert_eq!(efforts(starved, phases), [Effort::Light, Effort::Strong, Effort::Light]);
+    fn a_sender_that_waits_for_its_peer_keeps_its_effort() {
+        assert_eq!(efforts(AMPLE, [(1, 1_750_000, Limit::Link), (2, 900_000, Limit::Receiver)]), [Effort::Strong; 2]);
+    }
+
+    #[test]
+    fn the_busier_a_cell_the_lighter_it_compresses() {
+        let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::Link)])[0];
+        let at_14_mbit = [1.8, 4.0, 12.0].map(|slowdown| effort(slowdown, 1_750_000));
+        assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
+        assert_eq!(effort(12.0, 250_000), Effort::Strong);
     }
 }

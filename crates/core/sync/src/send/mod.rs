@@ -179,7 +179,7 @@ impl Sender {
         now: Duration,
         mut step: Step,
     ) -> Result<Step, Error> {
-        self.outlet.note_path(path);
+        self.outlet.note_path(path, now);
         // Judged before a batch leaves, which makes room.
         let is_full = self.tail.weight() >= self.share.bytes(&self.config);
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));
@@ -201,9 +201,12 @@ impl Sender {
         if self.unpacked.has_ready() {
             step.again_at(blocked_until.unwrap_or(now));
         }
+        if step.again.is_none_or(|again| again > now) {
+            self.outlet.note_rest(now);
+        }
         step.backlog = self.has_backlog();
         self.share.set_busy(step.backlog);
-        self.sweep.note_means(self.share.slowdown() > level::SLOWDOWN_SPARE, now);
+        self.sweep.note_means(self.share.slowdown(), now);
         self.report(replica, path, now, &mut step);
         if self.config.is_in_core {
             let facts = self.facts(is_full, credit_bytes, path, now);

@@ -169,9 +169,14 @@ impl Outlet {
     }
 
     /// Takes note of the network's queue at the start of a poll. Under a rate limit the link counts as full.
-    pub fn note_path(&mut self, path: Path) {
+    pub fn note_path(&mut self, path: Path, now: Duration) {
         let queued_bytes = if self.bytes_per_second_max.is_some() { usize::MAX } else { path.queued_bytes };
-        self.level.note_path(queued_bytes, path.round_trip);
+        self.level.note_path(queued_bytes, path.round_trip, now);
+    }
+
+    /// Takes note that the sender waits for something other than a processor.
+    pub fn note_rest(&mut self, now: Duration) {
+        self.level.note_rest(now);
     }
 
     pub fn effort(&self) -> Effort {

@@ -19,6 +19,8 @@ const FILLING_UNITS_PER_REMOVAL: usize = 16;
 /// A sample costs as much as several batches. A home that passes on what it is still receiving begins sweeps all the time,
 /// so one that is short of processors leaves this long between the samples of a link.
 const SAMPLE_GAP: Duration = Duration::from_secs(5);
+/// Up to this slowdown the cell has time to spare.
+const SLOWDOWN_SPARE: f32 = 1.5;
 
 #[derive(Default)]
 pub(super) struct Sweep {
@@ -138,8 +140,8 @@ impl Sweep {
         self.sampled.clear();
     }
 
-    pub fn note_means(&mut self, is_frugal: bool, now: Duration) {
-        (self.is_frugal, self.now) = (is_frugal, now);
+    pub fn note_means(&mut self, slowdown: f32, now: Duration) {
+        (self.is_frugal, self.now) = (slowdown > SLOWDOWN_SPARE, now);
     }
 
     /// About what is still to be sent. What has not been sampled since it became unswept is sampled now, if the cell can afford it.
