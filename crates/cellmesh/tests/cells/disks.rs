@@ -265,6 +265,30 @@ async fn a_core_cell_restored_to_a_map_that_has_the_other_as_retired_hears_of_it
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restored_voter_recalls_a_hold_and_a_retirement_from_a_ship_that_was_dark() -> Result<()> {
+    let [ship, stolen] = ["ship", "stolen"].map(|name| CellPlan::field(name, ["{west}"]));
+    let cluster = Cluster::start(plan(1, 0).with(ship).with(stolen)).await?;
+    let old = cluster.back_up("core-1").await?;
+    cluster.kill("stolen").await?;
+    cluster.change_map("core-1", "MESH RETIRE stolen FORCE").await?;
+    cluster.change_map("core-1", "MESH HOLD ship {east}").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("ship", "SET {east}crate 1").await?;
+    cluster.restore("core-1", &old).await?;
+    cluster.change_map("core-1", "MESH PRIORITY {west} 5").await?;
+
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("GET {east}crate", "1").await?;
+    let is_retired = || async {
+        let fleet: serde_json::Value = cluster.connect("core-1").await?.run("MESH FLEET").await?.json()?;
+        ensure!(fleet[2]["name"] == "stolen" && fleet[2]["state"] == "retired", "{fleet}");
+        Ok(())
+    };
+    cluster.wait_for("the retirement", is_retired).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_empty_disk_never_says_no_such_key_and_loses_nothing_that_wait_confirmed() -> Result<()> {
     let cluster = start(3, 1).await?;
     for cell in ["field-1", "core-1"] {
