@@ -84,8 +84,16 @@ impl Routes {
     ) {
         for old in std::mem::take(&mut self.list) {
             // A route's borders stay, also if restored voters have forgotten them. So each route has one forerunner.
-            let heirs = Vec::from_iter(map.ranges_in(old.stretch).map(|range| heir(&old, range, view, map, peers)));
+            let mut heirs = Vec::from_iter(map.ranges_in(old.stretch).map(|range| heir(&old, range, view, map, peers)));
             heirs.iter().for_each(|heir| heir.forget_earlier_copies(&old, peers));
+            for heir in heirs.iter_mut().filter(|heir| heir.own == Own::Serves && old.own != Own::Serves) {
+                // A cell that begins to serve need ask nobody, if it has all that its clients were shown.
+                let known = (self.own_knowledge)(&heir.stretch.span());
+                if known.covers_all(&heir.shown(peers)) {
+                    heir.set_server(Some(HERE), peers, now);
+                    heir.credit(&known, peers);
+                }
+            }
             match (heirs[0].stretch, heirs[0].own, &heirs[0].holders) == (old.stretch, old.own, &old.holders) {
                 true => self.list.push(old),
                 false => self.list.extend(heirs),

@@ -2,6 +2,7 @@
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Change;
+use cellmesh_mesh::View;
 
 use crate::world::{Client, FIELD, STEP, World};
 
@@ -173,4 +174,16 @@ fn a_cell_that_holds_a_range_at_its_start_shows_the_writes_that_it_forwarded_the
         }
         assert_eq!(world.receive(reader, 1), if is_dark { "nil" } else { "1" });
     }
+}
+
+#[test]
+fn a_home_that_serves_again_writes_to_its_own_disk_at_once() {
+    let mut world = World::new();
+    let [home, other] = world.homes("k");
+    let map = Some(world.map.clone().into());
+    world.tell_view(home, View { map, ..View::empty(home.into()) });
+    assert_eq!(world.run_at(home, "GET k"), "nil");
+    world.tell_map(home);
+    assert_eq!(world.run_at(home, "INCR k"), "1");
+    assert_eq!(world.run_at(other, "GET k"), "nil");
 }
