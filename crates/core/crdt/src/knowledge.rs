@@ -2,10 +2,9 @@
 
 use std::sync::LazyLock;
 
-use itertools::Itertools;
-use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
+use crate::stretches::Stretches;
 use crate::{Border, Span, Spans, Vector, overlap};
 
 /// An interval map from the ring to version vectors. It is the only causal context: none is kept per key.
@@ -13,17 +12,22 @@ use crate::{Border, Span, Spans, Vector, overlap};
 /// A dot that is covered but absent from the data was removed. Equal neighbours coalesce.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<(Span, Vector)>", into = "Vec<(Span, Vector)>")]
-pub struct Knowledge(RangeMap<Border, Vector>);
+pub struct Knowledge(Stretches);
 
 impl Knowledge {
     /// The stretches where something is known, in order.
     pub fn iter(&self) -> impl Iterator<Item = (&Span, &Vector)> {
-        self.0.iter()
+        self.0.iter().map(|(span, vector)| (span, vector))
+    }
+
+    fn overlapping<'a>(&'a self, span: &Span) -> impl Iterator<Item = &'a (Span, Vector)> + use<'a> {
+        let end = span.end.clone();
+        self.0.after(&span.start).take_while(move |(stretch, _)| stretch.start < end)
     }
 
     /// The stretches that reach into the span, uncut.
     pub fn stretches_over(&self, span: Span) -> impl Iterator<Item = &Span> {
-        self.0.overlapping(span).map(|(stretch, _)| stretch)
+        self.overlapping(&span).map(|(stretch, _)| stretch)
     }
 
     /// The number of stretches where something is known.
@@ -33,20 +37,25 @@ impl Knowledge {
 
     /// What is known of the unit just after this border.
     pub fn at(&self, border: &Border) -> Vector {
-        self.0.get(border).cloned().unwrap_or_default()
+        let stretch = self.0.after(border).next().filter(|(stretch, _)| stretch.start <= *border);
+        stretch.map(|(_, vector)| vector.clone()).unwrap_or_default()
     }
 
     /// The span, cut wherever the knowledge changes. Stretches where nothing is known come with an empty vector.
     pub fn pieces(&self, span: &Span) -> Vec<(Span, Vector)> {
-        let known =
-            self.0.overlapping(span).filter_map(|(piece, vector)| Some((overlap(piece, span)?, vector.clone())));
-        let unknown = self.0.gaps(span).map(|gap| (gap, Vector::default()));
-        known.merge_by(unknown, |left, right| left.0.start < right.0.start).collect()
+        let (mut pieces, mut next) = (Vec::new(), &span.start);
+        for (stretch, vector) in self.overlapping(span) {
+            pieces.extend((*next < stretch.start).then(|| (next.clone()..stretch.start.clone(), Vector::default())));
+            pieces.extend(overlap(stretch, span).map(|piece| (piece, vector.clone())));
+            next = &stretch.end;
+        }
+        pieces.extend((*next < span.end).then(|| (next.clone()..span.end.clone(), Vector::default())));
+        pieces
     }
 
     /// The first of the span's [pieces](Self::pieces).
     pub fn first_piece(&self, span: &Span) -> (Span, Vector) {
-        let (end, vector) = match self.0.overlapping(span).next() {
+        let (end, vector) = match self.overlapping(span).next() {
             Some((piece, vector)) if piece.start <= span.start => (&piece.end, vector.clone()),
             Some((piece, _)) => (&piece.start, Vector::default()),
             None => (&span.end, Vector::default()),
@@ -56,14 +65,24 @@ impl Knowledge {
 
     /// What is known everywhere in the span.
     pub fn least(&self, span: &Span) -> Vector {
-        let vectors = self.pieces(span).into_iter().map(|(_, vector)| vector);
-        vectors.reduce(|left, right| left.meet(&right)).unwrap_or_default()
+        let (mut least, mut next) = (None::<Vector>, &span.start);
+        for (stretch, vector) in self.overlapping(span).take_while(|_| !span.is_empty()) {
+            if *next < stretch.start {
+                break;
+            }
+            (least, next) = (Some(least.map_or_else(|| vector.clone(), |least| least.meet(vector))), &stretch.end);
+        }
+        least.filter(|_| *next >= span.end).unwrap_or_default()
     }
 
     /// Whether the vector is covered everywhere in the span.
     pub fn covers(&self, span: &Span, vector: &Vector) -> bool {
-        vector.is_empty()
-            || (self.0.gaps(span).next().is_none() && self.0.overlapping(span).all(|(_, known)| known.covers(vector)))
+        let covered_until = || {
+            self.overlapping(span).try_fold(&span.start, |next, (stretch, known)| {
+                (stretch.start <= *next && known.covers(vector)).then_some(&stretch.end)
+            })
+        };
+        vector.is_empty() || covered_until().is_some_and(|end| *end >= span.end)
     }
 
     /// Whether all that the other knows is known here.
@@ -81,13 +100,16 @@ impl Knowledge {
     /// It walks both side by side, since a link compares hundreds of stretches to find that one has changed.
     pub fn gains<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Span, &'a Vector, &'a Vector)> {
         static NOTHING: LazyLock<Vector> = LazyLock::new(Vector::default);
-        let mut theirs = other.iter().map(|(span, vector)| (&span.start, &span.end, vector)).peekable();
-        let reach = theirs.peek().map_or(Border::End, |(start, ..)| (*start).clone())..Border::End;
-        let mut mine = self.0.overlapping(reach).peekable();
+        let theirs = other.0.unshared_with(&self.0);
+        let mut theirs = theirs.map(|(span, vector)| (&span.start, &span.end, vector)).peekable();
+        let mut mine = self.0.after(theirs.peek().map_or(&Border::End, |(start, ..)| start)).peekable();
         std::iter::from_fn(move || {
             loop {
                 let (start, last, vector) = *theirs.peek()?;
-                while mine.next_if(|(span, _)| span.end <= *start).is_some() {}
+                mine.next_if(|(span, _)| span.end <= *start);
+                if mine.peek().is_some_and(|(span, _)| span.end <= *start) {
+                    mine = self.0.after(start).peekable();
+                }
                 let (end, known) = match mine.peek().copied() {
                     Some((span, known)) if span.start <= *start => (last.min(&span.end), known),
                     Some((span, _)) => (last.min(&span.start), &*NOTHING),
@@ -105,36 +127,58 @@ impl Knowledge {
     /// The part that lies in the span.
     #[must_use]
     pub fn within(&self, span: &Span) -> Self {
-        self.pieces(span).into()
+        self.over([span])
     }
 
     /// The part that lies in any of the spans.
     #[must_use]
     pub fn over<'a>(&self, spans: impl IntoIterator<Item = &'a Span>) -> Self {
-        Vec::from_iter(spans.into_iter().flat_map(|span| self.pieces(span))).into()
+        let mut part = Self::default();
+        spans.into_iter().for_each(|span| part.0.copy_from(&self.0, span));
+        part
     }
 
     /// Joins the vector into what is known over the span.
     pub fn raise(&mut self, span: &Span, vector: &Vector) {
-        for (piece, known) in self.pieces(span) {
-            if !known.covers(vector) {
-                self.0.insert(piece, known.join(vector));
-            }
+        if !self.covers(span, vector) {
+            let (pieces, mut joins) = (self.pieces(span).into_iter(), Joins::default());
+            self.0.replace(span.clone(), pieces.map(|(piece, known)| (piece, joins.of(&known, vector))));
         }
     }
 
     /// Joins in all that the other knows.
     pub fn join(&mut self, other: &Self) {
-        let joined = Vec::from_iter(self.gains(other).map(|(span, known, theirs)| (span, known.join(theirs))));
-        self.0.extend(joined);
+        if self.stretch_count() == 0 {
+            return self.clone_from(other);
+        }
+        let mut joins = Joins::default();
+        let joined = Vec::from_iter(self.gains(other).map(|(span, known, theirs)| (span, joins.of(known, theirs))));
+        for run in joined.chunk_by(|(left, _), (right, _)| left.end == right.start) {
+            self.0.replace(run[0].0.start.clone()..run[run.len() - 1].0.end.clone(), run.iter().cloned());
+        }
     }
 
     /// Replaces what is known over the span, also by less.
     pub fn set(&mut self, span: Span, vector: Vector) {
-        if span.is_empty() {
-            return;
+        self.0.replace(span.clone(), [(span, vector)]);
+    }
+}
+
+/// The last few joins. Where single keys cut a range up, a few vectors take turns, and their results can share memory too.
+#[derive(Default)]
+struct Joins {
+    last: [Option<[Vector; 3]>; 4],
+}
+
+impl Joins {
+    fn of(&mut self, left: &Vector, right: &Vector) -> Vector {
+        if let Some([.., joined]) = self.last.iter().flatten().find(|[one, other, _]| one == left && other == right) {
+            return joined.clone();
         }
-        if vector.is_empty() { self.0.remove(span) } else { self.0.insert(span, vector) }
+        let joined = left.join(right);
+        self.last.rotate_right(1);
+        self.last[0] = Some([left.clone(), right.clone(), joined.clone()]);
+        joined
     }
 }
 
@@ -150,6 +194,6 @@ impl From<Vec<(Span, Vector)>> for Knowledge {
 
 impl From<Knowledge> for Vec<(Span, Vector)> {
     fn from(knowledge: Knowledge) -> Self {
-        knowledge.0.into_iter().collect()
+        knowledge.0.iter().cloned().collect()
     }
 }

@@ -16,6 +16,7 @@ mod packed;
 pub mod planted;
 mod removal;
 mod ring;
+mod stretches;
 mod tier;
 mod time;
 mod vector;

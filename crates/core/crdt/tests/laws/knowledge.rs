@@ -90,3 +90,55 @@ proptest! {
         prop_assert_eq!(postcard::from_bytes::<Knowledge>(&bytes).unwrap(), knowledge);
     }
 }
+
+/// Enough for many blocks of stretches.
+const MANY_POSITIONS: usize = 600;
+
+fn from_table(table: &[Naive]) -> Knowledge {
+    Vec::from_iter(table.iter().enumerate().map(|(at, naive)| (span(at, at + 1), vector(*naive)))).into()
+}
+
+proptest! {
+    #![proptest_config(crate::seeded())]
+
+    #[test]
+    fn copies_of_cut_up_knowledge_change_apart(
+        first in prop::collection::vec(prop_oneof![Just([0; 3]), Just([1; 3]), naive()], MANY_POSITIONS),
+        steps in prop::collection::vec((0..5, 0..MANY_POSITIONS, prop_oneof![1..3usize, 1..300usize], naive()), 30),
+    ) {
+        let mut copies = [(); 2].map(|()| first.clone()).map(|table| (table, Knowledge::default()));
+        copies[0].1 = from_table(&first);
+        copies[1].1 = copies[0].1.clone();
+        for (kind, start, length, naive) in steps {
+            copies.reverse();
+            let ([(table, knowledge), (other_table, other)], end) = (&mut copies, (start + length).min(MANY_POSITIONS));
+            match kind {
+                0 => knowledge.set(span(start, end), vector(naive)),
+                1 => knowledge.set(span(start, end), Vector::default()),
+                2 => knowledge.raise(&span(start, end), &vector(naive)),
+                3 => knowledge.join(&other.within(&span(start, end))),
+                _ => *knowledge = other.over([&span(end, MANY_POSITIONS), &span(0, start)].into_iter().skip(length % 2)),
+            }
+            for (at, entry) in table.iter_mut().enumerate() {
+                *entry = match (kind, (start..end).contains(&at)) {
+                    (0, true) => naive,
+                    (1 | 4, true) => [0; 3],
+                    (2, true) => each(*entry, naive, u64::max),
+                    (3, true) => each(*entry, other_table[at], u64::max),
+                    (4, _) if at < start || length % 2 == 0 => other_table[at],
+                    (4, _) => [0; 3],
+                    _ => *entry,
+                };
+            }
+            let runs = table.chunk_by(|left, right| left == right).filter(|run| run[0] != [0; 3]).count();
+            prop_assert_eq!((knowledge.stretch_count(), knowledge.iter().count()), (runs, runs));
+            prop_assert_eq!((&*knowledge, &*other), (&from_table(table), &from_table(other_table)));
+            prop_assert_eq!(knowledge == other, table == other_table);
+            let lacking = (0..MANY_POSITIONS).filter(|&at| each(table[at], other_table[at], u64::max) != table[at]);
+            prop_assert_eq!(knowledge.lacks(other), lacking.map(|at| span(at, at + 1)).collect::<Spans>());
+            let least = table[start..end].iter().fold([9; 3], |least, naive| each(least, *naive, u64::min));
+            prop_assert_eq!(knowledge.least(&span(start, end)), vector(least));
+            prop_assert_eq!(knowledge.covers(&span(start, end), &vector(naive)), each(least, naive, u64::max) == least);
+        }
+    }
+}
