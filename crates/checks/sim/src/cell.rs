@@ -86,7 +86,7 @@ pub struct Process {
     pub(crate) forwards_to: BTreeSet<CellId>,
     pub(crate) run: u64,
     /// What has arrived for reading ahead, by connection, and whether that waits for the log.
-    pub(crate) fetch_messages: Vec<(u64, cellmesh_ahead::Lane, Bytes)>,
+    pub(crate) fetch_messages: Vec<(u64, cellmesh_ahead::AheadLane, Bytes)>,
     pub(crate) ahead_awaits_log: bool,
     pub(crate) notifier_awaits_log: bool,
     pub(crate) own_home: OwnHome,

@@ -382,7 +382,11 @@ impl World {
                 Task::Home(peer)
             }
             Lane::Goals | Lane::Fetch => {
-                let lane = if lane == Lane::Goals { cellmesh_ahead::Lane::Goals } else { cellmesh_ahead::Lane::Fetch };
+                let lane = if lane == Lane::Goals {
+                    cellmesh_ahead::AheadLane::Goals
+                } else {
+                    cellmesh_ahead::AheadLane::Fetch
+                };
                 self.network.fetch_bytes += bytes.len();
                 process.fetch_messages.push((end.connection, lane, bytes));
                 Task::Ahead

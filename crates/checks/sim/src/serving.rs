@@ -147,7 +147,7 @@ impl World {
             .into_iter()
             .for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
         for (connection, lane, message) in step.messages {
-            let lane = if lane == cellmesh_ahead::Lane::Goals { Lane::Goals } else { Lane::Fetch };
+            let lane = if lane == cellmesh_ahead::AheadLane::Goals { Lane::Goals } else { Lane::Fetch };
             self.send_over(cell, connection, lane, message);
         }
         self.run_again(cell, Task::Ahead, step.again);

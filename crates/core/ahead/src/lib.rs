@@ -61,7 +61,7 @@ pub struct Neighbor<'a> {
 
 /// One of a link's two ordered lanes for reading ahead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum AheadLane {
     /// Goals. They are few, and no other traffic may hold them up.
     Goals,
     /// Lists and keys.
@@ -72,7 +72,7 @@ pub enum Lane {
 #[derive(Debug, Default)]
 pub struct Step {
     /// Messages for these links, in order.
-    pub messages: Vec<(u64, Lane, Bytes)>,
+    pub messages: Vec<(u64, AheadLane, Bytes)>,
     /// Links whose sending half must be polled.
     pub hurried: Vec<u64>,
     /// Links that must end.
@@ -193,10 +193,17 @@ impl ReadAhead {
     ///
     /// `neighbors` must be listed after `messages` were taken. Poll again when a message arrives, a link begins or ends, a
     /// link's [`Step::pending_changed`](cellmesh_sync::Step::pending_changed) is set, or the waker is woken.
-    pub fn poll(&self, messages: Vec<(u64, Lane, Bytes)>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> Step {
+    pub fn poll(
+        &self,
+        messages: Vec<(u64, AheadLane, Bytes)>,
+        neighbors: &[Neighbor],
+        waker: &Waker,
+        now: Now,
+    ) -> Step {
         *self.worker_waker.lock() = Some(waker.clone());
-        let bytes =
-            |messages: &[(u64, Lane, Bytes)]| messages.iter().map(|(.., message)| message.len() as u64).sum::<u64>();
+        let bytes = |messages: &[(u64, AheadLane, Bytes)]| {
+            messages.iter().map(|(.., message)| message.len() as u64).sum::<u64>()
+        };
         let received = bytes(&messages);
         let step = self.worker.lock().poll(self, messages, neighbors, now);
         let mut totals = self.totals.lock();

@@ -16,7 +16,7 @@ use crate::goals::{Announcement, Announcer, Greeting, Own, Tenures};
 use crate::knowledge::{is_empty, most};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
-use crate::{Lane, Mode, Neighbor, ReadAhead, Step, name_of};
+use crate::{AheadLane, Mode, Neighbor, ReadAhead, Step, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -43,7 +43,7 @@ struct Channel {
     lister: Lister,
     fetcher: Fetcher,
     /// Packed messages, in order.
-    unsent: Vec<(Lane, Bytes)>,
+    unsent: Vec<(AheadLane, Bytes)>,
     /// Keys that may leave once the log is synced to here. Goals do not wait for them, since the disk may have failed.
     unsynced: Option<(Lsn, Vec<(Note, Frame)>)>,
 }
@@ -51,7 +51,8 @@ struct Channel {
 impl Channel {
     /// Returns its bytes.
     fn send(&mut self, message: &Message, frames: Vec<Frame>, ahead: &ReadAhead) -> usize {
-        let lane = if matches!(message, Message::Page(_) | Message::Keys(_)) { Lane::Fetch } else { Lane::Goals };
+        let lane =
+            if matches!(message, Message::Page(_) | Message::Keys(_)) { AheadLane::Fetch } else { AheadLane::Goals };
         let bytes = self.streams[lane as usize].pack(message, frames, &ahead.overlay.replica);
         self.unsent.push((lane, bytes.clone()));
         bytes.len()
@@ -91,7 +92,7 @@ impl Worker {
     pub fn poll(
         &mut self,
         ahead: &ReadAhead,
-        messages: Vec<(u64, Lane, Bytes)>,
+        messages: Vec<(u64, AheadLane, Bytes)>,
         neighbors: &[Neighbor],
         now: Now,
     ) -> Step {
@@ -173,7 +174,7 @@ impl Worker {
     fn receive(
         &mut self,
         ahead: &ReadAhead,
-        (lane, bytes): (Lane, &[u8]),
+        (lane, bytes): (AheadLane, &[u8]),
         from: &Neighbor,
         now: Now,
     ) -> Result<bool, Error> {

@@ -21,7 +21,7 @@ const MEMORY_DIVISOR: u64 = 16;
 /// The messages that may wait. Each answers a fetch or asks one, so only a broken peer sends this much.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
 
-type Message = (u64, cellmesh_ahead::Lane, Bytes);
+type Message = (u64, cellmesh_ahead::AheadLane, Bytes);
 
 struct Driver {
     ahead: Arc<ReadAhead>,
@@ -62,7 +62,8 @@ impl Handler for Driver {
             return link.close("too many fetches are waiting");
         }
         *bytes += message.len();
-        let lane = if lane == Lane::Goals { cellmesh_ahead::Lane::Goals } else { cellmesh_ahead::Lane::Fetch };
+        let lane =
+            if lane == Lane::Goals { cellmesh_ahead::AheadLane::Goals } else { cellmesh_ahead::AheadLane::Fetch };
         messages.push((link.id().0, lane, message));
         self.waker.wake_by_ref();
     }
@@ -102,7 +103,7 @@ impl Driver {
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
         let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);
         for (id, lane, message) in step.messages.drain(..) {
-            let lane = if lane == cellmesh_ahead::Lane::Goals { Lane::Goals } else { Lane::Fetch };
+            let lane = if lane == cellmesh_ahead::AheadLane::Goals { Lane::Goals } else { Lane::Fetch };
             with_id(id).map(|connection| connection.socket.send(lane, message));
         }
         step.hurried.iter().filter_map(|id| with_id(*id)).for_each(|connection| connection.wake(Half::Send));
