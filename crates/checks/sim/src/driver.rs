@@ -12,7 +12,7 @@ use itertools::Itertools;
 use rand::RngExt;
 
 use crate::cell::Process;
-use crate::network::Lane;
+use crate::network::SimLane;
 use crate::world::{Event, World};
 
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
@@ -191,7 +191,7 @@ impl World {
     /// Does what the cell's mesh has asked for.
     pub fn carry_out(&mut self, cell: usize, effect: Effect) {
         match effect {
-            Effect::Send(to, bytes) => self.send(cell, self.index_of(&to), Lane::Control, bytes.into()),
+            Effect::Send(to, bytes) => self.send(cell, self.index_of(&to), SimLane::Control, bytes.into()),
             Effect::Dial(names) => {
                 self.dial_newcomers(cell, &names);
                 self.process(cell).dials = names;
@@ -258,7 +258,7 @@ impl World {
             self.send(
                 cell,
                 peer,
-                if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl },
+                if lane == cellmesh_sync::Lane::Bulk { SimLane::SyncBulk } else { SimLane::SyncControl },
                 bytes,
             );
         }

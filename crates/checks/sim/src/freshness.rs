@@ -15,7 +15,7 @@ use rand::RngExt;
 use crate::Action;
 use crate::driver::Task;
 use crate::keys::Key;
-use crate::network::Lane;
+use crate::network::SimLane;
 use crate::oracle::{Effect, Operation};
 use crate::world::World;
 
@@ -66,7 +66,7 @@ impl World {
             }
             if self.random.random_ratio(1, 4) {
                 let (until, peer) = (self.now + self.up_to(FETCH_DELAY_MAX), third % self.cells.len());
-                self.cells[cell].ends.contains_key(&peer).then(|| self.hold_back(peer, cell, &[Lane::Fetch], until));
+                self.cells[cell].ends.contains_key(&peer).then(|| self.hold_back(peer, cell, &[SimLane::Fetch], until));
             }
             self.run_for(STEP);
             for (cell, key) in (0..self.cells.len()).cartesian_product(0..self.keys.all.len()) {

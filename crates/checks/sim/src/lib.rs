@@ -37,7 +37,7 @@ pub use cell::{Cell, Process};
 pub use driver::{Task, TaskKind};
 pub use generate::{KNOWN_CASES, KnownCase};
 pub use limits::Limits;
-pub use network::{End, Lane, LinkPlan, Network};
+pub use network::{End, LinkPlan, Network, SimLane};
 pub use oracle::{Effect, Operation, Oracle};
 pub use script::{Action, Script, Step};
 pub use timing::Timing;

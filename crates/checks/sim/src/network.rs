@@ -23,7 +23,7 @@ const REDIAL_DELAY_MAX: Duration = Duration::from_secs(2);
 
 /// A part of a connection that keeps its messages in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, strum::EnumCount)]
-pub enum Lane {
+pub enum SimLane {
     /// Between meshes.
     Control,
     /// Forwarded requests and their answers.
@@ -70,12 +70,12 @@ pub struct End {
     /// What the sending and the receiving half asked for at their last polls.
     pub(crate) waits: [Step; 2],
     /// What is on its way to this end, and the time before which none of it arrives.
-    incoming: [(VecDeque<Bytes>, Duration); Lane::COUNT],
+    incoming: [(VecDeque<Bytes>, Duration); SimLane::COUNT],
 }
 
 impl End {
     /// How many messages of this lane are on their way here.
-    pub fn awaited(&self, lane: Lane) -> usize {
+    pub fn awaited(&self, lane: SimLane) -> usize {
         self.incoming[lane as usize].0.len()
     }
 }
@@ -92,13 +92,13 @@ pub struct Network {
     /// Those of reading ahead, over all links.
     pub fetch_bytes: usize,
     pub(crate) bytes_sent: usize,
-    messages_sent: [usize; Lane::COUNT],
+    messages_sent: [usize; SimLane::COUNT],
     connections: u64,
 }
 
 impl Network {
     /// How many messages all cells have sent on these lanes.
-    pub fn messages_sent(&self, lanes: &[Lane]) -> usize {
+    pub fn messages_sent(&self, lanes: &[SimLane]) -> usize {
         lanes.iter().map(|lane| self.messages_sent[*lane as usize]).sum()
     }
 }
@@ -116,7 +116,7 @@ pub struct Event {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Kind {
-    Arrival(Lane),
+    Arrival(SimLane),
     Stall,
     Doubt,
 }
@@ -192,7 +192,7 @@ impl World {
     }
 
     /// Lets nothing arrive on these lanes of a link until that time, in place of any earlier call.
-    pub fn hold_back(&mut self, from: usize, to: usize, lanes: &[Lane], until: Duration) {
+    pub fn hold_back(&mut self, from: usize, to: usize, lanes: &[SimLane], until: Duration) {
         for &lane in lanes {
             let end = self.cells[to].ends.get_mut(&from).expect("the cells are linked");
             let before = std::mem::replace(&mut end.incoming[lane as usize].1, until);
@@ -293,7 +293,7 @@ impl World {
         }
     }
 
-    pub(crate) fn send(&mut self, from: usize, to: usize, lane: Lane, bytes: Bytes) {
+    pub(crate) fn send(&mut self, from: usize, to: usize, lane: SimLane, bytes: Bytes) {
         self.note((from, to, lane, &bytes));
         self.network.bytes_sent += bytes.len();
         self.network.messages_sent[lane as usize] += 1;
@@ -302,19 +302,19 @@ impl World {
         };
         let (connection, rate) = (near.connection, self.limits.bytes_per_second as f64);
         let free_at = match lane {
-            Lane::SyncBulk => Some(&mut near.bulk_free_at),
-            Lane::Goals | Lane::Fetch => Some(&mut near.fetches_free_at),
+            SimLane::SyncBulk => Some(&mut near.bulk_free_at),
+            SimLane::Goals | SimLane::Fetch => Some(&mut near.fetches_free_at),
             _ => None,
         };
         let queued = free_at.filter(|_| rate > 0.0).map_or(Duration::ZERO, |free_at| {
             let sending = Duration::from_secs_f64(bytes.len() as f64 / rate);
             *free_at = self.now.max(*free_at) + sending;
             // Goals overtake fetches.
-            if lane == Lane::Goals { sending } else { *free_at - self.now }
+            if lane == SimLane::Goals { sending } else { *free_at - self.now }
         });
         // The first stream goes before or after the others by turns.
-        let goes_last = (lane == Lane::FirstStream) == self.network.bytes_sent.count_ones().is_multiple_of(2);
-        let goes_last = goes_last && matches!(lane, Lane::FirstStream | Lane::Forward);
+        let goes_last = (lane == SimLane::FirstStream) == self.network.bytes_sent.count_ones().is_multiple_of(2);
+        let goes_last = goes_last && matches!(lane, SimLane::FirstStream | SimLane::Forward);
         if let Some(end) = self.end_of(to, from, connection) {
             end.incoming[lane as usize].0.push_back(bytes);
             let (at, kind) = (self.arrival() + queued, Kind::Arrival(lane));
@@ -361,28 +361,28 @@ impl World {
     }
 
     /// Hands a cell the next message that is on its way from the peer on this lane.
-    pub fn receive(&mut self, cell: usize, peer: usize, lane: Lane) {
+    pub fn receive(&mut self, cell: usize, peer: usize, lane: SimLane) {
         let (name, now) = (self.cells[peer].spec.name.clone(), self.cells[cell].now(self.now));
         let process = &mut *self.cells[cell];
         let end = process.ends.get_mut(&peer).expect("the end is open");
         end.heard_at = self.now;
         let bytes = end.incoming[lane as usize].0.pop_front().expect("each arrival has its message");
         let task = match lane {
-            Lane::Control => {
+            SimLane::Control => {
                 process.mesh().handle_message(&name, &bytes, now);
                 Task::Mesh
             }
-            Lane::Notify => {
+            SimLane::Notify => {
                 let handled = process.service.notifier().handle_message(&name, &bytes);
                 handled.unwrap_or_else(|error| panic!("cell {cell} refused notifications from cell {peer}: {error}"));
                 Task::Notify
             }
-            Lane::Forward | Lane::FirstStream => {
+            SimLane::Forward | SimLane::FirstStream => {
                 self.receive_forwarded(cell, peer, &bytes);
                 Task::Home(peer)
             }
-            Lane::Goals | Lane::Fetch => {
-                let lane = if lane == Lane::Goals {
+            SimLane::Goals | SimLane::Fetch => {
+                let lane = if lane == SimLane::Goals {
                     cellmesh_ahead::AheadLane::Goals
                 } else {
                     cellmesh_ahead::AheadLane::Fetch
@@ -391,7 +391,7 @@ impl World {
                 process.fetch_messages.push((end.connection, lane, bytes));
                 Task::Ahead
             }
-            Lane::SyncControl | Lane::SyncBulk => {
+            SimLane::SyncControl | SimLane::SyncBulk => {
                 *self.network.carried.entry((peer, cell)).or_default() += bytes.len();
                 let half = end.link.handle_message(&bytes);
                 Task::of(

@@ -14,7 +14,7 @@ use cellmesh_sync::{Half, Link};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
-use crate::network::Lane;
+use crate::network::SimLane;
 use crate::world::World;
 
 /// What sessions see of the rest of their cell.
@@ -105,7 +105,12 @@ impl World {
         let transmits = process.service.poll(&process.surroundings.waker(Task::Route), now);
         for (connection, message) in transmits.messages {
             let is_apart = self.limits.parts_streams && Direction::of(&message) == Ok(Direction::Asks(0));
-            self.send_over(cell, connection, if is_apart { Lane::FirstStream } else { Lane::Forward }, message.into());
+            self.send_over(
+                cell,
+                connection,
+                if is_apart { SimLane::FirstStream } else { SimLane::Forward },
+                message.into(),
+            );
         }
         if let Some(wanted) = transmits.wanted {
             self.dial_newcomers(cell, &wanted);
@@ -123,7 +128,7 @@ impl World {
         output
             .messages
             .into_iter()
-            .for_each(|(to, message)| self.send(cell, self.index_of(&to), Lane::Notify, message.into()));
+            .for_each(|(to, message)| self.send(cell, self.index_of(&to), SimLane::Notify, message.into()));
         self.run_again(cell, Task::Notify, output.wake_at);
     }
 
@@ -147,13 +152,13 @@ impl World {
             .into_iter()
             .for_each(|peer| self.run_soon(cell, Task::of(Half::Send, peer)));
         for (connection, lane, message) in step.messages {
-            let lane = if lane == cellmesh_ahead::AheadLane::Goals { Lane::Goals } else { Lane::Fetch };
+            let lane = if lane == cellmesh_ahead::AheadLane::Goals { SimLane::Goals } else { SimLane::Fetch };
             self.send_over(cell, connection, lane, message);
         }
         self.run_again(cell, Task::Ahead, step.again);
     }
 
-    fn send_over(&mut self, cell: usize, connection: u64, lane: Lane, message: bytes::Bytes) {
+    fn send_over(&mut self, cell: usize, connection: u64, lane: SimLane, message: bytes::Bytes) {
         if let Some((&peer, _)) = self.process(cell).ends.iter().find(|(_, end)| end.connection == connection) {
             self.send(cell, peer, lane, message);
         }
@@ -167,7 +172,7 @@ impl World {
         let wake_at = end.home.poll(&process.surroundings.waker(Task::Home(peer)), now);
         let messages = Vec::from_iter(std::iter::from_fn(|| end.home.poll_transmit()));
         let again = if messages.is_empty() { wake_at } else { Some(now.uptime) };
-        messages.into_iter().for_each(|message| self.send(cell, peer, Lane::Forward, message.into()));
+        messages.into_iter().for_each(|message| self.send(cell, peer, SimLane::Forward, message.into()));
         self.run_again(cell, Task::Home(peer), again);
     }
 

@@ -8,7 +8,7 @@ use cellmesh_crdt::{CellId, Knowledge, Now, Position, RING, Spans, Tier, Vector}
 use cellmesh_map::{CellSpec, Change, DiskId, Map, Member, Range, RoundStep, Status, Stretch};
 use cellmesh_mesh::{Config, Effect, ProposalError, RoundsConfig, Ticket};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sim::{Cell, Lane, Limits, Timing, World};
+use cellmesh_sim::{Cell, Limits, SimLane, Timing, World};
 use itertools::Itertools;
 
 use crate::numbers::member;
@@ -205,7 +205,7 @@ impl Stage {
             }
             self.connect(one, other, |_, _| ());
         }
-        let awaited = |stage: &Self, (from, to): (usize, usize)| stage.cells[to].ends[&from].awaited(Lane::Control);
+        let awaited = |stage: &Self, (from, to): (usize, usize)| stage.cells[to].ends[&from].awaited(SimLane::Control);
         loop {
             [one, other].into_iter().for_each(|cell| self.poll(cell));
             if ways.iter().all(|way| awaited(self, *way) == 0) {
@@ -214,7 +214,7 @@ impl Stage {
             for (from, to) in ways {
                 for _ in 0..awaited(self, (from, to)) {
                     self.now += MOMENT;
-                    self.receive(to, from, Lane::Control);
+                    self.receive(to, from, SimLane::Control);
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cellmesh_crdt::{Now, Tier};
 use cellmesh_map::{CellSpec, Change, Claim, ClusterId, DiskId, Map, first_voters};
 use cellmesh_mesh::{Effect, View};
-use cellmesh_sim::Lane;
+use cellmesh_sim::SimLane;
 use proptest::prelude::*;
 
 use crate::world::{World, field};
@@ -20,9 +20,9 @@ fn an_idle_cluster_is_silent() {
     let mut world = World::new(7, 3, &[field("ship", &["{east}"]), field("truck", &["*"]), field("tent", &[])]);
     world.write("ship", KEY);
     world.run_for(A_WHILE);
-    let before = world.network.messages_sent(&[Lane::Control]);
+    let before = world.network.messages_sent(&[SimLane::Control]);
     world.run_for(A_WHILE);
-    assert_eq!(world.network.messages_sent(&[Lane::Control]), before);
+    assert_eq!(world.network.messages_sent(&[SimLane::Control]), before);
     assert_eq!((world.cell("ship").mesh().wake_at(), world.cell("ship").ends.len()), (None, 1));
 }
 

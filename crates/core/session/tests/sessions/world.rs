@@ -14,7 +14,7 @@ use cellmesh_replica::Source;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::{Reply, parse_reply};
 use cellmesh_session::{Account, Config, Connection, Passwords, Pending, RulesError, Users};
-use cellmesh_sim::{Cell, Lane, Limits, Task, TaskKind, Timing};
+use cellmesh_sim::{Cell, Limits, SimLane, Task, TaskKind, Timing};
 use itertools::Itertools;
 
 pub const CORES: [&str; 3] = ["a", "b", "c"];
@@ -127,7 +127,7 @@ impl World {
 
     /// How many messages forwarding has sent.
     pub fn message_count(&self) -> usize {
-        self.sim.network.messages_sent(&[Lane::Forward, Lane::FirstStream])
+        self.sim.network.messages_sent(&[SimLane::Forward, SimLane::FirstStream])
     }
 
     /// Starts a cell on this disk, in place of any earlier run, and links it to all others.

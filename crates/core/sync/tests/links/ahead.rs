@@ -7,7 +7,7 @@ use cellmesh_ahead::{Config, Freshness, Mode};
 use cellmesh_crdt::{Blob, Border, Position};
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_replica::{Access, TokenId};
-use cellmesh_sim::Lane;
+use cellmesh_sim::SimLane;
 use cellmesh_sync::Pace;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -426,7 +426,7 @@ fn an_answer_that_the_replay_has_overtaken_is_not_believed() {
     while !is_replayed(&net, &key) {
         assert!(!net.is_caught_up(), "the past was never replayed");
         let until = net.now + 2 * crate::net::TICK;
-        net.hold_back(SHIP, HOME, &[Lane::Fetch], until);
+        net.hold_back(SHIP, HOME, &[SimLane::Fetch], until);
         net.tick();
     }
     assert!(read(&mut net, HOME, &key).is_empty());

@@ -9,13 +9,13 @@ use cellmesh_ahead::{Config as AheadConfig, Freshness, Mode, Read};
 use cellmesh_crdt::{Border, Position, RING, Span, Spans, Tier};
 use cellmesh_map::CellSpec;
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_sim::{Cell, Lane, Limits, TaskKind, Timing, World};
+use cellmesh_sim::{Cell, Limits, SimLane, TaskKind, Timing, World};
 use cellmesh_sync::{Budget, Config, Counters, Link};
 
 use crate::versions::Change;
 
 pub const TICK: Duration = Duration::from_millis(5);
-pub const LANES: [Lane; 4] = [Lane::SyncControl, Lane::SyncBulk, Lane::Goals, Lane::Fetch];
+pub const LANES: [SimLane; 4] = [SimLane::SyncControl, SimLane::SyncBulk, SimLane::Goals, SimLane::Fetch];
 /// Links alone are under test, and the store is written when a test says so.
 const HELD: [TaskKind; 4] = [TaskKind::Route, TaskKind::Dial, TaskKind::WriteBack, TaskKind::TrimLog];
 
