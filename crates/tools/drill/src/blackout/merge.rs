@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{interval, sleep};
 
 use super::Drill;
-use super::report::{Link, LinkPoint, ProgressPoint};
+use super::report::{LinkPoint, LinkReport, ProgressPoint};
 use crate::check::{floor, take_sample};
 use crate::load::Tally;
 
@@ -94,7 +94,7 @@ impl Drill {
     }
 
     /// What each dark cell's link carried, beside its floor.
-    pub(super) async fn links(&self, merge: &Merge) -> Result<Vec<Link>> {
+    pub(super) async fn links(&self, merge: &Merge) -> Result<Vec<LinkReport>> {
         let keys = Arc::new(self.oracle.keys_written(&merge.written_ns));
         let floors = self.options.dark_cells().map(|cell| {
             let (oracle, keys, written_ns) = (Arc::clone(&self.oracle), Arc::clone(&keys), merge.written_ns.clone());
@@ -103,7 +103,7 @@ impl Drill {
         });
         let floors = try_join_all(floors).await?;
         itertools::izip!(self.dark_names(), floors, &merge.carried)
-            .map(|(cell, floor, carried)| Ok(Link { cell: cell.clone(), floor: floor?, carried: *carried }))
+            .map(|(cell, floor, carried)| Ok(LinkReport { cell: cell.clone(), floor: floor?, carried: *carried }))
             .collect()
     }
 }

@@ -34,7 +34,7 @@ pub struct Report {
     pub(super) link_bytes: u64,
     /// Without the bytes of reading ahead.
     pub(super) link_bytes_over_floor: f64,
-    pub(super) links: Vec<Link>,
+    pub(super) links: Vec<LinkReport>,
     pub(super) calm: Tiers,
     pub(super) merging: Tiers,
     pub(super) reading_ahead: ReadingAhead,
@@ -49,7 +49,7 @@ pub struct Report {
 }
 
 #[derive(Debug, Serialize)]
-pub struct Link {
+pub struct LinkReport {
     pub cell: String,
     pub floor: Traffic,
     pub carried: Traffic,
