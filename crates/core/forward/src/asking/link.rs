@@ -86,7 +86,13 @@ impl<W: Work> Link<W> {
 
     /// Queues a request, on behalf of `user` if the peer has to check that for itself.
     #[inline]
-    pub fn send(&mut self, request: Request<W>, stream: usize, flight: u32, user: Option<&dyn Login>) {
+    pub fn send(
+        &mut self,
+        request: Request<W>,
+        (stream, flight): (usize, u32),
+        is_spared: bool,
+        user: Option<&dyn Login>,
+    ) {
         // Field cells get stolen, so passwords go to the core alone.
         let user = user.filter(|_| self.facts.tier == Tier::Core);
         if let Some(user) = user
@@ -99,7 +105,7 @@ impl<W: Work> Link<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
-            is_spared: request.is_spared,
+            is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
             work: &request.job.work,

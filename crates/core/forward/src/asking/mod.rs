@@ -11,6 +11,7 @@ mod route;
 mod router;
 mod routes;
 mod session;
+mod sessions;
 mod survey;
 
 use std::collections::BTreeSet;

@@ -1,46 +1,32 @@
 //! Gives each request an outcome: it passes events on to the routes and the sessions, and their requests to the links.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
 use cellmesh_crdt::{Blob, CellId, Knowledge, Now, probe};
-use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
 use cellmesh_replica::Lsn;
 
 use super::Census;
 use super::ledger::{Loss, Writes};
 use super::link::{Link, Sent};
-use super::peers::{HERE, PeerIndex, Peers};
+use super::peers::{PeerIndex, Peers};
 use super::routes::{Routes, around};
-use super::session::{Request, Session};
-use crate::wire::{Item, QUESTION_STREAM};
-use crate::{
-    Answer, Failure, Goal, Letter, LinkFacts, Mailbox, Outcome, STREAMS, SessionId, Setup, Submission, Table, Ticket,
-    Transmits, WireError, Work,
-};
+use super::session::Request;
+use super::sessions::{Delivery, Sessions};
+use crate::wire::Item;
+use crate::{Answer, Failure, Letter, LinkFacts, Outcome, STREAMS, Setup, Table, Transmits, WireError, Work};
 
 /// A debt of more stretches is paid by surveys alone, since each report would have to walk it.
 const STRETCHES_MAX: usize = 64;
-
-type Delivery = (Arc<Mailbox>, Vec<(Ticket, Outcome)>);
 
 pub(super) struct Router<W> {
     peers: Peers<W>,
     routes: Routes,
     writes: Writes,
-    sessions: HashMap<SessionId, Session<W>, foldhash::fast::FixedState>,
-    /// The sessions that something has happened to, which may have outcomes or be able to send.
-    touched: Vec<SessionId>,
-    /// The sessions that have requests in their queues.
-    waiting: BTreeSet<SessionId>,
-    /// Requests for a named cell whose link is being dialed.
-    direct: Vec<Request<W>>,
-    /// Where this cell's own replica has shown something that is lost.
-    lost_here: BTreeSet<Stretch>,
+    sessions: Sessions<W>,
     /// Whether routes and waiting requests are to be looked at, and the uptime at which they are in any case.
     has_news: bool,
     next_look: Duration,
@@ -52,28 +38,14 @@ impl<W: Work> Router<W> {
     pub fn new(setup: Setup, census: Arc<Census>) -> Self {
         let mut peers = Peers::new(setup.cell.clone(), setup.tier, setup.config, census);
         let routes = Routes::new(setup, &mut peers);
-        let (writes, sessions, touched, waiting, direct, has_news, next_look, driver, needs_driver) =
-            Default::default();
-        Self {
-            peers,
-            routes,
-            writes,
-            sessions,
-            touched,
-            waiting,
-            direct,
-            lost_here: BTreeSet::new(),
-            has_news,
-            next_look,
-            driver,
-            needs_driver,
-        }
+        let (writes, has_news, next_look, driver, needs_driver) = Default::default();
+        Self { peers, routes, writes, sessions: Sessions::new(), has_news, next_look, driver, needs_driver }
     }
 
     pub fn handle_view(&mut self, view: &View, now: Now) {
         if let Some(map) = &view.map {
             self.routes.follow(view, map, &mut self.peers, &mut self.writes, now.uptime);
-            self.recall_strays();
+            self.sessions.recall_strays(&self.routes, &mut self.peers);
             self.has_news = true;
         }
     }
@@ -151,9 +123,9 @@ impl<W: Work> Router<W> {
         let mut later_writers = BTreeSet::new();
         for request in unanswered.into_iter().rev() {
             // Run again, a read could show a write that its session sent after it.
-            let is_final = later_writers.contains(&request.session) || matches!(request.job.goal, Goal::Ask(_));
+            let is_final = later_writers.contains(&request.session) || request.is_question();
             later_writers.extend(request.job.is_write.then_some(request.session));
-            let Some(session) = self.land(&request) else { continue };
+            let Some(session) = self.sessions.land(&request) else { continue };
             if request.job.is_write {
                 probe!("session: a forwarded write is uncertain");
                 session.fail(&request, Failure::Uncertain);
@@ -164,22 +136,6 @@ impl<W: Work> Router<W> {
             }
         }
         self.has_news = true;
-    }
-
-    /// The session of a request that is no longer in flight, unless it is over.
-    #[inline]
-    fn land(&mut self, request: &Request<W>) -> Option<&mut Session<W>> {
-        let session = self.touch(request.session)?;
-        session.land(request);
-        Some(session)
-    }
-
-    #[inline]
-    fn touch(&mut self, session: SessionId) -> Option<&mut Session<W>> {
-        if self.touched.last() != Some(&session) {
-            self.touched.push(session);
-        }
-        self.sessions.get_mut(&session)
     }
 
     pub fn handle_answers(
@@ -255,7 +211,7 @@ impl<W: Work> Router<W> {
             }
             self.has_news = true;
         }
-        let Some(session) = self.land(&request) else { return Ok(None) };
+        let Some(session) = self.sessions.land(&request) else { return Ok(None) };
         match answer {
             Answer::Done { .. } if request.job.work.fits(&reply) => {
                 session.note_answer(&request.job.positions, stamp);
@@ -268,7 +224,7 @@ impl<W: Work> Router<W> {
                 return Err(WireError::BadReply);
             }
             Answer::Failed(reason) => session.fail(&request, Failure::Refused(reason)),
-            _ if matches!(request.job.goal, Goal::Ask(_)) => session.fail(&request, Failure::Loading),
+            _ if request.is_question() => session.fail(&request, Failure::Loading),
             _ if request.is_overdue => session.fail(&request, Failure::Behind),
             Answer::NotServed | Answer::SentBack => session.put_back(request),
         }
@@ -286,7 +242,7 @@ impl<W: Work> Router<W> {
                     // An old server may owe thousands of answers, and the range is soon paid for whole.
                     _ if request.is_usual => drop(left.insert(index)),
                     _ => {
-                        let source = (peer, matches!(request.job.goal, Goal::Ask(_)));
+                        let source = (peer, request.is_question());
                         self.routes.owe(index, source, &around(*position), &mut self.peers, now);
                     }
                 }
@@ -297,110 +253,11 @@ impl<W: Work> Router<W> {
         }
     }
 
-    fn submit(&mut self, submission: Submission<W>, now: Duration) {
-        let Submission { session: id, user, protocol, mailbox, jobs, made_at } = submission;
-        self.touched.push(id);
-        let session = self.sessions.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
-        if id <= self.peers.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
-            session.lost.extend(&self.lost_here);
-        }
-        session.user = user;
-        session.begin_submission();
-        for (ticket, job, may_wait) in jobs {
-            let order = self.peers.next_number();
-            let request = Request {
-                job,
-                session: id,
-                ticket,
-                protocol,
-                order,
-                made_at,
-                may_wait,
-                is_overdue: false,
-                is_spared: false,
-                is_usual: false,
-            };
-            if matches!(request.job.goal, Goal::Ask(_)) {
-                session.has_asked_by_name |= !request.job.positions.is_empty();
-                self.direct.push(request);
-                self.has_news = true;
-            } else if !session.queue.is_empty() {
-                session.queue.push_back(request);
-            } else if let Some(request) = session.send(request, &mut self.routes, &mut self.peers, now) {
-                session.queue.push_back(request);
-            }
-        }
-    }
-
-    /// Has a session's requests run at once, or refused.
-    fn stop_waiting(&mut self, id: SessionId, now: Duration) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        let made_by = now.saturating_sub(self.peers.config.wait_max / 2);
-        session.withdraw(&mut self.peers);
-        for (peer, link) in self.peers.links() {
-            for request in link.requests().filter(|request| request.session == id) {
-                // This cell's own replica gets one more try, since a pause of the whole cell may be all that was wrong.
-                (request.may_wait, request.is_overdue) = (false, request.made_at <= made_by && peer != HERE);
-            }
-        }
-        session.queue.iter_mut().for_each(|request| request.may_wait = false);
-        self.touched.push(id);
-    }
-
-    /// Forgets a session's requests, but for its questions to named cells, which hold up nothing.
-    fn forget_requests(&mut self, id: SessionId) {
-        let Some(session) = self.sessions.get_mut(&id) else { return };
-        session.withdraw(&mut self.peers);
-        session.queue.clear();
-        let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == id && !matches!(it.job.goal, Goal::Ask(_)));
-        self.peers.links().flat_map(|(_, link)| link.abandon(is_its)).for_each(|request| session.land(&request));
-        self.touched.push(id);
-    }
-
-    fn withdraw(&mut self, id: SessionId) {
-        if let Some(session) = self.sessions.get_mut(&id) {
-            session.has_given_up = true;
-            session.withdraw(&mut self.peers);
-            self.touched.push(id);
-        }
-    }
-
-    /// Has requests sent back that may be held by a replica which is no longer their server.
-    fn recall_strays(&mut self) {
-        let mut sessions = BTreeSet::new();
-        for (peer, link) in self.peers.links() {
-            let is_elsewhere = |at: &_| self.routes.list[self.routes.at(*at)].server != Some(peer);
-            let strays = link.requests().filter(|it| it.is_usual && it.job.positions.iter().any(is_elsewhere));
-            sessions.extend(strays.map(|request| request.session));
-        }
-        for id in sessions {
-            self.sessions.entry(id).and_modify(|session| session.withdraw(&mut self.peers));
-        }
-    }
-
     /// Ends the sessions that may have seen what a route has lost, and lets the requests of the others run.
     fn handle_loss(&mut self, index: usize, loss: &Loss, now: Duration) {
         let route = &self.routes.list[index];
-        let firsts = route.debt.sources.iter().filter_map(|peer| Some((*peer, self.peers[*peer].reports.cut(loss)?)));
-        let firsts = Vec::from_iter(firsts);
-        let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
-        self.lost_here.extend((last_local > 0).then_some(route.stretch));
-        self.peers.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
-        let has_seen = |session: &&mut Session<W>| {
-            session.id <= last_local
-                || (session.id <= route.last_witness
-                    && firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first)))
-        };
-        let mut ended = Vec::from_iter(self.sessions.values_mut().filter(has_seen));
-        ended.sort_unstable_by_key(|session| session.id);
-        for session in ended {
-            probe!("session: a session is ended");
-            session.lost.push(route.stretch);
-            session.mailbox.end();
-            // This goes before the lower need on the session's stream.
-            session.withdraw(&mut self.peers);
-            self.touched.push(session.id);
-        }
+        // Their withdrawals go before the lower need on their streams.
+        self.sessions.end_witnesses(route, loss, &mut self.peers);
         let start = route.stretch.start;
         let told = self.peers.links().flat_map(|(peer, link)| {
             Vec::from_iter((0..STREAMS).filter(|it| link.need_edition(*it, start) != 0).map(|stream| (peer, stream)))
@@ -430,49 +287,20 @@ impl<W: Work> Router<W> {
             }
         }
         if has_moved {
-            self.recall_strays();
+            self.sessions.recall_strays(&self.routes, &mut self.peers);
         }
-        self.touched.extend(&self.waiting);
-        std::mem::take(&mut self.direct).into_iter().for_each(|request| self.send_direct(request, now));
+        self.sessions.look(&mut self.peers, now);
         (self.has_news, self.next_look, self.needs_driver) = (false, now + self.peers.config.ask_interval / 4, true);
     }
 
-    fn send_direct(&mut self, request: Request<W>, now: Duration) {
-        let (Goal::Ask(cell), Some(session)) = (&request.job.goal, self.sessions.get_mut(&request.session)) else {
-            return;
-        };
-        let peer = self.peers.index_of(cell);
-        self.peers.want(peer, now);
-        let (flight, is_dialing) = (session.next_flight_id(), self.peers.is_dialing(peer, now));
-        let user = self.peers.is_field.then_some(&*session.user);
-        let stream = request.stream().unwrap_or(QUESTION_STREAM);
-        match &mut self.peers[peer].link {
-            Some(link) if !session.has_given_up => link.send(request, stream, flight, user),
-            None if is_dialing && !session.has_given_up => self.direct.push(request),
-            _ => {
-                session.fail(&request, Failure::NoReplica);
-                self.touched.push(session.id);
-            }
-        }
-    }
-
     fn is_waiting(&self) -> bool {
-        !(self.routes.surveyed.is_empty() && self.waiting.is_empty() && self.direct.is_empty())
+        !self.routes.surveyed.is_empty() || self.sessions.has_waiting()
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.
     pub fn poll(&mut self, letters: Vec<Letter<W>>, waker: &Waker, now: Now) -> Transmits {
         for letter in letters {
-            match letter {
-                Letter::Jobs(submission) => self.submit(submission, now.uptime),
-                Letter::StopWaiting(session) => self.stop_waiting(session, now.uptime),
-                Letter::GiveUp(session) => self.forget_requests(session),
-                Letter::Withdraw(session) => self.withdraw(session),
-                Letter::Close(session) => {
-                    self.withdraw(session);
-                    self.sessions.remove(&session);
-                }
-            }
+            self.sessions.handle(letter, &mut self.routes, &mut self.peers, now.uptime);
         }
         self.has_news |= self.is_waiting() && now.uptime >= self.next_look;
         self.settle(now.uptime);
@@ -482,35 +310,20 @@ impl<W: Work> Router<W> {
         transmits
     }
 
-    /// Acts on what has happened, and leaves in `touched` the sessions that have mail.
+    /// Acts on what has happened.
     fn settle(&mut self, now: Duration) {
         if self.has_news {
             self.look(now);
         }
         // What connections ran themselves is owed before any request goes elsewhere.
         self.routes.publish(&mut self.peers, now);
-        self.touched.retain(|id| {
-            let Some(session) = self.sessions.get_mut(id) else {
-                self.waiting.remove(id);
-                return false;
-            };
-            if !session.queue.is_empty() || !self.waiting.is_empty() {
-                session.send_queued(&mut self.routes, &mut self.peers, now);
-                _ = if session.queue.is_empty() { self.waiting.remove(id) } else { self.waiting.insert(*id) };
-                self.needs_driver = true;
-            }
-            !session.outcomes.is_empty() || session.mailbox.has_ended()
-        });
+        self.needs_driver |= self.sessions.send_queued(&mut self.routes, &mut self.peers, now);
         self.routes.publish(&mut self.peers, now);
     }
 
     /// Ends a call. Returns who is to be woken, and the mail.
     pub fn finish(&mut self, now: Now) -> (Option<Waker>, Vec<Delivery>) {
         self.settle(now.uptime);
-        let mail = self.touched.drain(..).filter_map(|id| {
-            let session = self.sessions.get_mut(&id)?;
-            Some((session.mailbox.clone(), std::mem::take(&mut session.outcomes)))
-        });
-        (self.driver.take_if(|_| self.needs_driver), mail.collect())
+        (self.driver.take_if(|_| self.needs_driver), self.sessions.take_mail())
     }
 }

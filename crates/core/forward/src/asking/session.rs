@@ -13,9 +13,10 @@ use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
 use super::ledger::Stamp;
+use super::link::Sent;
 use super::peers::{HERE, PeerIndex, Peers};
 use super::routes::{Routes, Way};
-use crate::wire::{QUICK_STREAMS, WALK_STREAM};
+use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
 
 /// Requests that come close together share a stream, and so a message, a report and a wait for the home's log.
@@ -35,13 +36,17 @@ pub(super) struct Request<W> {
     pub may_wait: bool,
     /// Whether it has had its wait, so that it is refused if it is sent back.
     pub is_overdue: bool,
-    /// Whether it is to run whatever the need, unless it reads.
-    pub is_spared: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
 }
 
 impl<W: Work> Request<W> {
+    /// Whether it is for a named cell. Such a request belongs to no flight.
+    #[inline]
+    pub fn is_question(&self) -> bool {
+        matches!(self.job.goal, Goal::Ask(_))
+    }
+
     /// The stream that it must take, if any. A question about a token must not overtake that token's write, whichever
     /// sessions sent them.
     #[inline]
@@ -66,7 +71,7 @@ struct Flight {
 
 pub(super) struct Session<W> {
     pub id: SessionId,
-    pub user: Arc<dyn Login>,
+    user: Arc<dyn Login>,
     pub mailbox: Arc<Mailbox>,
     /// The requests that have yet to leave, in order.
     pub queue: VecDeque<Request<W>>,
@@ -74,7 +79,7 @@ pub(super) struct Session<W> {
     pub outcomes: Vec<(Ticket, Outcome)>,
     /// Where it may have seen more than any cell in reach has.
     pub lost: Vec<Stretch>,
-    pub has_given_up: bool,
+    has_given_up: bool,
     /// Whether it has asked a named cell about some keys, and so may have seen more of them than their server has.
     pub has_asked_by_name: bool,
     flight: Flight,
@@ -108,7 +113,8 @@ impl<W: Work> Session<W> {
     }
 
     /// Notes that new requests are about to be queued.
-    pub fn begin_submission(&mut self) {
+    pub fn begin_submission(&mut self, user: Arc<dyn Login>) {
+        self.user = user;
         self.is_turned_back &= !self.queue.is_empty() || self.flight.unanswered_count > 0;
     }
 
@@ -179,18 +185,60 @@ impl<W: Work> Session<W> {
         }
         flight.unanswered_count += 1;
         request.is_usual = is_usual;
-        request.is_spared = peer == HERE
+        let is_spared = peer == HERE
             && request.job.is_write
             && !self.has_asked_by_name
             && indexes.iter().all(|it| routes.list[*it].spares_writes);
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);
-        peers[peer].link.as_mut().expect("a way has a link").send(request, flight.stream, flight.id, user);
+        peers[peer].link.as_mut().expect("a way has a link").send(request, (flight.stream, flight.id), is_spared, user);
         None
     }
 
-    pub fn next_flight_id(&mut self) -> u32 {
+    /// Sends a request for a named cell. Returns it if that cell is being dialed.
+    pub fn ask(&mut self, request: Request<W>, peers: &mut Peers<W>, now: Duration) -> Option<Request<W>> {
+        let Goal::Ask(cell) = &request.job.goal else { return None };
+        let (peer, stream) = (peers.index_of(cell), request.stream().unwrap_or(QUESTION_STREAM));
+        peers.want(peer, now);
+        let (flight, is_dialing) = (self.next_flight_id(), peers.is_dialing(peer, now));
+        let user = peers.is_field.then_some(&*self.user);
+        match &mut peers[peer].link {
+            Some(link) if !self.has_given_up => link.send(request, (stream, flight), false, user),
+            None if is_dialing && !self.has_given_up => return Some(request),
+            _ => self.fail(&request, Failure::NoReplica),
+        }
+        None
+    }
+
+    /// Has its requests run at once, or refused.
+    pub fn stop_waiting(&mut self, peers: &mut Peers<W>, now: Duration) {
+        let made_by = now.saturating_sub(peers.config.wait_max / 2);
+        self.withdraw(peers);
+        for (peer, link) in peers.links() {
+            for request in link.requests().filter(|request| request.session == self.id) {
+                // This cell's own replica gets one more try, since a pause of the whole cell may be all that was wrong.
+                (request.may_wait, request.is_overdue) = (false, request.made_at <= made_by && peer != HERE);
+            }
+        }
+        self.queue.iter_mut().for_each(|request| request.may_wait = false);
+    }
+
+    /// Forgets its requests, but for its questions, which hold up nothing.
+    pub fn forget_requests(&mut self, peers: &mut Peers<W>) {
+        self.withdraw(peers);
+        self.queue.clear();
+        let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == self.id && !it.is_question());
+        self.flight.unanswered_count -= peers.links().flat_map(|(_, link)| link.abandon(is_its)).count();
+    }
+
+    /// None of its requests that has not started ever will.
+    pub fn abandon(&mut self, peers: &mut Peers<W>) {
+        self.has_given_up = true;
+        self.withdraw(peers);
+    }
+
+    fn next_flight_id(&mut self) -> u32 {
         self.last_flight_id = self.last_flight_id.wrapping_add(1);
         self.last_flight_id
     }
@@ -208,8 +256,9 @@ impl<W: Work> Session<W> {
 
     /// Counts a request as no longer in flight.
     #[inline]
-    pub fn land(&mut self, request: &Request<W>) {
-        self.flight.unanswered_count -= usize::from(!matches!(request.job.goal, Goal::Ask(_)));
+    pub fn land(&mut self, request: &Request<W>) -> &mut Self {
+        self.flight.unanswered_count -= usize::from(!request.is_question());
+        self
     }
 
     /// Queues a request that did not run, in its old place.

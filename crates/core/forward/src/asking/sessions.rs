@@ -1,0 +1,155 @@
+//! All the sessions that have used the router, and which of them something has happened to.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cellmesh_crdt::probe;
+use cellmesh_map::Stretch;
+use itertools::Itertools;
+
+use super::ledger::Loss;
+use super::peers::{HERE, Peers};
+use super::route::Route;
+use super::routes::Routes;
+use super::session::{Request, Session};
+use crate::{Letter, Mailbox, Outcome, SessionId, Submission, Ticket, Work};
+
+pub(super) type Delivery = (Arc<Mailbox>, Vec<(Ticket, Outcome)>);
+
+pub(super) struct Sessions<W> {
+    all: HashMap<SessionId, Session<W>, foldhash::fast::FixedState>,
+    /// Those that may have outcomes or be able to send.
+    touched: Vec<SessionId>,
+    /// Those that have requests in their queues.
+    waiting: BTreeSet<SessionId>,
+    /// Requests for a named cell whose link is being dialed.
+    questions: Vec<Request<W>>,
+    /// Where this cell's own replica has shown something that is lost.
+    lost_here: BTreeSet<Stretch>,
+}
+
+impl<W: Work> Sessions<W> {
+    pub fn new() -> Self {
+        let (all, touched, waiting, questions, lost_here) = Default::default();
+        Self { all, touched, waiting, questions, lost_here }
+    }
+
+    /// The session of a request that is no longer in flight, unless it is over.
+    #[inline]
+    pub fn land(&mut self, request: &Request<W>) -> Option<&mut Session<W>> {
+        self.touch(request.session).map(|session| session.land(request))
+    }
+
+    #[inline]
+    fn touch(&mut self, id: SessionId) -> Option<&mut Session<W>> {
+        if self.touched.last() != Some(&id) {
+            self.touched.push(id);
+        }
+        self.all.get_mut(&id)
+    }
+
+    pub fn handle(&mut self, letter: Letter<W>, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+        match letter {
+            Letter::Jobs(submission) => self.submit(submission, routes, peers, now),
+            Letter::StopWaiting(id) => self.touch(id).into_iter().for_each(|it| it.stop_waiting(peers, now)),
+            Letter::GiveUp(id) => self.touch(id).into_iter().for_each(|it| it.forget_requests(peers)),
+            Letter::Withdraw(id) => self.touch(id).into_iter().for_each(|it| it.abandon(peers)),
+            Letter::Close(id) => {
+                self.waiting.remove(&id);
+                self.all.remove(&id).into_iter().for_each(|mut it| it.withdraw(peers));
+            }
+        }
+    }
+
+    fn submit(&mut self, submission: Submission<W>, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+        let Submission { session: id, user, protocol, mailbox, jobs, made_at } = submission;
+        self.touched.push(id);
+        let session = self.all.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
+        if id <= peers.census.last_ended.load(Ordering::Relaxed) && session.lost.is_empty() {
+            session.lost.extend(&self.lost_here);
+        }
+        session.begin_submission(user);
+        for (ticket, job, may_wait) in jobs {
+            let (order, (is_overdue, is_usual)) = (peers.next_number(), Default::default());
+            let request =
+                Request { job, session: id, ticket, protocol, order, made_at, may_wait, is_overdue, is_usual };
+            if request.is_question() {
+                session.has_asked_by_name |= !request.job.positions.is_empty();
+                self.questions.extend(session.ask(request, peers, now));
+            } else if !session.queue.is_empty() {
+                session.queue.push_back(request);
+            } else if let Some(request) = session.send(request, routes, peers, now) {
+                session.queue.push_back(request);
+            }
+        }
+    }
+
+    /// Has requests sent back that may be held by a replica which is no longer their server.
+    pub fn recall_strays(&mut self, routes: &Routes, peers: &mut Peers<W>) {
+        let mut ids = BTreeSet::new();
+        for (peer, link) in peers.links() {
+            let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server != Some(peer);
+            let strays = link.requests().filter(|it| it.is_usual && it.job.positions.iter().any(is_elsewhere));
+            ids.extend(strays.map(|request| request.session));
+        }
+        ids.into_iter().for_each(|id| _ = self.all.entry(id).and_modify(|session| session.withdraw(peers)));
+    }
+
+    /// Ends the sessions that may have seen what a route has lost.
+    pub fn end_witnesses(&mut self, route: &Route, loss: &Loss, peers: &mut Peers<W>) {
+        let firsts = route.debt.sources.iter().filter_map(|peer| Some((*peer, peers[*peer].reports.cut(loss)?)));
+        let firsts = Vec::from_iter(firsts);
+        let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
+        self.lost_here.extend((last_local > 0).then_some(route.stretch));
+        peers.census.last_ended.fetch_max(last_local, Ordering::SeqCst);
+        let has_seen = |session: &&mut Session<W>| {
+            session.id <= last_local
+                || (session.id <= route.last_witness
+                    && firsts.iter().any(|(_, first)| session.may_have_seen(route.stretch, *first)))
+        };
+        for session in self.all.values_mut().filter(has_seen).sorted_unstable_by_key(|session| session.id) {
+            probe!("session: a session is ended");
+            session.lost.push(route.stretch);
+            session.mailbox.end();
+            session.withdraw(peers);
+            self.touched.push(session.id);
+        }
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !(self.waiting.is_empty() && self.questions.is_empty())
+    }
+
+    /// Gives all that waits another try.
+    pub fn look(&mut self, peers: &mut Peers<W>, now: Duration) {
+        self.touched.extend(&self.waiting);
+        for request in std::mem::take(&mut self.questions) {
+            let left = self.touch(request.session).and_then(|session| session.ask(request, peers, now));
+            self.questions.extend(left);
+        }
+    }
+
+    /// Sends what the touched sessions can, and keeps those that have mail. Returns whether any had a queue.
+    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) -> bool {
+        let mut has_tried = false;
+        self.touched.retain(|id| {
+            let Some(session) = self.all.get_mut(id) else { return false };
+            if !session.queue.is_empty() || !self.waiting.is_empty() {
+                session.send_queued(routes, peers, now);
+                _ = if session.queue.is_empty() { self.waiting.remove(id) } else { self.waiting.insert(*id) };
+                has_tried = true;
+            }
+            !session.outcomes.is_empty() || session.mailbox.has_ended()
+        });
+        has_tried
+    }
+
+    pub fn take_mail(&mut self) -> Vec<Delivery> {
+        let mail = self.touched.drain(..).filter_map(|id| {
+            self.all.get_mut(&id).map(|session| (session.mailbox.clone(), std::mem::take(&mut session.outcomes)))
+        });
+        mail.collect()
+    }
+}
