@@ -11,7 +11,8 @@ use cellmesh_harness::{Client, ReplyExt};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-const CONNECTIONS_PER_CELL: u32 = 64;
+/// At 2,000 requests a second each is as busy as one of 256 at a depot's peak.
+const CONNECTIONS_PER_CELL: u32 = 16;
 const KEYS: u32 = 100_000;
 
 /// Each request's latency, or its error. It connects anew when it is closed, as a pool does.
