@@ -72,6 +72,28 @@ A copy taken in port may be restored at sea, where the first handshake takes lon
 from a peer brings back the long wait. That covers round trips up to about 700 ms. Beyond it, the copy serves its old data from 1.5 s until the link is up.
 An accepted TCP connection would be earlier evidence, but a relay or satellite proxy accepts one for a peer that is not there.
 
+## Snapshots at a home that had no mark
+
+A snapshot of a whole device keeps its inode, so only a peer's memory gives it away, and only the cells that it synced with had any. A ship
+talks to one home, and two homes that both sync with a third never sync with each other. So a snapshot of any age passed for current at
+another home, and served after 2 or 10 s if it had not caught up by then.
+
+| option | verdict |
+| --- | --- |
+| Every start waits until it has caught up with one home | Exact. But a ship that merely restarts behind a day's backlog takes no writes for hours, and two depots that restart after a partition both serve nothing. |
+| A starting ship dials all its homes | Triples its handshakes in a storm, and fails when its usual home is the one that is down. |
+| Every home of a cell's ranges hears its marks (chosen) | About 25 bytes a second between two busy homes, and nothing more on a ship's link. |
+
+The check of a cell's own dots now covers all its runs, since an actor's name shows its cell. Two waits no longer end by time: that for the hello and the
+later map of a core cell that has linked, and that for its first answer. A starting cell also waits for its first dial to any core cell, even if its old
+map names no other home for a range. Before, a copy of a slot's only home answered at once, though the slot had moved.
+
+What is left is a snapshot that lacks only what it received after its last mark, when the sender has forgotten what it confirmed. On disk that is the
+same as a power cut before those frames were synced. Only a mark saved at the peer before each read could tell them apart.
+
+A copy behind a link far slower than it measured also stays. For its first 1.9 s it hears exactly what a dark cell hears, and a dark start must serve within
+2 s. It stops when a core cell links, without waiting for that cell's hello.
+
 ## What a stolen field cell could say
 
 Going through every control message found more than the unsealed version that reached Raft.

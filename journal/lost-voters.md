@@ -72,3 +72,17 @@ group, but the same loop starts its Raft, so every message to it waited 2 s for 
 | a longer limit for changes | hides it, and an operator waits longer for every true refusal |
 | one round of attempts, not 8 s of them | still up to 4 s, on paper |
 | end the wait at any news of a disk or a group (chosen) | 0 failures in 600, run beside the 57 |
+
+## A restored only voter that retired its peer again
+
+One test failed in 2 of 6 full runs, and seldom alone. It restores the only voter to a map in which the other core cell is retired. Pausing the mesh for
+0.1 to 0.7 s as each link came up showed two causes with one symptom.
+
+1. Raft's lane does not wait for the mesh. The other cell's first Raft message told the voter that its disk was old. By its old map it was the only voter, so it
+   founded a new group at once, whose versions beat the later map that was still in its queue. The other cell was then retired for good. This showed in 1 of 6 paused
+   runs. Each Raft message now names its sender's map version, and no cell founds a group unasked while another has told of a later map.
+2. That left 7 failures in 168 paused runs, with both cells in order and the key nowhere. The other cell had said that it was caught up, but its route still
+   led to the first home, until two rounds of asking had passed. So it forwarded the test's write, to the disk that was then replaced. A cell that begins to
+   serve now takes its requests itself at once, if it has all that its clients were shown. After that, 120 of 120 paused runs passed.
+
+The first guess, the pause between two hearings of a retired cell, had nothing to do with it.

@@ -38,3 +38,23 @@ every free gave 16 MB, but makes system calls on the hot path. A prompt every 5 
 **That was not the cause.** Still 965 cells were behind after 60 s. A profile of the three homes of the shared tag showed
 85% of their time in P-384, the default of both the certificate and the TLS library. Their links timed out behind the
 handshakes, and each timeout brought another handshake. Links now use P-256 and X25519. The profile should have come first.
+
+## Decisions in a lost history
+
+Restored voters took a later map from a field cell only in their first 10 s, and only until an operator spoke. After that a `RETIRE` or `HOLD` from after
+the backup was gone: a stolen cell was admitted again, and a ship could not hand over what it had written under the lost hold. The timer stood in
+for the question whether the voters had decided anything since.
+
+| option | verdict |
+| --- | --- |
+| The higher version wins at any time | A ship that returns after a week throws away that week's map, new disks and moves included. It only moves the loss to the other history. |
+| Give each decision a time, and merge by that | Needs a new map format, and trusts clocks at the one moment when machines have just been rebuilt. |
+| Compare the operators' tokens (chosen) | The map already keeps the last 1,024, to apply each change once. Tokens that one map has and the next lacks are exact evidence, and give the point of the fork. |
+
+The cell whose map is overwritten finds that out, so it keeps the map in its notes and shows it, under the core's seal, until the present one has its
+tokens. The voters turn the difference into ordinary changes, inside a `Once` with the last lost token, and remember the earlier tokens too. So an
+older map of the same history, such as one with a `RETIRE` that was later undone, changes nothing. Splits and moves are not recalled: the restored disks
+have the slots where the restored map says.
+
+Two holes showed on the way. A field cell with a map of a later generation never followed restored voters, since no jump passes a generation; a core cell
+now takes that map. And an only voter hung up on a retired core cell whose version was not higher, though that cell had been admitted in the lost history.

@@ -75,3 +75,16 @@ any that its data has seen, gives up one whose closing turns up in the reports, 
 A script that passes proves little, so 33 rules were switched off one at a time. At first eight went unnoticed, and six
 scripts were sharpened or added for them. Two still do: counting a report from under a newer map, which the
 sender also prevents, and following history across a drop, for which the cause was not looked into.
+
+## Two ways for calls never to end
+
+The simulator found both.
+
+**Calls that outran their answers.** A keeper repeated its call after each gap, for the sake of expired keys, and a repeat voids the answers on their way.
+With one frame in flight an answer took longer than the gap, and each call added a write to the backlog: 250 map versions in a minute. A longer gap would
+only move the limit. A call is now repeated only once every replica that the fleet shows as linked has answered.
+
+**A key that waits for lost writes.** A frame can bring a key's deadline without the writes that it ends, so a claim stays behind for them. If a restore then
+loses those writes, the claim is due for ever. Each pass wrote it again and counted that as a deletion, so the keeper called once a minute. Dropping the
+claim would let the writes show if their disk came back. So it stays, a pass counts a key only if its due time has moved, and calls in vain double their
+gap. That backoff used to hold up all keys of the range, for up to 17 hours; it now holds only for keys that were tried.

@@ -1,0 +1,17 @@
+# The mesh's parts
+
+## Problem
+
+`impl Mesh` had grown to 24 files that all shared its 26 fields. No signature said what a step read or changed, and closing a link in the middle of one
+reached into every other.
+
+| option | verdict |
+| --- | --- |
+| Parts that only exchange messages | The order of steps within one poll is what makes several of them safe, such as logging a note before serving. Queues would hide it. |
+| Each part owns all that it knows of a link | Every part would need its own map of links, kept in step. |
+| Each part owns its state, and is handed the shared `Local` and the parts that it needs (chosen) | One file shows the order and every dependency. `Local` knows no part. |
+
+A script threaded the parameters, and the compiler's errors said which had to be mutable. Three knots were cut by hand: a closed link is queued and then forgotten by
+all parts, the marks report an old disk instead of stopping the serving themselves, and the set of retired cells that are being heard lives with the links.
+
+`Peer` still holds several parts' state for one link, since all of it must end with that link.
