@@ -56,11 +56,12 @@ async fn the_drill_catches_a_doubled_increment() -> Result<()> {
     the_drill_catches("doubled-increment").await
 }
 
-/// Runs the storm's command for six hosts, each a loopback address, and returns the first one's report.
+/// Runs the storm's command for six places on two loopback addresses, and returns the first one's report.
 async fn storm(options: &str, bug: &str) -> Result<Value> {
-    let (folder, hosts) = (tempfile::tempdir()?, [(); 6].map(|()| unused_loopback().to_string()));
-    let (folder, list) = (folder.path().display(), hosts.join(","));
-    let lines = hosts.map(|host| format!("{STORM} {options} --hosts {list} --host {host} --dir {folder}/{host}"));
+    let (folder, [one, other]) = (tempfile::tempdir()?, [(); 2].map(|()| unused_loopback()));
+    let (folder, hosts) = (folder.path().display(), format!("{one},{other},{one},{other},{one},{other}"));
+    let line = |place| format!("{STORM} {options} --hosts {hosts} --place {place} --dir {folder}/{place}");
+    let lines = [1, 2, 3, 4, 5, 6].map(line);
     join_all(lines.iter().map(|line| report(line, bug))).await.swap_remove(0)
 }
 

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::ops::Range;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use cellmesh_harness::{CellPlan, ClusterPlan, Remote};
 use itertools::Itertools;
 
@@ -40,7 +40,6 @@ impl Layout {
         let (needed, given) = (usize::from(core) + if regions > 0 { 2 } else { 0 }, options.hosts.len());
         let needed = needed.max(usize::from(core) + usize::from(options.steps.contains(&Step::Join)));
         ensure!(given >= needed, "with {core} core cells this run needs {needed} hosts or more, and has {given}");
-        ensure!(options.hosts.iter().all_unique(), "a host is named twice");
         let dark = options.dark.unwrap_or(scaled(10.0) as u16).min(regions);
         ensure!(dark > 0 || !options.steps.contains(&Step::Storm), "a storm needs a dark region");
         Ok(Self {
@@ -151,12 +150,13 @@ impl Layout {
 }
 
 fn find_place(options: &Options) -> Result<usize> {
-    if let Some(host) = &options.host {
-        return options.hosts.iter().position(|other| other == host).context("--host is not one of --hosts");
+    if let Some(place) = options.place {
+        ensure!(place.get() <= options.hosts.len(), "--place is beyond the end of --hosts");
+        return Ok(place.get() - 1);
     }
     match options.hosts.iter().positions(|host| TcpListener::bind((&**host, 0)).is_ok()).collect_vec()[..] {
         [place] => Ok(place),
         [] => bail!("this machine has the address of none of --hosts"),
-        _ => bail!("this machine has the addresses of several of --hosts; say with --host which this is"),
+        _ => bail!("this machine has the addresses of several of --hosts; say with --place which this is"),
     }
 }

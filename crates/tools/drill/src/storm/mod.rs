@@ -52,7 +52,7 @@ const COPIES: usize = 3;
 
 /// Runs this host's part. The first host returns the report, also of a run that could not go on.
 pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
-    let shared_options = format!("{:?}", Options { host: None, dir: PathBuf::new(), ..options.clone() });
+    let shared_options = format!("{:?}", Options { place: None, dir: PathBuf::new(), ..options.clone() });
     let layout = Layout::new(options)?;
     let meeting = Meeting::open(&layout.options.hosts, layout.place, shared_options).await?;
     // A folder may have the keys of an earlier run.

@@ -1,5 +1,6 @@
 //! The options of a storm. Every host is given the same.
 
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
@@ -20,9 +21,9 @@ pub struct Options {
     /// A host for each core cell, then one for the cell that joins, then those that share the field cells
     #[arg(long, required = true, value_delimiter = ',')]
     pub hosts: Vec<String>,
-    /// Which of them this is [default: the one whose address this machine has]
+    /// This host's place in the list, from 1. One that is named twice runs twice [default: where this machine's address is]
     #[arg(long)]
-    pub host: Option<String>,
+    pub place: Option<NonZero<usize>>,
     /// The password of the cells, and of the hosts among each other
     #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
     pub password: String,
