@@ -1,4 +1,5 @@
-//! Which core cell a cluster client sends each key to.
+//! Which core cell a cluster client sends each key to. The load goes to that cell's usual port, which forwards a key that
+//! has moved away, so it need not follow `MOVED`.
 
 use std::net::SocketAddr;
 
@@ -10,6 +11,8 @@ use crate::cells::Cells;
 use crate::mix::Key;
 
 const HASH_SLOTS: usize = 16_384;
+/// A cell's port for cluster clients lies a multiple of this above its usual one.
+const PORT_STEP: u16 = 1000;
 static CRC: Crc<u16> = Crc::<u16>::new(&CRC_16_XMODEM);
 
 /// The cell for each of Redis' hash slots.
@@ -23,7 +26,10 @@ impl Homes {
             let [first, last, home, ..] = range.elements()? else { bail!("CLUSTER SLOTS gave {range:?}") };
             let [host, port, ..] = home.elements()? else { bail!("CLUSTER SLOTS gave {home:?}") };
             let address = SocketAddr::new(host.text()?.parse()?, port.number()?.try_into()?);
-            let home = cells.cores().find(|core| cells.cluster.address(cells.name(*core)).ok() == Some(address));
+            let is_its_cell = |client: SocketAddr| {
+                client.ip() == address.ip() && client.port() % PORT_STEP == address.port() % PORT_STEP
+            };
+            let home = cells.cores().find(|core| cells.cluster.address(cells.name(*core)).is_ok_and(is_its_cell));
             let slots = homes.get_mut(first.number()? as usize..=last.number()? as usize);
             slots.context("CLUSTER SLOTS gave no range")?.fill(home.with_context(|| format!("{address} is no home"))?);
         }
