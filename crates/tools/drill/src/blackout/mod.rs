@@ -33,6 +33,7 @@ use crate::traffic::Clients;
 use crate::{held, reshape};
 
 const TICK: Duration = Duration::from_millis(100);
+const POLL_PAUSE: Duration = Duration::from_millis(50);
 const QUIET_TIME: Duration = Duration::from_millis(500);
 
 /// Runs the drill on a fresh cluster of `program`. A wrong answer is in the report; an error means that it could not go on.
@@ -45,7 +46,12 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Report> {
     let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     progress.enable_steady_tick(TICK);
     let cells = Arc::new(Cells::new(cluster, options.copy_count(), progress));
-    let checker = Checker { cells: Arc::clone(&cells), oracle: Arc::clone(&oracle), patience: options.patience };
+    let checker = Checker {
+        cells: Arc::clone(&cells),
+        oracle: Arc::clone(&oracle),
+        patience: options.patience,
+        poll_pause: POLL_PAUSE,
+    };
     let clients = (0..cells.fields.end).map(|cell| traffic::clients(&options, &checker, cell)).collect();
     let drill = Drill { options, cells, oracle, checker, clients, dark_bytes: Arc::default() };
     let result = drill.run().await;

@@ -18,4 +18,6 @@ pub struct Checker {
     pub oracle: Arc<Oracle>,
     /// How long replicas may stay wrong with no progress.
     pub patience: Duration,
+    /// How long to wait before looking again for keys that have not merged.
+    pub poll_pause: Duration,
 }

@@ -25,7 +25,6 @@ const SAMPLE_KEYS: usize = 500;
 /// Each tag and model is in the sample too, however few keys it has.
 const SAMPLE_KEYS_PER_GROUP: usize = 4;
 const POLL_KEYS: usize = 16;
-const POLL_PAUSE: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The keys to look for at each cell.
@@ -128,7 +127,7 @@ impl Checker {
             // It slows down only while most keys are missing, so that it never trails far behind the merge.
             if (missing.len() - missing_before) * 2 > again_count + unread_count {
                 batch_size = POLL_KEYS;
-                sleep(POLL_PAUSE).await;
+                sleep(self.poll_pause).await;
             } else {
                 batch_size = (batch_size * 2).min(BATCH_KEYS);
             }

@@ -28,6 +28,8 @@ const WRITERS_PER_CORE_CELL: u32 = 4;
 const READ_POOL: usize = 32;
 /// How far apart the hosts' clocks may be.
 const CLOCK_SPREAD: Duration = Duration::from_millis(200);
+/// Each cell's merge is watched by itself. Any more often, and the balancer would take those reads for a hot spot.
+const POLL_PAUSE: Duration = Duration::from_millis(400);
 const LIGHT_BYTES: u64 = 200_000;
 
 pub struct Part {
@@ -66,7 +68,8 @@ impl Part {
         let oracle = Arc::new(Oracle::of_tags(tags));
         // The cells that write a key share a clock, or a session. But a cell keeps up with the clocks that it hears of.
         oracle.note_clocks(&[vec![0; cells.names.len()], vec![CLOCK_SPREAD.as_nanos() as i64]].concat());
-        let checker = Checker { cells: Arc::clone(cells), oracle, patience: layout.options.patience };
+        let checker =
+            Checker { cells: Arc::clone(cells), oracle, patience: layout.options.patience, poll_pause: POLL_PAUSE };
         Self { checker, clients: Vec::new(), region, homecoming: region.and_then(|region| layout.homecoming(region)) }
     }
 
