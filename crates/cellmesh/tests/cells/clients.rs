@@ -38,6 +38,20 @@ async fn a_tls_client_is_served_and_a_plain_one_on_that_port_is_not() -> Result<
     let connector = TlsConnector::from(Arc::new(config.with_root_certificates(roots).with_no_client_auth()));
     let mut stream = connector.connect("depot.example".try_into()?, TcpStream::connect(address).await?).await?;
 
+    // A cluster client is not referred to a port without TLS.
+    stream.write_all(b"CLUSTER SLOTS\r\n").await?;
+    let named = format!(
+        "*1\r\n*3\r\n:0\r\n:16383\r\n*4\r\n${}\r\n{}\r\n:{}\r\n",
+        address.ip().to_string().len(),
+        address.ip(),
+        address.port()
+    );
+    let mut slots = Vec::new();
+    while !slots.ends_with(b"core-1\r\n") {
+        slots.push(timeout(PATIENCE, stream.read_u8()).await??);
+    }
+    assert!(slots.starts_with(named.as_bytes()));
+
     // Larger than any buffer on the way, in both directions.
     let value = format!("$20000000\r\n{}\r\n", "0123456789".repeat(2_000_000));
     stream.write_all(format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n{value}GET k\r\nQUIT\r\n").as_bytes()).await?;

@@ -120,3 +120,49 @@ fn share_out(slot: &Slot, homes: &[Option<Node>], spares: &[Node]) -> Vec<(Range
     };
     (0..piece_count).filter_map(share).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use cellmesh_crdt::Tier;
+    use cellmesh_map::{CellSpec, Change, ClusterId, DiskId, first_voters};
+
+    use super::*;
+
+    /// Three core cells that are homes of everything.
+    fn map() -> Map {
+        let spec =
+            |name| CellSpec { cluster_address: Some((String::from(name), 1)), ..CellSpec::new(name, Tier::Core) };
+        let specs = ["a", "b", "c"].map(spec);
+        let mut map = Map::first(ClusterId(1), 3, &specs, &first_voters(&specs));
+        for (disk, spec) in (0..).zip(specs) {
+            let name = spec.name.clone();
+            map.apply(&Change::Announce { spec, disk: DiskId(disk), replaces: 0 }).unwrap();
+            let claims = map
+                .ranges_of(&name)
+                .map(|(range, own)| cellmesh_map::Claim { stretch: range.stretch, version: own.since });
+            map.apply(&Change::Activate(name.clone(), claims.collect())).unwrap();
+        }
+        map
+    }
+
+    fn leaders(map: &Map, up: &[&str]) -> Vec<String> {
+        let layout = Layout::new(map, &up.iter().map(|name| CellId::from(*name)).collect());
+        assert!(layout.leads.iter().flat_map(|lead| lead.hash_slots.clone()).eq(0..HASH_SLOTS));
+        (0..HASH_SLOTS).map(|hash_slot| layout.leads[layout.index_of(hash_slot)].leader.host.clone()).collect()
+    }
+
+    #[test]
+    fn homes_lead_equal_parts_and_share_only_the_part_of_one_that_is_down() {
+        let mut map = map();
+        // Borders inside hash slots, and slots that have the start of none.
+        for at in [5, 9, 1 << 50, (7 << 60) + 1, u64::MAX].map(Position) {
+            map.apply(&Change::Split { slot: map.slot_at(at).id, at }).unwrap();
+        }
+        let (all, two) = (leaders(&map, &["a", "b", "c"]), leaders(&map, &["a", "c"]));
+        for (leaders, count) in [(&all, 3), (&two, 2)] {
+            let shares = leaders.iter().counts();
+            assert!(shares.values().all(|share| share.abs_diff(usize::from(HASH_SLOTS) / count) < 30), "{shares:?}");
+        }
+        assert!(all.iter().zip(&two).all(|(before, after)| before == after || before == "b"));
+    }
+}

@@ -159,3 +159,18 @@ fn a_folder_has_one_user_at_a_time() {
     drop(lock);
     folder.lock().unwrap();
 }
+
+#[test]
+fn the_cluster_port_misses_the_files_ports_and_has_an_address_that_clients_can_dial() {
+    let port_of = |file: String, cell: usize| {
+        let cluster = load(file).unwrap();
+        cluster.cluster_port_of(&cluster.cells[cell]).map(|(bound, told)| format!("{bound} {told}"))
+    };
+    let with_client = |line: &str| port_of(FILE.replace("\"192.0.2.1:7379\"", line), 0);
+    assert_eq!(port_of(FILE.into(), 0).unwrap(), "192.0.2.1:8379 192.0.2.1:8379");
+    assert_eq!(port_of(FILE.into(), 1), None);
+    assert_eq!(with_client("\"0.0.0.0:6400\"").unwrap(), "0.0.0.0:8400 depot-1.example:8400");
+    assert_eq!(with_client("\"127.0.0.1:7379\""), None);
+    assert_eq!(with_client("\"127.0.0.1:7379\"\ncluster_client = \"10.0.0.1:1\"").unwrap(), "10.0.0.1:1 10.0.0.1:1");
+    assert!(load(format!("{FILE}cluster_client = \"127.0.0.1:1\"")).unwrap_err().contains("is for core cells"));
+}
