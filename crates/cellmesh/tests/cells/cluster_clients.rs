@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use itertools::Itertools;
 use serde_json::Value;
 
-use crate::data::{placement, start_unbalanced};
+use crate::data::{noise, placement, start_unbalanced};
 
 /// What `CLUSTER SLOTS` says: by the last hash slot of each run, an address and a cell.
 type Layout = BTreeMap<i64, (String, String)>;
@@ -179,8 +179,11 @@ async fn a_dead_homes_keys_pass_to_another_with_all_that_any_home_has_and_back_a
     let others = cluster.names().into_iter().filter(|cell| *cell != first).collect_vec();
     // Either of the others may take over, and it may be the one that the writes reach late.
     for (round, late) in others.iter().enumerate() {
-        cluster.relay.shape(late, Shape { bytes_per_second: None, round_trip: Duration::from_millis(600) });
+        cluster.relay.shape(late, Shape { bytes_per_second: Some(50e3), round_trip: Duration::ZERO });
         let mut client = Follower::connect(&address).await?;
+        for index in 0..20 {
+            client.insist(&format!("SET {{rice}}{index} {}", noise(100 * round + index, 5000))).await?;
+        }
         assert_eq!(client.insist("INCR rice").await?, (2 * round + 1).to_string());
         assert_ne!(client.show("WAIT 1 0").await?, "0");
         cluster.kill(&first).await?;
