@@ -1,11 +1,13 @@
 """Times a cell beside Valkey and Kvrocks on the same cores, with a sync before every reply, and prints a table.
 
+Each server has its default settings, stays up for all rows, and has taken a minute of load before the first.
 Needs valkey-server, valkey-benchmark and kvrocks on the path, redis-py, and spare cores for the load.
 Run it as `PYTHONPATH=examples python3 scripts/bench_serving.py peers`, or with `json`, `forwarded` or `cores`.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import socket
@@ -18,7 +20,7 @@ from collections.abc import Iterator
 from local_cluster import PROGRAM, LocalCluster, free_ports
 
 CPUS = sorted(os.sched_getaffinity(0))
-# A row's name, and its test and value size for `cellmesh bench`.
+# A row's name, and its test and value size.
 ROWS = {
     "SET 256 B": ("set", 256),
     "SET 4 KB": ("set", 4096),
@@ -63,8 +65,7 @@ def server(kind: str, cores: int) -> Iterator[int]:
     if kind in ("cellmesh", "forwarded"):
         field: dict[str, list[str]] = {"front": []} if kind == "forwarded" else {}
         launchers = {"home": pinned(own), "front": pinned(CPUS[cores : 2 * cores])}
-        threads = ["--threads", str(cores)]
-        with LocalCluster(["home"], field, memory="4GiB", own_launchers=launchers, options=threads) as cluster:
+        with LocalCluster(["home"], field, own_launchers=launchers) as cluster:
             yield cluster.ports["front" if field else "home"]
         return
     [port] = free_ports(1)
@@ -82,7 +83,7 @@ def server(kind: str, cores: int) -> Iterator[int]:
 def load(options: argparse.Namespace, port: int, cpus: list[int], row: tuple[str, int], depth: int) -> float:
     """Thousands of requests a second."""
     test, value_bytes = row
-    if options.client == "valkey-benchmark":
+    if not test.startswith("json"):
         sizes = [
             "-c",
             options.connections,
@@ -102,29 +103,36 @@ def load(options: argparse.Namespace, port: int, cpus: list[int], row: tuple[str
         output = subprocess.check_output(timed, text=True, stderr=subprocess.DEVNULL)
         return float(output.splitlines()[-1].split('","')[1]) / 1000
     sizes = ["--connections", options.connections, "--pipeline", depth, "--value-size", f"{value_bytes}B"]
-    sizes += ["--keys", 5000 if test.startswith("json") else 100_000, "--duration", f"{options.seconds}s"]
+    sizes += ["--keys", 5000, "--duration", f"{options.seconds}s"]
     command = pinned(cpus, PROGRAM, "bench", "--address", f"127.0.0.1:{port}", "--json", "--tests", test, *sizes)
     return float(json.loads(subprocess.check_output(command))["tests"][0]["requests_per_second"]) / 1000
+
+
+def measure(
+    options: argparse.Namespace, port: int, cpus: list[int], cases: list[tuple[tuple[str, int], int]]
+) -> list[float]:
+    """The median rate for each row and depth, once the server is warm."""
+    warm_at = time.monotonic() + options.warm_up_seconds
+    for case in itertools.takewhile(lambda _: time.monotonic() < warm_at, itertools.cycle(cases)):
+        load(options, port, cpus, *case)
+    rounds = [[load(options, port, cpus, *case) for case in cases] for _ in range(options.repeats)]
+    return [statistics.median(rates) for rates in zip(*rounds, strict=True)]
 
 
 def compare(options: argparse.Namespace, rows: dict[str, tuple[str, int]], servers: list[tuple[str, int]]) -> None:
     """Prints each server's median rate, and the first one's over the best of the others."""
     first_free = max(cores * (2 if kind == "forwarded" else 1) for kind, cores in servers)
+    names = [name for name, (test, _) in rows.items() if options.only is None or test in options.only]
+    cases, columns = list(itertools.product(names, options.depths)), []
+    for kind, cores in servers:
+        with server(kind, cores) as port:
+            columns.append(measure(options, port, CPUS[first_free:], [(rows[name], depth) for name, depth in cases]))
     print("| command | depth |", " | ".join(f"{kind} on {cores}" for kind, cores in servers), "| ratio |")
     write_ratios = []
-    for name, row in rows.items():
-        for depth in options.depths if options.only is None or row[0] in options.only else []:
-            rates: list[list[float]] = [[] for _ in servers]
-            for _ in range(options.repeats):
-                for (kind, cores), its_rates in zip(servers, rates, strict=True):
-                    with server(kind, cores) as port:
-                        its_rates.append(load(options, port, CPUS[first_free:], row, depth))
-            medians = [statistics.median(its_rates) for its_rates in rates]
-            ratio = medians[0] / max(medians[1:] or medians)
-            write_ratios += [] if row[0].endswith("get") else [ratio]
-            print(
-                f"| {name} | {depth} |", " | ".join(f"{rate:.0f}" for rate in medians), f"| {ratio:.2f} |", flush=True
-            )
+    for (name, depth), *rates in zip(cases, *columns, strict=True):
+        ratio = rates[0] / max(rates[1:] or rates)
+        write_ratios += [] if rows[name][0].endswith("get") else [ratio]
+        print(f"| {name} | {depth} |", " | ".join(f"{rate:.0f}" for rate in rates), f"| {ratio:.2f} |")
     if write_ratios:
         print(f"writes: geometric mean {statistics.geometric_mean(write_ratios):.2f}, least {min(write_ratios):.2f}")
 
@@ -132,13 +140,13 @@ def compare(options: argparse.Namespace, rows: dict[str, tuple[str, int]], serve
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("comparison", choices=["peers", "json", "forwarded", "cores", "alone"])
-    parser.add_argument("--client", choices=["cellmesh", "valkey-benchmark"], default="cellmesh")
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--connections", type=int, default=256)
     parser.add_argument("--depths", type=int, nargs="+", default=[1, 16])
     parser.add_argument("--only", nargs="+", metavar="TEST")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=3)
+    parser.add_argument("--warm-up-seconds", type=int, default=60)
     options = parser.parse_args()
     cores = options.cores
     servers = {
