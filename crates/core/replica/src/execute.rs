@@ -188,15 +188,21 @@ impl Replica {
     /// The keys still count as changed, so an empty entry has a write-back free their memory.
     #[cold]
     fn undo(&self, open: &mut [OpenKey]) {
-        let (mut body, mut dirtied_bytes) = (Vec::new(), 0);
+        let mut dirtied_bytes = 0;
         for key in open {
             key.undo();
             dirtied_bytes += take(&mut key.entry.dirtied_bytes);
         }
         if dirtied_bytes > 0 {
-            Head::Write { actor: self.actor(), ranges: SmallVec::new(), notes: Vec::new() }.encode([], &mut body);
-            self.append(self.lock_tail(), &body, dirtied_bytes);
+            self.append_nothing(dirtied_bytes);
         }
+    }
+
+    /// Logs an entry that changes nothing, so that a write-back has work.
+    pub(crate) fn append_nothing(&self, dirtied_bytes: usize) {
+        let mut body = Vec::new();
+        Head::Write { actor: self.actor(), ranges: SmallVec::new(), notes: Vec::new() }.encode([], &mut body);
+        self.append(self.lock_tail(), &body, dirtied_bytes);
     }
 
     fn commit_one(&self, key: &mut OpenKey) -> (Appended<'_>, Option<Dot>) {

@@ -56,7 +56,7 @@ pub use execute::{Access, Executed};
 pub use health::Event;
 pub use history::{Origin, Published, Record, Source};
 pub use hold::WriteHold;
-pub use journal::{ChangedKeys, Difference, Sample};
+pub use journal::{BLOCK_UNITS, Block, ChangedKeys, Difference, Sample};
 pub use loading::{Loading, Readers, Wanted};
 pub use log::{LogDevice, Lsn};
 pub use notes::{Note, Notes};

@@ -78,6 +78,14 @@ impl MemoryDisk {
         Self { state: Arc::new(Mutex::new(State { tables: state.flushed.clone(), ..state })), ..Self::default() }
     }
 
+    /// Makes the store as 0.2.0 would have left it.
+    pub fn remove_journals(&self) {
+        let (state, first) = (&mut *self.state.lock(), crate::store::row_key::of_journal(&[]));
+        for tables in [&mut state.tables, &mut state.flushed] {
+            Arc::make_mut(&mut tables.0[Table::Items as usize]).split_off(&first);
+        }
+    }
+
     /// How many rows have been read from the live store.
     pub fn rows_read(&self) -> usize {
         self.rows_read.load(Ordering::Relaxed)

@@ -232,7 +232,7 @@ impl Replay<'_> {
         replica.lock_tail().resume_after(self.lsn);
         self.raise_knowledge();
         let knowledge = Arc::new(replica.knowledge.lock().clone());
-        let cut = replica.cut(|tail| tail.lsn()).map_err(cause)?;
+        let cut = replica.cut(None, |tail| tail.lsn()).map_err(cause)?;
         cut.map_or(Ok(()), |mut cut| replica.store_cut(&mut cut, knowledge, 0))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Border, Knowledge};
 
-use crate::journal::{self, Before, Journals};
+use crate::journal::{self, BackfillStep, Before, Journals};
 use crate::log::entry::Head;
 use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
@@ -28,11 +28,44 @@ impl Replica {
     ///
     /// It syncs and publishes the log as far as it needs to, since the store takes only synced changes.
     pub fn write_back(&self) -> Result<bool, Refusal> {
+        self.write_back_with(|| Ok(None))
+    }
+
+    /// Reads some more of a store from before the journals, and gives it [what a return needs](crate::Block).
+    /// Returns whether any is left.
+    pub fn backfill(&self) -> Result<bool, Refusal> {
+        /// The marks of a step take a small part of what a batch may.
+        const UNWRITTEN_BYTES_PER_UNIT: usize = 1024;
+        let is_lacking = || {
+            let stored = self.stored.lock();
+            stored.journals.lacks_backfill(&stored.knowledge)
+        };
+        if is_lacking() {
+            self.health()?;
+            self.write_back_with(|| {
+                self.append_nothing(0);
+                // The log that was replayed may have forgotten removals too, so the blocks must come after it.
+                let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position > 0) else {
+                    return Ok(None);
+                };
+                BackfillStep::read(
+                    &self.snapshot_of(stored),
+                    self.config.unwritten_bytes_max / UNWRITTEN_BYTES_PER_UNIT,
+                )
+            })?;
+        }
+        Ok(is_lacking())
+    }
+
+    fn write_back_with(
+        &self,
+        read_step: impl FnOnce() -> Result<Option<BackfillStep>, Refusal>,
+    ) -> Result<bool, Refusal> {
         let mut unstored = self.unstored_cut.lock();
         // Stretches that differ only in the own entry coalesce once it is raised.
         drop(self.lock_knowledge());
         let retried = self.store_synced(&mut unstored)?;
-        *unstored = self.cut(|tail| self.append_head(tail, &Head::Cut).lsn)?;
+        *unstored = self.cut(read_step()?, |tail| self.append_head(tail, &Head::Cut).lsn)?;
         Ok(self.store_synced(&mut unstored)? || retried)
     }
 
@@ -46,7 +79,11 @@ impl Replica {
     }
 
     /// Ends the epoch and encodes it, unless nothing was logged in it. `place` says where in the log it ends.
-    pub(crate) fn cut(&self, place: impl FnOnce(LockedTail) -> Lsn) -> Result<Option<Cut>, Refusal> {
+    pub(crate) fn cut(
+        &self,
+        step: Option<BackfillStep>,
+        place: impl FnOnce(LockedTail) -> Lsn,
+    ) -> Result<Option<Cut>, Refusal> {
         if self.lock_tail().is_cut() {
             return Ok(None);
         }
@@ -80,8 +117,10 @@ impl Replica {
             dropped: &dropped,
             limits: self.config.journal,
         };
-        let journals =
-            stored.journals.after(&mut batch, removals, &before).map_err(|error| self.health.read_failed(error))?;
+        let journals = stored
+            .journals
+            .after(&mut batch, (removals, step), &before)
+            .map_err(|error| self.health.read_failed(error))?;
         Ok(Some(Cut { batch, lsn, journals, has_meta: false }))
     }
 

@@ -17,6 +17,7 @@ mod peer;
 mod receipts;
 mod receive;
 mod send;
+mod sieve;
 mod sketch;
 mod spans;
 mod spool;

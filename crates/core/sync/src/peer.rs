@@ -3,12 +3,12 @@
 //! It is updated as messages arrive, so a confirmation never waits for a half that is busy with a chunk.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use cellmesh_crdt::{Border, Frame, Knowledge, Span, Spans, Vector};
 use cellmesh_replica::Taker;
 use rangemap::RangeMap;
 
+use crate::send::Compared;
 use crate::wire::{FrameId, Malformed};
 use crate::{Backlog, Counters};
 
@@ -18,12 +18,16 @@ pub(crate) struct SentFrame {
     /// What the peer will know once it confirms. Empty after a rejection.
     pub upto: Vector,
     /// A chunk's set, kept until the peer has found the removals.
-    pub fingerprints: Option<Arc<[u64]>>,
+    pub compared: Option<Compared>,
 }
 
 impl SentFrame {
     pub fn of(frame: &Frame) -> Self {
-        Self { span: frame.span.clone(), upto: frame.upto.clone(), fingerprints: None }
+        Self { span: frame.span.clone(), upto: frame.upto.clone(), compared: None }
+    }
+
+    pub fn kept_bytes(&self) -> usize {
+        self.compared.as_ref().map_or(0, |compared| compared.kept_bytes)
     }
 }
 
@@ -43,8 +47,7 @@ pub(crate) fn credit_for(bytes: usize, weight: usize) -> usize {
 impl Flight {
     /// The credit that it uses: the peer holds it packed, and this end holds its fingerprints.
     fn credit_bytes(&self) -> usize {
-        let fingerprints = self.frames.iter().flat_map(|frame| &frame.fingerprints).map(|set| size_of_val(&**set));
-        credit_for(self.wire_bytes + fingerprints.sum::<usize>(), self.weight)
+        credit_for(self.wire_bytes + self.frames.iter().map(SentFrame::kept_bytes).sum::<usize>(), self.weight)
     }
 }
 

@@ -6,13 +6,23 @@
 
 use std::ops::Range;
 
+use cellmesh_crdt::{Span, Vector};
 use serde::{Deserialize, Serialize};
+
+use crate::sieve::{Bits, Sieve};
 
 /// The number of tallies in a summary. They estimate the size of a difference to about 18%.
 const TALLIES: usize = 64;
 
 const SYMBOL_BYTES: usize = 12;
-const FINGERPRINT_BYTES: usize = 8;
+pub(crate) const FINGERPRINT_BYTES: usize = 8;
+/// What the symbols for one difference take, as they are asked for.
+pub(crate) const BYTES_PER_DIFFERENCE: usize = SYMBOL_BYTES * 7 / 4;
+
+/// The symbols to ask for. A round trip costs more than a few too many.
+pub(crate) fn symbols_for(differences: usize) -> usize {
+    differences * BYTES_PER_DIFFERENCE / SYMBOL_BYTES + 8
+}
 
 /// The exclusive-or of some fingerprints, and of their checksums.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +62,28 @@ pub(crate) enum Evidence {
 pub(crate) enum Need {
     Symbols(Range<usize>),
     List,
+    /// The full cells of this sieve.
+    Sieve(Sieve),
+    /// So many symbols of what is left without the unmatched cells. That is the set from now on.
+    Rest {
+        sieve: Sieve,
+        unmatched: Bits,
+        symbols: usize,
+    },
+    /// After blocks were compared, a summary of the items in these spans. They are the set from now on.
+    Items {
+        #[serde(deserialize_with = "crate::wire::short_list")]
+        spans: Vec<Span>,
+        symbols: usize,
+    },
+}
+
+/// The answer to a [`Need`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Supply {
+    Evidence(Evidence),
+    Sieve(Bits),
+    Items(Summary),
 }
 
 /// The first thing that a sender says of its set.
@@ -62,6 +94,8 @@ pub(crate) struct Summary {
     /// Empty beside a list.
     pub tallies: Vec<i8>,
     pub evidence: Evidence,
+    /// If the set is of [blocks](cellmesh_replica::Block): what the receiver must have known when it made its own.
+    pub of_blocks: Option<Vector>,
 }
 
 impl Summary {
@@ -72,35 +106,34 @@ impl Summary {
 
     /// Sums up a set with this many symbols, and at least one: the first is a digest of the whole set.
     pub fn of(set: &[u64], symbols: usize) -> Self {
-        let list_is_shorter = set.len() * FINGERPRINT_BYTES <= TALLIES + symbols * SYMBOL_BYTES;
-        if list_is_shorter {
-            Self { count: set.len(), tallies: Vec::new(), evidence: Evidence::of(set, &Need::List) }
-        } else {
-            Self {
-                count: set.len(),
-                tallies: tallies(set).into(),
-                evidence: Evidence::of(set, &Need::Symbols(0..symbols.max(1))),
-            }
-        }
+        let list_is_shorter =
+            set.len() * FINGERPRINT_BYTES <= TALLIES + symbols.saturating_mul(SYMBOL_BYTES).min(usize::MAX / 2);
+        let (tallies, evidence) = match list_is_shorter {
+            true => (Vec::new(), Evidence::list(set)),
+            false => (tallies(set).into(), Evidence::of(set, 0..symbols.max(1))),
+        };
+        Self { count: set.len(), tallies, evidence, of_blocks: None }
     }
 }
 
 impl Evidence {
-    /// Answers a need, with the list where the symbols would be longer.
-    pub fn of(set: &[u64], need: &Need) -> Self {
-        match need {
-            Need::Symbols(range) if range.end <= set.len() * FINGERPRINT_BYTES / SYMBOL_BYTES => {
-                let mut symbols = vec![Symbol::default(); range.end];
-                set.iter().for_each(|fingerprint| toggle_all(&mut symbols, *fingerprint, |_, _| ()));
-                Self::Symbols(symbols.split_off(range.start.min(range.end)))
-            }
-            _ => Self::List(set.iter().map(|fingerprint| fingerprint.to_le_bytes()).collect()),
+    /// These symbols, or the list where they would be longer.
+    pub fn of(set: &[u64], range: Range<usize>) -> Self {
+        if range.end > set.len() * FINGERPRINT_BYTES / SYMBOL_BYTES {
+            return Self::list(set);
         }
+        let mut symbols = vec![Symbol::default(); range.end];
+        set.iter().for_each(|fingerprint| toggle_all(&mut symbols, *fingerprint, |_, _| ()));
+        Self::Symbols(symbols.split_off(range.start.min(range.end)))
+    }
+
+    pub fn list(set: &[u64]) -> Self {
+        Self::List(set.iter().map(|fingerprint| fingerprint.to_le_bytes()).collect())
     }
 }
 
-/// The fingerprints that only one side has, in order; or else the symbols to ask for.
-pub(crate) fn difference(mine: &[u64], their_symbols: &[Symbol], their_tallies: &[i8]) -> Result<Vec<u64>, Need> {
+/// The fingerprints that only one side has, in order, if the symbols are enough.
+pub(crate) fn difference(mine: &[u64], their_symbols: &[Symbol]) -> Option<Vec<u64>> {
     let mut symbols = their_symbols.to_vec();
     mine.iter().for_each(|fingerprint| toggle_all(&mut symbols, *fingerprint, |_, _| ()));
     let (mut found, mut candidates) = (Vec::new(), Vec::from_iter(0..symbols.len()));
@@ -114,15 +147,19 @@ pub(crate) fn difference(mine: &[u64], their_symbols: &[Symbol], their_tallies: 
             });
         }
     }
-    if symbols.first() == Some(&Symbol::default()) {
-        found.sort_unstable();
-        return Ok(found);
-    }
+    found.sort_unstable();
+    (symbols.first() == Some(&Symbol::default())).then_some(found)
+}
+
+/// About how many fingerprints only one side has.
+pub(crate) fn estimate(mine: &[u64], their_tallies: &[i8]) -> usize {
     let gaps = tallies(mine).into_iter().zip(their_tallies).map(|(mine, theirs)| mine.wrapping_sub(*theirs));
-    let estimate: usize = gaps.map(|gap| usize::from(gap.unsigned_abs()).pow(2)).sum();
-    // A round trip costs more than a few symbols too many.
-    let wanted = (estimate * 7 / 4).max(symbols.len() * 3 / 2) + 8;
-    Err(Need::Symbols(symbols.len()..wanted))
+    gaps.map(|gap| usize::from(gap.unsigned_abs()).pow(2)).sum()
+}
+
+/// The symbols to ask for after so many have not been enough.
+pub(crate) fn more_symbols(had: usize, differences: usize) -> Range<usize> {
+    had..symbols_for(differences).max(had * 3 / 2 + 8)
 }
 
 /// Each fingerprint moves one tally up or down, so the squared gaps between two sets add up to their difference.
@@ -161,7 +198,8 @@ mod tests {
             panic!("a large set is summed up by symbols")
         };
         loop {
-            match difference(mine, &symbols, &tallies).map_err(|need| Evidence::of(theirs, &need)) {
+            let more = || Evidence::of(theirs, more_symbols(symbols.len(), estimate(mine, &tallies)));
+            match difference(mine, &symbols).ok_or_else(more) {
                 Ok(found) => return (found, symbols.len()),
                 Err(Evidence::Symbols(more)) => symbols.extend(more),
                 Err(Evidence::List(_)) => panic!("a small difference needs no list"),
@@ -185,7 +223,7 @@ mod tests {
     #[test]
     fn a_list_answers_where_it_is_shorter() {
         let set: Vec<u64> = (1..=30).collect();
-        assert!(matches!(Evidence::of(&set, &Need::Symbols(1..20)), Evidence::Symbols(more) if more.len() == 19));
-        assert!(matches!(Evidence::of(&set, &Need::Symbols(1..21)), Evidence::List(list) if list.len() == 30));
+        assert!(matches!(Evidence::of(&set, 1..20), Evidence::Symbols(more) if more.len() == 19));
+        assert!(matches!(Evidence::of(&set, 1..21), Evidence::List(list) if list.len() == 30));
     }
 }

@@ -147,19 +147,24 @@ impl Snapshot {
     pub fn scan_difference(
         &self,
         difference: &Difference,
-        mut visit: impl FnMut(StoredUnit) -> ControlFlow<()>,
+        visit: impl FnMut(StoredUnit) -> ControlFlow<()>,
     ) -> Result<(), Refusal> {
-        let mut count = 0;
-        let visit = |stored| {
-            count += 1;
+        match &difference.places {
+            Some(places) => places.scan(self, &difference.span, self.counting(visit)),
+            None => self.sweep(&difference.span, visit),
+        }
+    }
+
+    /// Visits all units in a span to find what another cell lacks.
+    pub fn sweep(&self, span: &Span, visit: impl FnMut(StoredUnit) -> ControlFlow<()>) -> Result<(), Refusal> {
+        self.scan(span, self.counting(visit))
+    }
+
+    fn counting<R>(&self, mut visit: impl FnMut(StoredUnit) -> R) -> impl FnMut(StoredUnit) -> R {
+        move |stored| {
+            self.swept_units.fetch_add(1, Ordering::Relaxed);
             visit(stored)
-        };
-        let scanned = match &difference.places {
-            Some(places) => places.scan(self, &difference.span, visit),
-            None => self.scan(&difference.span, visit),
-        };
-        self.swept_units.fetch_add(count, Ordering::Relaxed);
-        scanned
+        }
     }
 
     /// The keys in the span that were written or removed by a write that `theirs` lacks, up to about `keys_max`.

@@ -14,6 +14,7 @@
 //! floor, and other peers are swept. So nothing waits for a dark cell, and a mark too many only costs a look.
 
 mod audit;
+mod backfill;
 mod difference;
 mod mark;
 mod page;
@@ -24,11 +25,15 @@ mod upkeep;
 mod written;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Removal, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::audit::audit;
+use self::backfill::Backfill;
+pub(crate) use self::backfill::Step as BackfillStep;
+pub use self::backfill::{BLOCK_UNITS, Block};
 pub use self::difference::{ChangedKeys, Difference};
 use self::mark::Mark;
 pub use self::sample::Sample;
@@ -48,6 +53,9 @@ pub(crate) struct Journals {
     removed: Journal,
     /// The number of leaves that both have ever had.
     leaves_made: u64,
+    /// It has a row of its own.
+    #[serde(skip)]
+    backfill: Arc<Backfill>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -145,30 +153,42 @@ pub(crate) struct Before<'a> {
 impl Journals {
     pub fn read(rows: &dyn Rows) -> Result<Self, StorageError> {
         let row = rows.get(Table::Items, &row_key::of_journal(&[]))?;
-        Ok(row.map(|row| postcard::from_bytes(&row)).transpose()?.unwrap_or_default())
+        let journals: Self = row.map(|row| postcard::from_bytes(&row)).transpose()?.unwrap_or_default();
+        Ok(Self { backfill: Backfill::read(rows)?, ..journals })
+    }
+
+    /// Whether the store, whose rows amount to this, has rows from before its journals that have not been read.
+    pub fn lacks_backfill(&self, known: &Knowledge) -> bool {
+        self.backfill.next.is_some() || (self.written.leaves.is_empty() && known.stretch_count() > 0)
     }
 
     /// Adds to a batch what it changes in the journals, and returns them as they will be once it is written.
-    pub fn after(&self, batch: &mut Batch, removals: EpochRemovals, before: &Before) -> Result<Self, StorageError> {
+    pub fn after(
+        &self,
+        batch: &mut Batch,
+        (removals, step): (EpochRemovals, Option<BackfillStep>),
+        before: &Before,
+    ) -> Result<Self, StorageError> {
         let mut known = before.knowledge.clone();
         before.dropped.iter().for_each(|span| known.set(span.clone(), Vector::default()));
-        let (written, sizes) = written::marks(batch, before.codec, &known)?;
-        let mut next = self.clone();
-        let mut upkeep = Upkeep { before, batch, leaves_made: &mut next.leaves_made, sizes: &sizes, is_changed: false };
-        for (journal, share, marks, mut floor) in [
-            (
-                &mut next.written,
-                WRITTEN_SHARE,
-                written,
-                if before.is_unsound { known.clone() } else { Knowledge::default() },
-            ),
-            (&mut next.removed, REMOVED_SHARE, removals.marks, removals.floor),
-        ] {
-            if journal.leaves.is_empty() {
-                floor.join(&known);
-            }
-            upkeep.update(journal, share, marks, floor)?;
-        }
+        let (mut written, sizes) = written::marks(batch, before.codec, &known)?;
+        // The step read the rows before the drop.
+        let (step, is_new) = (step.filter(|_| before.dropped.is_empty()), self.written.leaves.is_empty());
+        let begins = is_new && known.stretch_count() > 0;
+        let backfill = self.backfill.after(batch, (begins, step.as_ref()), (before.dropped, &known));
+        let refilled = step.map(|step| {
+            written.extend(step.marks);
+            step.span
+        });
+        let mut next = Self { backfill, ..self.clone() };
+        let leaves_made = &mut next.leaves_made;
+        let mut upkeep = Upkeep { before, batch, leaves_made, sizes: &sizes, refilled, is_changed: false };
+        let floor_if = |is_lacking: bool| if is_lacking { known.clone() } else { Knowledge::default() };
+        upkeep.update(&mut next.written, WRITTEN_SHARE, written, floor_if(is_new || before.is_unsound))?;
+        let mut floor = floor_if(is_new);
+        floor.join(&removals.floor);
+        upkeep.refilled = None;
+        upkeep.update(&mut next.removed, REMOVED_SHARE, removals.marks, floor)?;
         if upkeep.is_changed {
             batch.put(Table::Items, &row_key::of_journal(&[]), |value| put(value, &next));
         }

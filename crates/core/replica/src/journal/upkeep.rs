@@ -29,6 +29,8 @@ pub(super) struct Upkeep<'a> {
     pub batch: &'a mut Batch,
     pub leaves_made: &'a mut u64,
     pub sizes: &'a Sizes,
+    /// Where the new marks are those of all rows, so that the old floor goes.
+    pub refilled: Option<Span>,
     pub is_changed: bool,
 }
 
@@ -70,6 +72,7 @@ impl Upkeep<'_> {
         // Data can shrink under a leaf that gets no marks, so each batch looks at one leaf whatever it gets.
         journal.turn = (journal.turn + 1) % journal.leaves.len();
         if let [leaf, next, ..] = &mut journal.leaves[journal.turn..]
+            && self.refilled.is_none()
             && leaf.bytes() + next.bytes() < self.before.limits.leaf_bytes_max / 2
         {
             probe!("a journal's leaves are joined");
@@ -94,7 +97,7 @@ impl Upkeep<'_> {
             let is_due = bytes > GROWTH_MAX * kept_bytes
                 || (bytes > 2 * kept_bytes && spare_bytes > 0)
                 || (index == journal.turn && bytes > 2 * self.room_bytes(&leaf, &span, budget))
-                || self.before.dropped.iter().any(|dropped| overlap(dropped, &span).is_some());
+                || self.before.dropped.iter().chain(&self.refilled).any(|other| overlap(other, &span).is_some());
             if is_due {
                 spare_bytes = spare_bytes.saturating_sub(bytes);
                 leaves.extend(self.rewrite(leaf, &span, new, budget)?);
@@ -210,6 +213,7 @@ impl Upkeep<'_> {
             content.marks.retain(|mark| !mark.meets(dropped));
             content.floor.set(dropped.clone(), Vector::default());
         }
+        self.refilled.iter().for_each(|span| content.floor.set(span.clone(), Vector::default()));
         active.extend(new.marks.iter().map(|mark| mark.dot.actor).dedup());
         content.add(new);
         let Content { mut marks, mut floor, bytes } = content;

@@ -2,7 +2,8 @@
 //!
 //! A key's head row is `1, position, escaped key, 0, 1`. The rows of a split key's units follow it, as
 //! `1, position, escaped key, 0, 2, unit`. A zero in the key is escaped as `0, 255`. The rows of a large key's index
-//! are named as units are, but start with 3, so they lie beyond every span. The journals' rows start with 5.
+//! are named as units are, but start with 3, so they lie beyond every span. The journals' rows start with 5, and
+//! those of blocks with 7.
 
 use std::ops::Range;
 
@@ -15,6 +16,7 @@ use crate::StorageError;
 const START: u8 = 1;
 const INDEX_START: u8 = START + 2;
 const JOURNAL_START: u8 = INDEX_START + 2;
+const BLOCK_START: u8 = JOURNAL_START + 2;
 const HEAD: u8 = 1;
 const UNIT: u8 = 2;
 const AFTER_UNITS: u8 = 3;
@@ -52,6 +54,19 @@ pub(crate) fn units_from(position: Position, key: &[u8], from: &[u8]) -> Range<V
 pub(crate) fn of_index(mut row: Vec<u8>) -> Vec<u8> {
     row[0] += INDEX_START - START;
     row
+}
+
+/// The key of the block that ends before a row, or at the end of the ring.
+pub(crate) fn of_block(mut row: Vec<u8>) -> Vec<u8> {
+    row[0] += BLOCK_START - START;
+    row
+}
+
+/// The border that a block's row key stands for.
+pub(crate) fn block_end(row: &[u8]) -> Result<Border, StorageError> {
+    let Some(rest) = row.strip_prefix(&[BLOCK_START]) else { return Ok(Border::End) };
+    let row = [&[START], rest].concat();
+    parse(&row).map(|Parsed { position, key, unit }| Border::at(position, &key, unit.unwrap_or_default()))
 }
 
 /// The key of one of the journals' rows.

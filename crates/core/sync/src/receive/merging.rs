@@ -3,7 +3,7 @@
 use cellmesh_crdt::{Frame, Now, Span, Spans, probe};
 use cellmesh_replica::{Refusal, Replica, Snapshot, Verdict};
 
-use super::removals::{self, Search};
+use super::removals::Found;
 use super::{Attempt, Held, Receiver};
 use crate::wire::{Message, ToSender};
 use crate::{Error, Lane, Step};
@@ -13,8 +13,13 @@ impl Receiver {
     pub(super) fn merge_batch(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
         let (mut waiting, mut blocked, mut batch) = (Vec::new(), Spans::new(), None);
         let mut outcome = Ok(Attempt::Waiting);
+        let searches = self.held.iter().flat_map(|held| &held.search);
+        let uncredited_bytes = searches.fold(0_usize, |sum, search| sum.saturating_add(search.uncredited_bytes));
+        let has_room = uncredited_bytes < self.share.bytes(&self.config).min(self.config.credit_bytes_max);
         while let Some(mut held) = self.held.pop_front_if(|held| batch.is_none_or(|batch| batch == held.id.batch)) {
-            if !held.search.is_waiting() && !blocked.overlaps(&held.frame.span) {
+            if held.search.as_ref().is_none_or(|search| !search.is_waiting(has_room))
+                && !blocked.overlaps(&held.frame.span)
+            {
                 if !waiting.is_empty() {
                     probe!("sync: a frame went ahead of one that waits");
                 }
@@ -53,20 +58,23 @@ impl Receiver {
             replica.add_closings(&held.closings)?;
             held.closings.clear();
         }
-        if !matches!(held.search, Search::Done) {
-            let (known, _) = replica.latest(&held.frame.span);
-            if !known.covers(&held.frame.span, &held.frame.base) {
-                return Ok(Attempt::Rejected);
-            }
-            if known.covers(&held.frame.span, &held.frame.upto) {
-                held.search = Search::Done;
-            } else {
-                replica.check_writable()?;
-                let Some(snapshot) = snapshot_for(&held.frame, replica)? else { return Ok(Attempt::Later) };
-                if let Search::Listed(list) = &held.search {
-                    let (first, rest) =
-                        removals::by_list(&held.frame, list, &snapshot, self.config.compared_items_max)?;
-                    return Ok(match (self.accept(&first, replica, now)?, rest) {
+        let Some(search) = &mut held.search else { return self.accept(&held.frame, replica, now) };
+        let (known, _) = replica.latest(&held.frame.span);
+        if !known.covers(&held.frame.span, &held.frame.base) {
+            return Ok(Attempt::Rejected);
+        }
+        if !known.covers(&held.frame.span, &held.frame.upto) {
+            replica.check_writable()?;
+            let Some(snapshot) = snapshot_for(&held.frame, replica)? else { return Ok(Attempt::Later) };
+            match search.step(&mut held.frame, &snapshot, self.config.compared_items_max)? {
+                Found::All => {}
+                Found::Nothing => return Ok(Attempt::Waiting),
+                Found::Needs(need) => {
+                    step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
+                    return Ok(Attempt::Waiting);
+                }
+                Found::Start(parts) => {
+                    return Ok(match (self.accept(&parts.0, replica, now)?, parts.1) {
                         (Attempt::Merged, Some(rest)) => {
                             held.frame = rest;
                             Attempt::Continued
@@ -74,12 +82,10 @@ impl Receiver {
                         (attempt, _) => attempt,
                     });
                 }
-                if let Some(need) = held.search.compare(&mut held.frame, &snapshot, self.config.compared_items_max)? {
-                    step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
-                }
             }
         }
-        if matches!(held.search, Search::Done) { self.accept(&held.frame, replica, now) } else { Ok(Attempt::Waiting) }
+        held.search = None;
+        self.accept(&held.frame, replica, now)
     }
 
     fn is_wanted(&self, span: &Span) -> bool {

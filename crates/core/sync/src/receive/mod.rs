@@ -48,7 +48,8 @@ struct Held {
     id: FrameId,
     frame: Frame,
     closings: Vec<(Span, Closing)>,
-    search: Search,
+    /// None once the frame lists its removals.
+    search: Option<Search>,
     weight: usize,
 }
 
@@ -197,9 +198,9 @@ impl Receiver {
             Event::Message(ToReceiver::Ask(span)) => {
                 self.want(within(&self.wanted, &span).into_iter().collect(), replica)
             }
-            Event::Message(ToReceiver::Evidence(id, evidence)) => {
-                if let Some(held) = self.held.iter_mut().find(|held| held.id == id) {
-                    held.search.handle_evidence(evidence);
+            Event::Message(ToReceiver::Supply(id, supply)) => {
+                if let Some(Held { search: Some(search), .. }) = self.held.iter_mut().find(|held| held.id == id) {
+                    search.handle_supply(supply)?;
                 }
             }
             Event::Message(ToReceiver::Question(question)) => self.intake.lock().bases.handle_question(question)?,
@@ -373,7 +374,8 @@ impl Receiver {
         for (index, parcel) in parcels.into_iter().enumerate() {
             let Some(parcel) = parcel else { continue };
             peer.hear(batch, &parcel.frame);
-            let (search, weight) = (Search::new(parcel.summary), weight::of_frame(&parcel.frame));
+            let search = parcel.summary.map(|summary| Search::new(summary, [parcel.frame.span.clone()].into()));
+            let weight = weight::of_frame(&parcel.frame);
             let (id, closings) = (FrameId { batch, index }, parcel.closings);
             self.held.push_back(Held { id, frame: parcel.frame, closings, search, weight });
         }

@@ -5,137 +5,249 @@
 
 use std::ops::ControlFlow;
 
-use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Part, Position, Span, Unit, Version, overlap, probe};
-use cellmesh_replica::{Refusal, Snapshot, StoredUnit};
+use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Part, Position, Spans, Unit, Vector, Version, probe};
+use cellmesh_replica::{BLOCK_UNITS, Refusal, Snapshot, StoredUnit};
 use itertools::Itertools;
 
 use crate::fingerprint::Fingerprinter;
-use crate::sketch::{self, Evidence, Need, Summary, Symbol};
-use crate::spans::{border_between, push_unit};
+use crate::sieve::{Sieve, Sifted};
+use crate::sketch::{self, Evidence, FINGERPRINT_BYTES, Need, Summary, Supply, Symbol};
+use crate::spans::{border_between, push_unit, within};
+use crate::wire::Malformed;
 
-/// How far the search for one chunk's removals has come.
-pub(super) enum Search {
-    /// Symbols are here, and this cell's side has not been scanned.
-    Unscanned { tallies: Vec<i8>, symbols: Vec<Symbol> },
-    /// This cell's side is scanned. `asked` is whether more evidence is on its way.
-    Comparing { tallies: Vec<i8>, symbols: Vec<Symbol>, mine: Vec<u64>, positions: Vec<Position>, asked: bool },
-    /// The sender's whole set is here, in order.
-    Listed(Vec<u64>),
-    /// The frame lists its removals.
-    Done,
+/// The sender's side of a chunk is bounded, but this side may be vast if the sender removed much. It is held only if it
+/// is at most this many times the bound.
+const OWN_SIDE_FACTOR: usize = 4;
+
+/// The search for one chunk's removals. It may compare blocks first, and then only the items of those that differ.
+pub(super) struct Search {
+    stage: Stage,
+    /// Where there may be removals.
+    scope: Spans,
+    /// What the sender has said of its set so far.
+    count: usize,
+    tallies: Vec<i8>,
+    theirs: Theirs,
+    /// Whether more is on its way.
+    has_asked: bool,
+    /// About what the sender keeps for it beyond its credit.
+    pub uncredited_bytes: usize,
+}
+
+enum Theirs {
+    Symbols(Vec<Symbol>),
+    /// In order.
+    List(Vec<u64>),
+}
+
+enum Stage {
+    /// The set is of blocks. This cell's own count only if it knew this much when it made them.
+    Blocks(Vector),
+    /// So many blocks differ, and their items have not been asked for.
+    Narrowed(usize),
+    /// The set is of items, and this cell's side has not been scanned.
+    Unscanned,
+    Comparing(Mine),
+}
+
+/// This cell's versions, in order.
+#[derive(Default)]
+struct Mine {
+    compared: Vec<(u64, Position)>,
+    /// Those that the sender is known to lack.
+    removed: Vec<(u64, Position)>,
+    /// One that was asked for, and then what it has shown.
+    sieve: Option<Sieve>,
+    next_need: Option<Need>,
+}
+
+/// What came of a step of a search.
+pub(super) enum Found {
+    /// The frame lists its removals now.
+    All,
+    /// The start of the frame, with its removals. What is left of the frame, if anything, comes second.
+    Start(Box<(Frame, Option<Frame>)>),
+    Needs(Need),
+    /// The next step takes room at the sender: see [`Search::is_waiting`].
+    Nothing,
+}
+
+impl Theirs {
+    fn list(list: Vec<[u8; 8]>) -> Self {
+        Self::List(list.into_iter().map(u64::from_le_bytes).sorted_unstable().collect())
+    }
+
+    /// Whether the sender lacks each of these, if that can be told yet.
+    fn lacks(&self, mine: &[u64]) -> Option<Vec<bool>> {
+        match self {
+            Self::List(list) => Some(mine.iter().map(|it| list.binary_search(it).is_err()).collect()),
+            Self::Symbols(_) if mine.is_empty() => Some(Vec::new()),
+            Self::Symbols(symbols) => {
+                let difference = sketch::difference(mine, symbols)?;
+                Some(mine.iter().map(|it| difference.binary_search(it).is_ok()).collect())
+            }
+        }
+    }
+
+    fn more_symbols(&self, differences: usize) -> Need {
+        probe!("sync: more symbols were needed");
+        let had = if let Self::Symbols(symbols) = self { symbols.len() } else { 0 };
+        Need::Symbols(sketch::more_symbols(had, differences))
+    }
 }
 
 impl Search {
-    pub fn new(summary: Option<Summary>) -> Self {
-        match summary {
-            Some(Summary { tallies, evidence: Evidence::Symbols(symbols), .. }) => Self::Unscanned { tallies, symbols },
-            Some(Summary { evidence: Evidence::List(list), .. }) => Self::listed(list),
-            None => Self::Done,
-        }
+    pub fn new(Summary { count, tallies, evidence, of_blocks }: Summary, scope: Spans) -> Self {
+        let theirs = match evidence {
+            Evidence::Symbols(symbols) => Theirs::Symbols(symbols),
+            Evidence::List(list) => Theirs::list(list),
+        };
+        let stage = of_blocks.map_or(Stage::Unscanned, Stage::Blocks);
+        Self { stage, scope, count, tallies, theirs, has_asked: false, uncredited_bytes: 0 }
     }
 
-    fn listed(list: Vec<[u8; 8]>) -> Self {
-        Self::Listed(list.into_iter().map(u64::from_le_bytes).sorted_unstable().collect())
+    /// Whether nothing can be done until the sender answers, or has room for more items.
+    pub fn is_waiting(&self, has_room: bool) -> bool {
+        self.has_asked || (!has_room && matches!(self.stage, Stage::Narrowed(_)))
     }
 
-    /// Whether nothing can be done until evidence comes.
-    pub fn is_waiting(&self) -> bool {
-        matches!(self, Self::Comparing { asked: true, .. })
-    }
-
-    pub fn handle_evidence(&mut self, evidence: Evidence) {
-        match (&mut *self, evidence) {
-            (Self::Comparing { symbols, asked: asked @ true, .. }, Evidence::Symbols(more)) => {
-                symbols.extend(more);
-                *asked = false;
+    pub fn handle_supply(&mut self, supply: Supply) -> Result<(), Malformed> {
+        let unasked = Malformed("evidence came that was not asked for");
+        std::mem::take(&mut self.has_asked).then_some(()).ok_or(unasked)?;
+        match (supply, &mut self.stage, &mut self.theirs) {
+            (Supply::Items(summary), Stage::Narrowed(_), _) if summary.of_blocks.is_none() => {
+                let scope = std::mem::take(&mut self.scope);
+                *self = Self { uncredited_bytes: summary.kept_bytes(), ..Self::new(summary, scope) };
             }
-            (Self::Comparing { .. }, Evidence::List(list)) => *self = Self::listed(list),
-            _ => (),
+            (Supply::Evidence(Evidence::Symbols(more)), _, Theirs::Symbols(symbols)) => symbols.extend(more),
+            (Supply::Evidence(Evidence::List(list)), _, theirs) => *theirs = Theirs::list(list),
+            (Supply::Sieve(full), Stage::Comparing(mine), theirs) => {
+                let sieve = mine.sieve.take().ok_or(unasked)?;
+                let Sifted { is_kept, unmatched, left } = sieve.sift(&full, &mine.fingerprints())?;
+                mine.set_apart(is_kept.into_iter().map(|is_kept| !is_kept));
+                mine.next_need = Some(Need::Rest { sieve, unmatched, symbols: sketch::symbols_for(left) });
+                (*theirs, self.tallies) = (Theirs::Symbols(Vec::new()), Vec::new());
+            }
+            _ => return Err(unasked),
         }
+        Ok(())
     }
 
-    /// Lists the removals in the frame, or says what is needed for that. The snapshot must cover what both have seen.
-    pub fn compare(
+    /// Goes on as far as it can. The snapshot must cover what both cells have seen.
+    pub fn step(&mut self, frame: &mut Frame, snapshot: &Snapshot, items_max: usize) -> Result<Found, Refusal> {
+        let found = match (&self.stage, &self.theirs) {
+            (Stage::Blocks(known), _) => self.compare_blocks(&known.clone(), frame, snapshot, items_max)?,
+            (&Stage::Narrowed(blocks), _) => {
+                self.uncredited_bytes = blocks.min(items_max / BLOCK_UNITS + 1) * BLOCK_UNITS * FINGERPRINT_BYTES;
+                let (spans, symbols) = (self.scope.iter().cloned().collect(), sketch::symbols_for(2 * blocks));
+                Found::Needs(Need::Items { spans, symbols })
+            }
+            (_, Theirs::List(list)) => by_list(frame, (list, &self.scope), snapshot, items_max)?,
+            _ => self.compare_items(frame, snapshot, items_max)?,
+        };
+        self.has_asked = matches!(found, Found::Needs(_));
+        Ok(found)
+    }
+
+    /// A block that both cells have had no forgotten removal: see [`cellmesh_replica::Block`].
+    fn compare_blocks(
         &mut self,
-        frame: &mut Frame,
+        known: &Vector,
+        frame: &Frame,
         snapshot: &Snapshot,
         items_max: usize,
-    ) -> Result<Option<Need>, Refusal> {
-        if let Self::Unscanned { tallies, symbols } = self {
-            let (tallies, symbols) = (std::mem::take(tallies), std::mem::take(symbols));
-            let (mut mine, mut positions) = (Vec::new(), Vec::new());
-            // The sender's side of a chunk is bounded, but this side may be vast if the sender removed much.
-            let end = scan(snapshot, frame, &frame.span, 4 * items_max, |stored, fingerprint| {
-                mine.push(fingerprint);
-                positions.push(stored.position);
-                false
-            })?
-            .1;
-            if end != frame.span.end {
-                probe!("sync: a chunk was too large here to compare");
-                *self = Self::Comparing { tallies, symbols, mine: Vec::new(), positions: Vec::new(), asked: true };
-                return Ok(Some(Need::List));
-            }
-            *self = Self::Comparing { tallies, symbols, mine, positions, asked: false };
-        }
-        let Self::Comparing { tallies, symbols, mine, positions, asked } = self else { return Ok(None) };
-        let difference = match if mine.is_empty() { Ok(Vec::new()) } else { sketch::difference(mine, symbols, tallies) }
-        {
-            Ok(difference) => difference,
-            Err(need) => {
-                probe!("sync: more symbols were needed");
-                *asked = true;
-                return Ok(Some(need));
-            }
+    ) -> Result<Found, Refusal> {
+        let mut blocks = snapshot.blocks(&frame.span, OWN_SIDE_FACTOR * items_max.div_ceil(BLOCK_UNITS))?;
+        blocks.retain(|block| snapshot.blocks_known().covers(&block.span, known));
+        let mine = blocks.iter().map(|block| block.digest).collect_vec();
+        let Some(lacked) = self.theirs.lacks(&mine) else {
+            return Ok(Found::Needs(self.theirs.more_symbols(sketch::estimate(&mine, &self.tallies))));
         };
-        let differs = |fingerprint: u64| difference.binary_search(&fingerprint).is_ok();
-        let places = mine.iter().zip(&*positions).filter(|(fingerprint, _)| differs(**fingerprint));
-        let mut removals = Vec::new();
-        for position in places.map(|(_, position)| *position).dedup() {
-            probe!("sync: symbols showed a removal");
-            let span = overlap(&frame.span, &Border::around(position..=position)).expect("the scan passed it");
-            removals.extend(scan(snapshot, frame, &span, usize::MAX, |_, fingerprint| differs(fingerprint))?.0);
+        let shared = blocks.into_iter().zip(lacked).filter(|(_, is_lacked)| !is_lacked).collect_vec();
+        self.stage = Stage::Narrowed(self.count.min(items_max).saturating_sub(shared.len()).max(1));
+        shared.into_iter().for_each(|(block, _)| self.scope.remove(block.span));
+        Ok(if self.scope.is_empty() { Found::All } else { Found::Nothing })
+    }
+
+    fn compare_items(&mut self, frame: &mut Frame, snapshot: &Snapshot, items_max: usize) -> Result<Found, Refusal> {
+        let Stage::Comparing(mine) = &mut self.stage else {
+            let mut mine = Mine::default();
+            let (_, end) = scan(snapshot, frame, &self.scope, OWN_SIDE_FACTOR * items_max, |stored, fingerprint| {
+                mine.compared.push((fingerprint, stored.position));
+                false
+            })?;
+            if end.is_some() {
+                probe!("sync: a chunk was too large here to compare");
+                return Ok(Found::Needs(Need::List));
+            }
+            self.stage = Stage::Comparing(mine);
+            return self.compare_items(frame, snapshot, items_max);
+        };
+        if let Some(need) = mine.next_need.take() {
+            return Ok(Found::Needs(need));
         }
+        let fingerprints = mine.fingerprints();
+        let Some(lacked) = self.theirs.lacks(&fingerprints) else {
+            let differences = sketch::estimate(&fingerprints, &std::mem::take(&mut self.tallies));
+            // It takes one more round trip, so it must save something.
+            mine.sieve = Sieve::choose(self.count.min(OWN_SIDE_FACTOR * items_max), differences, items_max / 16);
+            mine.sieve.inspect(|_| probe!("sync: a chunk was sieved"));
+            return Ok(Found::Needs(mine.sieve.map_or_else(|| self.theirs.more_symbols(differences), Need::Sieve)));
+        };
+        mine.set_apart(lacked.into_iter());
+        let places = Spans::from_iter(mine.removed.iter().map(|(_, at)| Border::around(*at..=*at)));
+        places.iter().next().inspect(|_| probe!("sync: symbols showed a removal"));
+        let removed = mine.removed.iter().map(|(fingerprint, _)| *fingerprint).sorted_unstable().collect_vec();
+        let is_removed = |_: &StoredUnit, fingerprint| removed.binary_search(&fingerprint).is_ok();
+        let (removals, _) = scan(snapshot, frame, &places.intersection(&self.scope).collect(), usize::MAX, is_removed)?;
         frame.keys = KeyDelta::merge(std::mem::take(&mut frame.keys), removals);
-        *self = Self::Done;
-        Ok(None)
+        Ok(Found::All)
+    }
+}
+
+impl Mine {
+    fn fingerprints(&self) -> Vec<u64> {
+        self.compared.iter().map(|(fingerprint, _)| *fingerprint).collect()
+    }
+
+    /// Takes those that the sender lacks out of the comparison.
+    fn set_apart(&mut self, mut is_lacked: impl Iterator<Item = bool>) {
+        self.removed.extend(self.compared.extract_if(.., |_| is_lacked.next() == Some(true)));
     }
 }
 
 /// Splits off the start of a frame, with the removals that the sender's whole set shows there.
-///
-/// Returns the rest too, if the scan stopped early. The snapshot must cover what both have seen.
-pub(super) fn by_list(
+fn by_list(
     frame: &Frame,
-    list: &[u64],
+    (list, scope): (&[u64], &Spans),
     snapshot: &Snapshot,
     items_max: usize,
-) -> Result<(Frame, Option<Frame>), Refusal> {
+) -> Result<Found, Refusal> {
     let is_removed = |_: &StoredUnit, fingerprint: u64| list.binary_search(&fingerprint).is_err();
-    let (removals, end) = scan(snapshot, frame, &frame.span, items_max, is_removed)?;
+    let (removals, end) = scan(snapshot, frame, scope, items_max, is_removed)?;
+    let end = end.unwrap_or(frame.span.end.clone());
     let mut first = frame.within(&(frame.span.start.clone()..end.clone())).expect("a scan passes at least one unit");
     first.keys = KeyDelta::merge(first.keys, removals);
-    Ok((first, frame.within(&(end..frame.span.end.clone()))))
+    Ok(Found::Start(Box::new((first, frame.within(&(end..frame.span.end.clone()))))))
 }
 
 /// Asks of each version here that both sides have seen, in an item that the frame does not list, whether it was
-/// removed. Returns the items that lose one, and where the scan ended.
+/// removed. Returns the items that lose one, and where the scan stopped if it did not reach the end.
 fn scan(
     snapshot: &Snapshot,
     frame: &Frame,
-    span: &Span,
+    scope: &Spans,
     items_max: usize,
     mut is_removed: impl FnMut(&StoredUnit, u64) -> bool,
-) -> Result<(Vec<KeyDelta>, Border), Refusal> {
+) -> Result<(Vec<KeyDelta>, Option<Border>), Refusal> {
     let both = frame.base.meet(&frame.upto);
-    let (mut removals, mut end, mut items) = (Vec::new(), span.end.clone(), 0);
+    let (mut removals, mut end, mut items) = (Vec::new(), None, 0);
     let mut last: Option<(Position, Blob)> = None;
-    let first = frame.keys.partition_point(|delta| Some(delta.position) < span.start.position());
-    let mut listed_keys = frame.keys[first..].iter().peekable();
-    snapshot.scan(span, |stored| {
+    let mut listed_keys = frame.keys.iter().peekable();
+    let mut visit = |stored: StoredUnit| {
         let order = (stored.position, &*stored.key);
         if let Some((position, key)) = last.as_ref().filter(|_| items >= items_max) {
-            end = border_between((*position, key), stored.position, &stored.key, &stored.unit.name);
+            end = Some(border_between((*position, key), stored.position, &stored.key, &stored.unit.name));
             return ControlFlow::Break(());
         }
         while listed_keys.next_if(|delta| delta.order() < order).is_some() {}
@@ -159,6 +271,16 @@ fn scan(
         }
         last = Some((stored.position, stored.key));
         ControlFlow::Continue(())
-    })?;
+    };
+    let mut flow = ControlFlow::Continue(());
+    for span in within(scope, &frame.span) {
+        snapshot.scan(&span, |stored| {
+            flow = visit(stored);
+            flow
+        })?;
+        if flow.is_break() {
+            break;
+        }
+    }
     Ok((removals, end))
 }

@@ -11,7 +11,7 @@ use super::chunk::{self, Chunk, Room};
 use super::level::Means;
 use super::outlet::{Load, Sealed};
 use super::unpacked::Asked;
-use super::{Sender, expected};
+use super::{Compared, Sender, expected};
 use crate::spans::overlay;
 use crate::wire::{Effort, Message, Patches, ToSender};
 use crate::{Error, Lane, Path, Step, weight};
@@ -170,13 +170,13 @@ impl Sender {
         self.sweep.is_dense = room.is_used_up();
         room.weight = room.weight.saturating_sub(4 * weight::OVERHEAD_BYTES);
         let oversize = chunk.split_oversize();
-        for Chunk { frame, fingerprints, .. } in std::iter::once(chunk).chain(oversize) {
+        for Chunk { frame, fingerprints, unread, .. } in std::iter::once(chunk).chain(oversize) {
             let weight = weight::of_frame(&frame);
             match fingerprints.filter(|_| !planted::on(Bug::RevivedRemoval)) {
                 None => load.add(frame, weight),
                 Some(fingerprints) => {
                     let symbols = self.sweep.symbols_for(&frame, fingerprints.len());
-                    load.add_compared(frame, weight, fingerprints, symbols);
+                    load.add_compared(frame, weight, Compared::new(fingerprints, unread), symbols);
                 }
             }
         }

@@ -1,14 +1,16 @@
 //! One chunk of a sweep: the items that the peer lacks, and those that were removed from.
 //!
-//! The journals say which they are. Only if the removals are forgotten does a chunk fingerprint all the other items.
+//! The journals say which they are. Only if the removals are forgotten does a chunk fingerprint all the other items, or
+//! the blocks of them that the store has summed up since.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Blob, Border, Frame, KeyDelta, Knowledge, Part, Position, Span, Vector, probe};
-use cellmesh_replica::{Difference, Refusal, Replica, Snapshot};
+use cellmesh_replica::{BLOCK_UNITS, Block, Difference, Refusal, Replica, Snapshot};
 
-use crate::fingerprint::Fingerprinter;
+use super::compared::{Unread, add_unlisted};
 use crate::spans::{border_between, name_between, push_unit};
 use crate::weight;
 
@@ -41,11 +43,31 @@ pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge) -> Re
     }
 }
 
+/// The blocks that can stand in for a chunk's items, with the knowledge that they amount to. The chunk ends with them.
+///
+/// They can if all forgotten removals were made before them. The journal names the later ones.
+fn blocks_for(
+    snapshot: &Snapshot,
+    difference: &mut Difference,
+    room: &mut Room,
+) -> Result<Option<(Vec<Block>, Vector)>, Refusal> {
+    let (span, known) = snapshot.blocks_known().first_piece(&difference.span);
+    if !difference.hides_removals() || !known.covers(&difference.removals.forgotten) {
+        return Ok(None);
+    }
+    let blocks = snapshot.blocks(&span, room.compared_items.div_ceil(BLOCK_UNITS).max(1))?;
+    difference.span.end = blocks.last().map_or(span.end, |last| last.span.end.clone());
+    room.compared_items = room.compared_items.saturating_sub(blocks.len() * BLOCK_UNITS / 2);
+    Ok(Some((blocks, known)))
+}
+
 pub(super) struct Chunk {
     /// Every item with a version that `base` lacks, or with a removal that is named.
     pub frame: Frame,
     /// The versions of all other items. Whatever else the peer has, of what both have seen, was removed here.
     pub fingerprints: Option<Vec<u64>>,
+    /// If the fingerprints are of blocks, where their items can be read.
+    pub unread: Option<Arc<Unread>>,
     /// The last position if it has an oversize unit, and the number of fingerprints before it.
     oversize: Option<(Position, usize)>,
 }
@@ -58,15 +80,18 @@ impl Chunk {
         let [rest, last] = [span.start.clone()..border.clone(), border..span.end.clone()];
         let (rest, frame) = self.frame.within(&rest).zip(self.frame.within(&last))?;
         self.frame = rest;
-        let fingerprints = self.fingerprints.as_mut().map(|all| all.split_off(fingerprints));
-        Some(Self { frame, fingerprints, oversize: None })
+        // All blocks stay with the first part, so the second is compared by its items.
+        let at = |all: &Vec<u64>| if self.unread.is_some() { all.len() } else { fingerprints };
+        let fingerprints = self.fingerprints.as_mut().map(|all| all.split_off(at(all)));
+        Some(Self { frame, fingerprints, unread: self.unread.clone(), oversize: None })
     }
 
     /// Reads from the start of the span, for a peer that knows `base` there, at most until the room is used up.
     pub fn read(snapshot: &Snapshot, span: &Span, base: &Vector, room: &mut Room) -> Result<Self, Refusal> {
         // A removed item takes about as much in the frame as its removal.
         let mut difference = snapshot.difference(span, base, room.weight / 3)?;
-        let is_compared = difference.hides_removals();
+        let blocks = blocks_for(snapshot, &mut difference, room)?;
+        let is_compared = difference.hides_removals() && blocks.is_none();
         if is_compared {
             probe!("sync: a chunk is compared");
             difference.widen();
@@ -102,9 +127,8 @@ impl Chunk {
                 (last, spare_left) = (Some((stored.position, stored.key.clone())), spare);
             }
             let is_listed = |part: &Part| difference.lists(&stored, part);
-            for part in stored.unit.parts.iter().filter(|part| is_compared && !is_listed(part)) {
-                let fingerprinter = Fingerprinter::new(&stored.key, &stored.unit.name);
-                fingerprints.extend(part.versions.iter().map(|version| fingerprinter.of(&part.name, version.dot)));
+            if is_compared {
+                add_unlisted(&stored, &difference, &mut fingerprints);
             }
             if stored.unit.parts.iter().any(is_listed) {
                 match snapshot.load(&stored, is_listed) {
@@ -132,10 +156,15 @@ impl Chunk {
             ControlFlow::Continue(())
         })?;
         failure?;
-        let Difference { base, upto, removals, .. } = difference;
-        let removals = removals.between(&reached, &base, &upto);
-        let frame = Frame { swept: true, keys, removals, ..Frame::rise(reached, base, upto) };
-        Ok(Self { frame, fingerprints: is_compared.then_some(fingerprints), oversize })
+        let Difference { base, upto, removals, .. } = &difference;
+        let removals = removals.between(&reached, base, upto);
+        let frame = Frame { swept: true, keys, removals, ..Frame::rise(reached, base.clone(), upto.clone()) };
+        let Some((blocks, blocks_known)) = blocks else {
+            return Ok(Self { frame, fingerprints: is_compared.then_some(fingerprints), unread: None, oversize });
+        };
+        let digests = blocks.iter().take_while(|it| it.span.start < frame.span.end).map(|it| it.digest).collect();
+        let unread = Unread { snapshot: snapshot.clone(), difference, blocks_known };
+        Ok(Self { frame, fingerprints: Some(digests), unread: Some(Arc::new(unread)), oversize })
     }
 
     /// Lists the items that were removed from, and takes the room for them.

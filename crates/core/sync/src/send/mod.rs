@@ -5,6 +5,7 @@
 
 mod batches;
 mod chunk;
+mod compared;
 mod level;
 mod outlet;
 mod oversize;
@@ -27,6 +28,7 @@ use cellmesh_replica::{Replica, Source};
 use parking_lot::Mutex;
 use rangemap::RangeMap;
 
+pub(crate) use self::compared::Compared;
 use self::outlet::{Load, Outlet};
 use self::oversize::Oversize;
 use self::report::Reports;
@@ -38,7 +40,7 @@ use self::timer::WindowTimer;
 use self::unpacked::Unpacked;
 use crate::budget::Share;
 use crate::peer::Peer;
-use crate::sketch::{Evidence, Need};
+use crate::sketch::Need;
 use crate::spans::{Priorities, entries_within, within, without};
 use crate::wire::{Answer, FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
 use crate::{Config, Error, Lane, Pace, Path, Step};
@@ -294,17 +296,22 @@ impl Sender {
             Event::Response(id, response) => self.oversize.handle_response(id, response),
             Event::Answer(batch, answer) => self.unpacked.handle_answer(batch, answer),
             Event::HoldWriters(time, rate) => self.throttle.handle_request(time, rate, replica, now),
-            Event::Need(id, need) => {
-                let mut peer = self.peer.lock();
-                // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.
-                let Some(frame) = peer.sent_frame(id) else { return Ok(()) };
-                let set = frame.fingerprints.clone().ok_or(Malformed("symbols were asked of a frame that has none"))?;
-                drop(peer);
-                if let Need::Symbols(range) = &need {
-                    self.sweep.note_need(range.end, set.len());
-                }
-                step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Evidence(id, Evidence::of(&set, &need))));
-            }
+            Event::Need(id, need) => self.supply(id, need, step)?,
+        }
+        Ok(())
+    }
+
+    fn supply(&mut self, id: FrameId, need: Need, step: &mut Step) -> Result<(), Error> {
+        // The peer may have rejected the frame since it asked, and then confirmed the rest of the batch.
+        let sent = self.peer.lock().sent_frame(id).map(|frame| (frame.span.clone(), frame.compared.clone()));
+        let Some((span, compared)) = sent else { return Ok(()) };
+        let mut compared = compared.ok_or(Malformed("symbols were asked of a frame that has none"))?;
+        if let Need::Symbols(range) = &need {
+            self.sweep.note_need(range.end, compared.len());
+        }
+        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Supply(id, compared.supply(need, &span)?)));
+        if let Some(frame) = self.peer.lock().sent_frame(id) {
+            frame.compared = Some(compared);
         }
         Ok(())
     }

@@ -1,14 +1,13 @@
 //! Turns frames into batches on the wire, and decides when and how large.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{Frame, Knowledge};
 use cellmesh_replica::Replica;
 
+use super::Compared;
 use super::level::{Level, Means};
 use crate::peer::{Flight, SentFrame};
-use crate::sketch::Summary;
 use crate::wire::{Effort, Packer, Parcel, Piece};
 use crate::{Config, Path, weight};
 
@@ -49,8 +48,8 @@ impl Load {
 
     /// Adds what [`Self::into_parts`] gave.
     pub fn add_part(&mut self, parcel: Parcel, sent: SentFrame) {
-        self.weight += weight::of_frame(&parcel.frame) + sent.fingerprints.as_deref().map_or(0, size_of_val);
-        self.push(parcel, sent.fingerprints);
+        self.weight += weight::of_frame(&parcel.frame) + sent.kept_bytes();
+        self.push(parcel, sent.compared);
     }
 
     pub fn weight(&self) -> usize {
@@ -76,16 +75,13 @@ impl Load {
     }
 
     /// Adds a chunk whose removals the peer must find.
-    pub fn add_compared(&mut self, frame: Frame, weight: usize, fingerprints: Vec<u64>, symbols: usize) {
-        self.weight += weight + size_of_val(&fingerprints[..]);
-        self.push(
-            Parcel { summary: Some(Summary::of(&fingerprints, symbols)), ..frame.into() },
-            Some(fingerprints.into()),
-        );
+    pub fn add_compared(&mut self, frame: Frame, weight: usize, compared: Compared, symbols: usize) {
+        self.weight += weight + compared.kept_bytes;
+        self.push(Parcel { summary: Some(compared.summary(symbols)), ..frame.into() }, Some(compared));
     }
 
-    fn push(&mut self, parcel: Parcel, fingerprints: Option<Arc<[u64]>>) {
-        self.sent.push(SentFrame { fingerprints, ..SentFrame::of(&parcel.frame) });
+    fn push(&mut self, parcel: Parcel, compared: Option<Compared>) {
+        self.sent.push(SentFrame { compared, ..SentFrame::of(&parcel.frame) });
         self.parcels.push(parcel);
     }
 

@@ -30,7 +30,7 @@ impl Meter {
 }
 
 /// For `#[serde(deserialize_with)]` on a list whose entries are much larger in memory than on the wire.
-pub(super) fn short_list<'a, D: Deserializer<'a>, T: Deserialize<'a>>(input: D) -> Result<Vec<T>, D::Error> {
+pub(crate) fn short_list<'a, D: Deserializer<'a>, T: Deserialize<'a>>(input: D) -> Result<Vec<T>, D::Error> {
     struct List<T>(Vec<T>);
 
     impl<'a, T: Deserialize<'a>> Visitor<'a> for List<T> {

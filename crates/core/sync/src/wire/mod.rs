@@ -26,12 +26,12 @@ use column::{Column, Cursor};
 pub(crate) use compress::{Compressor, Decompressor, Packing};
 pub(crate) use effort::Effort;
 pub(crate) use frames::{FirstKnown, FrameCodec, Parcel};
-use meter::short_list;
+pub(crate) use meter::short_list;
 pub(crate) use oversize::{OFFERS_MAX, Offer, Piece, Response, Then};
 pub(crate) use patches::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Patches, Question, diff};
 
 use crate::receipts::Page;
-use crate::sketch::{Evidence, Need};
+use crate::sketch::{Need, Supply};
 use crate::{Backlog, Error};
 
 /// The version of this format.
@@ -191,7 +191,7 @@ pub(crate) enum ToReceiver {
     /// Say again what you know of this span.
     Ask(Span),
     /// The answer to [`ToSender::Need`].
-    Evidence(FrameId, Evidence),
+    Supply(FrameId, Supply),
     /// About this much is still to come, besides the open window.
     Backlog(Backlog),
     /// What the link carries has changed. Only core cells tell each other.

@@ -4,6 +4,7 @@ mod ahead;
 mod bounds;
 mod costs;
 mod faults;
+mod forgotten;
 mod freshness;
 mod handovers;
 mod keeping_up;

@@ -52,10 +52,11 @@ pub(super) enum Rare {
     Spare,
     Trim,
     Reclaim,
+    Backfill,
 }
 
 impl Rare {
-    pub const ALL: [Self; 3] = [Self::Spare, Self::Trim, Self::Reclaim];
+    pub const ALL: [Self; 4] = [Self::Spare, Self::Trim, Self::Reclaim, Self::Backfill];
 }
 
 impl Shared {
@@ -66,6 +67,7 @@ impl Shared {
             let thread = Builder::new().name(name.into()).spawn(move || _ = run(&own));
             self.threads.lock().push(thread.context("cannot start a thread")?);
         }
+        self.request(Rare::Backfill);
         Ok(())
     }
 
@@ -98,7 +100,10 @@ impl Shared {
             }
             Event::HealthChanged => {
                 match self.replica.health() {
-                    Ok(()) => tracing::info!("the disk has room again"),
+                    Ok(()) => {
+                        tracing::info!("the disk has room again");
+                        self.request(Rare::Backfill);
+                    }
                     Err(refusal) => tracing::error!("{refusal}"),
                 }
                 self.tell_listeners();
@@ -189,6 +194,14 @@ impl Shared {
             }
             Rare::Trim => {}
             Rare::Reclaim => self.disk.reclaim(),
+            Rare::Backfill => {
+                let began = Instant::now();
+                if self.replica.backfill() == Ok(true) {
+                    // Half of the store's time is left to clients' writes.
+                    std::thread::sleep(began.elapsed());
+                    self.request(Rare::Backfill);
+                }
+            }
         });
     }
 }
