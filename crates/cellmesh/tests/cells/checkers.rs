@@ -67,7 +67,7 @@ async fn storm(options: &str, bug: &str) -> Result<Value> {
 
 #[tokio::test]
 async fn the_storm_passes_with_a_command_for_each_host() -> Result<()> {
-    let report = storm("", "").await?;
+    let report = storm("--steps calm,most,storm,audit,join", "").await?;
     assert!(report["passed"] == true && report["copies_checked"].as_u64() > Some(50_000), "{report:#}");
     assert!(report["merges"][5]["seconds"].is_number(), "{report:#}");
     Ok(())
