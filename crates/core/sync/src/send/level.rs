@@ -131,9 +131,11 @@ impl Level {
             return;
         }
         let rate = period.bytes as f64 / lasted.as_secs_f64();
-        let has_time = self.bytes_are_dear && 2 * period.rested >= lasted;
-        self.effort = if 2 * period.timely_bytes >= period.bytes || has_time {
+        self.effort = if 2 * period.timely_bytes >= period.bytes {
             self.for_full_link(rate, means, now)
+        } else if self.bytes_are_dear && 2 * period.rested >= lasted {
+            // It waits for its peer or its turn on the line, so the rate says little about the link.
+            self.effort.min(means.effort_for(rate / HYSTERESIS))
         } else {
             self.for_link_with_room(rate, now)
         };
@@ -231,7 +233,7 @@ mod tests {
 
     #[test]
     fn a_sender_that_waits_for_its_peer_keeps_its_effort() {
-        assert_eq!(efforts(AMPLE, [(1, 1_750_000, Limit::Link), (2, 900_000, Limit::Receiver)]), [Effort::Strong; 2]);
+        assert_eq!(efforts(AMPLE, [(1, 1_750_000, Limit::Link), (2, 90_000, Limit::Receiver)]), [Effort::Strong; 2]);
     }
 
     #[test]
