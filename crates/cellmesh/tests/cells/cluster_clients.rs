@@ -60,18 +60,21 @@ impl Follower {
         for _ in 0..5 {
             let reply = self.client.show(command).await?;
             let Some(("MOVED", _, address)) = reply.split(' ').collect_tuple() else { return Ok(reply) };
-            (self.client, self.moves) = (Client::connect(address, None).await?, self.moves + 1);
+            // News of a death takes a moment, and stock clients ask again meanwhile.
+            let Ok(client) = Client::connect(address, None).await else { return Ok(reply) };
+            (self.client, self.moves) = (client, self.moves + 1);
         }
         bail!("{command} is sent round in circles")
     }
 
     /// The first reply that is no passing refusal.
     async fn insist(&mut self, command: &str) -> Result<String> {
-        for _ in 0..20 {
+        for _ in 0..50 {
             let reply = self.show(command).await?;
-            if !["BEHIND", "NOTREADY"].iter().any(|code| reply.starts_with(code)) {
+            if !["BEHIND", "NOTREADY", "MOVED"].iter().any(|code| reply.starts_with(code)) {
                 return Ok(reply);
             }
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
         bail!("{command} is refused for good")
     }
@@ -180,6 +183,7 @@ async fn a_dead_homes_keys_pass_to_another_with_all_that_any_home_has_and_back_a
     // Either of the others may take over, and it may be the one that the writes reach late.
     for (round, late) in others.iter().enumerate() {
         cluster.relay.shape(late, Shape { bytes_per_second: Some(50e3), round_trip: Duration::ZERO });
+        cluster.relay.separate(&first, late, Cut::Reset);
         let mut client = Follower::connect(&address).await?;
         for index in 0..20 {
             client.insist(&format!("SET {{rice}}{index} {}", noise(100 * round + index, 5000))).await?;
@@ -195,6 +199,7 @@ async fn a_dead_homes_keys_pass_to_another_with_all_that_any_home_has_and_back_a
         let mut client = Follower::connect(&cluster.wait_for("a successor", successor).await?).await?;
         assert_eq!(client.insist("INCR rice").await?, (2 * round + 2).to_string());
 
+        cluster.relay.heal();
         cluster.serve(&first).await?;
         let deadline = tokio::time::Instant::now() + cellmesh_harness::PATIENCE;
         while leader(cluster, &others[0], "rice").await?.1 != first || client.moves == 0 {
