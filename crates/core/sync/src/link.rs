@@ -10,7 +10,7 @@ use cellmesh_replica::{Lsn, Replica, Source, Taker};
 use parking_lot::Mutex;
 
 use crate::budget::{Outrun, Share};
-use crate::peer::Peer;
+use crate::far_end::FarEnd;
 use crate::receipts::{self, Page, ReceiptSender};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
@@ -84,7 +84,7 @@ pub struct Link {
     source: Source,
     config: Arc<Config>,
     budget: Arc<Budget>,
-    peer: Arc<Mutex<Peer>>,
+    peer: Arc<Mutex<FarEnd>>,
     inbox: Mutex<Inbox>,
     sender: Mutex<Sender>,
     receipts: Mutex<ReceiptSender>,
@@ -138,7 +138,7 @@ impl Link {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
         let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));
-        let (config, peer) = (Arc::new(config), Arc::<Mutex<Peer>>::default());
+        let (config, peer) = (Arc::new(config), Arc::<Mutex<FarEnd>>::default());
         Self {
             sender: Mutex::new(Sender::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),
             receiver: Mutex::new(Receiver::new(config.clone(), source, peer.clone(), Share::new(budget.clone()))),

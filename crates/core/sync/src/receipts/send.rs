@@ -15,7 +15,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{Page, RECEIPT_BYTES};
-use crate::peer::Peer;
+use crate::far_end::FarEnd;
 use crate::wire::Message;
 use crate::{Config, Error, Lane, Path, Step};
 
@@ -97,7 +97,7 @@ impl ReceiptSender {
         &mut self,
         mut step: Step,
         replica: &Replica,
-        peer: &Mutex<Peer>,
+        peer: &Mutex<FarEnd>,
         path: Path,
         uptime: Duration,
     ) -> Result<Step, Error> {

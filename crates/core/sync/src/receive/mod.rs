@@ -22,7 +22,7 @@ use self::credit::Credit;
 use self::intake::Intake;
 use self::removals::Search;
 use crate::budget::Share;
-use crate::peer::{Peer, credit_for};
+use crate::far_end::{FarEnd, credit_for};
 use crate::spans::{coarsen, within, without};
 use crate::wire::{Delivery, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender};
 use crate::{Background, Config, Error, Lane, Step, weight};
@@ -70,7 +70,7 @@ enum Attempt {
 pub(crate) struct Receiver {
     config: Arc<Config>,
     source: Source,
-    peer: Arc<Mutex<Peer>>,
+    peer: Arc<Mutex<FarEnd>>,
     share: Share,
     spans: Spans,
     /// What the peer has been told to send.
@@ -98,7 +98,7 @@ pub(crate) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, mut share: Share) -> Self {
+    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<FarEnd>>, mut share: Share) -> Self {
         share.set_live_source(Some(source));
         Self {
             credit: Credit::new(config.share_bytes_min),

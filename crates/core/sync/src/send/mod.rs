@@ -39,7 +39,7 @@ use self::throttle::{Facts, Throttle};
 use self::timer::WindowTimer;
 use self::unpacked::Unpacked;
 use crate::budget::Share;
-use crate::peer::Peer;
+use crate::far_end::FarEnd;
 use crate::sketch::Need;
 use crate::spans::{Priorities, entries_within, within, without};
 use crate::wire::{Answer, FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
@@ -71,7 +71,7 @@ pub(crate) enum Event {
 pub(crate) struct Sender {
     config: Arc<Config>,
     source: Source,
-    peer: Arc<Mutex<Peer>>,
+    peer: Arc<Mutex<FarEnd>>,
     share: Share,
     spans: Spans,
     /// When the peer last said that it wants each span.
@@ -101,7 +101,7 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<Peer>>, share: Share) -> Self {
+    pub fn new(config: Arc<Config>, source: Source, peer: Arc<Mutex<FarEnd>>, share: Share) -> Self {
         Self {
             tail: Tail::new(source, peer.clone()),
             outlet: Outlet::new(&config),
@@ -352,7 +352,7 @@ impl Sender {
     }
 }
 
-fn expected(peer: &Mutex<Peer>, told: &Knowledge, span: &Span) -> Knowledge {
+fn expected(peer: &Mutex<FarEnd>, told: &Knowledge, span: &Span) -> Knowledge {
     let mut expected = told.within(span);
     expected.join(&peer.lock().confirmed.within(span));
     expected

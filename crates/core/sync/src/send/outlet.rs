@@ -7,7 +7,7 @@ use cellmesh_replica::Replica;
 
 use super::Compared;
 use super::level::{Level, Means};
-use crate::peer::{Flight, SentFrame};
+use crate::far_end::{Flight, SentFrame};
 use crate::wire::{Effort, Packer, Parcel, Piece};
 use crate::{Config, Path, weight};
 

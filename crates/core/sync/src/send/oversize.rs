@@ -11,7 +11,7 @@ use cellmesh_replica::Replica;
 use super::Sender;
 use super::outlet::Load;
 use crate::difference::{self, Matcher};
-use crate::peer::SentFrame;
+use crate::far_end::SentFrame;
 use crate::spans::Priorities;
 use crate::wire::{Message, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, ToReceiver};
 use crate::{Lane, Step, weight};

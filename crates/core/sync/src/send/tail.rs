@@ -13,13 +13,13 @@ use rangemap::RangeMap;
 use super::queue::{Cutting, Queue};
 use super::traffic::Taken;
 use super::window::Window;
-use crate::peer::Peer;
+use crate::far_end::FarEnd;
 use crate::spans::{Priorities, entries_within};
 use crate::{Config, weight};
 
 pub(super) struct Tail {
     source: Source,
-    peer: Arc<Mutex<Peer>>,
+    peer: Arc<Mutex<FarEnd>>,
     /// For each span that is followed, the position of the next record to take.
     cursors: RangeMap<Border, u64>,
     pub window: Window,
@@ -33,7 +33,7 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn new(source: Source, peer: Arc<Mutex<Peer>>) -> Self {
+    pub fn new(source: Source, peer: Arc<Mutex<FarEnd>>) -> Self {
         let (cursors, window, cutting, queue, priorities, taken) = Default::default();
         Self { source, peer, cursors, window, cutting, is_in_transaction: false, queue, priorities, taken }
     }

@@ -60,7 +60,7 @@ struct Stop {
 }
 
 #[derive(Default)]
-pub(crate) struct Peer {
+pub(crate) struct FarEnd {
     /// What the peer has on its disk.
     pub confirmed: Knowledge,
     /// Whether that may have grown since the replica was last told of it.
@@ -88,7 +88,7 @@ pub(crate) struct Peer {
     credit_used_bytes: usize,
 }
 
-impl Peer {
+impl FarEnd {
     pub fn batches_sent(&self) -> u64 {
         self.batches_confirmed + self.flights.len() as u64
     }
