@@ -258,7 +258,7 @@ impl World {
             self.send(
                 cell,
                 peer,
-                if lane == cellmesh_sync::Lane::Bulk { SimLane::SyncBulk } else { SimLane::SyncControl },
+                if lane == cellmesh_sync::SyncLane::Bulk { SimLane::SyncBulk } else { SimLane::SyncControl },
                 bytes,
             );
         }

@@ -29,7 +29,7 @@ pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use estimate::backlog_bytes;
-pub use link::{Half, Lane, Link, Path, Step, source_of};
+pub use link::{Half, Link, Path, Step, SyncLane, source_of};
 pub use spool::{Scratch, Spool};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;

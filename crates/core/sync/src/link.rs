@@ -20,7 +20,7 @@ use crate::{Budget, Config, Error, Pace, Status};
 
 /// One of a link's two ordered, reliable streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum SyncLane {
     /// Small messages, which should overtake the other lane.
     Control,
     /// Batches of frames.
@@ -51,7 +51,7 @@ pub struct Path {
 #[derive(Debug, Default)]
 pub struct Step {
     /// Messages to send, in order, before this half is polled again.
-    pub messages: Vec<(Lane, Bytes)>,
+    pub messages: Vec<(SyncLane, Bytes)>,
     /// At this uptime, which may be now.
     pub again: Option<Duration>,
     /// When the replica next publishes.
@@ -67,7 +67,7 @@ pub struct Step {
 }
 
 impl Step {
-    pub(crate) fn send(&mut self, lane: Lane, message: &Message) {
+    pub(crate) fn send(&mut self, lane: SyncLane, message: &Message) {
         self.messages.push((lane, wire::encode(message)));
     }
 
@@ -363,7 +363,7 @@ impl Link {
         let had = is_first.then(|| replica.receipts_ahead_from(self.source)).filter(|had| had.stretch_count() > 0);
         if let (Ok(step), Some(had)) = (&mut step, had) {
             // It goes before the first request for frames.
-            step.messages.insert(0, (Lane::Control, wire::encode(&Message::ReceiptsHad(had))));
+            step.messages.insert(0, (SyncLane::Control, wire::encode(&Message::ReceiptsHad(had))));
         }
         self.inbox.lock().packed_bytes.0 = receiver.packed_bytes();
         if let Some(step) = step.as_mut().ok().filter(|_| self.config.is_in_core) {
@@ -378,11 +378,11 @@ impl Link {
         let has_batches_waiting = step.again.is_some_and(|again| again <= now + self.config.retry);
         let load = wire::Load { has_batches_waiting, merges_backlog: self.budget.merges_backlog(now) };
         if std::mem::replace(&mut self.peer.lock().told_load, load) != load {
-            step.send(Lane::Control, &Message::ToSender(ToSender::Load(load)));
+            step.send(SyncLane::Control, &Message::ToSender(ToSender::Load(load)));
         }
         // The longer holding this cell's own writers has not been enough, the longer the peer holds its own.
         if let Some(Outrun { since, rate }) = self.budget.outrun().filter(|_| has_batch) {
-            step.send(Lane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since), rate)));
+            step.send(SyncLane::Control, &Message::ToSender(ToSender::HoldWriters(now.saturating_sub(since), rate)));
         }
     }
 

@@ -304,7 +304,8 @@ impl Shared {
         };
         let Some(mut step) = step else { return Ok(None) };
         for (lane, message) in step.messages.drain(..) {
-            socket.send(if lane == cellmesh_sync::Lane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
+            socket
+                .send(if lane == cellmesh_sync::SyncLane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
         step.warnings.drain(..).for_each(|warning| tracing::warn!(peer = %socket.peer(), "{warning}"));
         step.pending_changed.then(|| self.pending_changed.notify_one());

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::{Page, RECEIPT_BYTES};
 use crate::far_end::FarEnd;
 use crate::wire::Message;
-use crate::{Config, Error, Lane, Path, Step};
+use crate::{Config, Error, Path, Step, SyncLane};
 
 /// Receipts have no credit, so a backlog of them waits for the lane instead.
 const QUEUED_BYTES_MAX: usize = 256 << 10;
@@ -49,7 +49,7 @@ pub(crate) struct ReceiptSender {
     /// The last goal that no second home confirmed in time. Until one has, batches do not wait.
     overdue: Knowledge,
     unread: UnreadReceipts,
-    held: Vec<(Lane, Bytes)>,
+    held: Vec<(SyncLane, Bytes)>,
 }
 
 /// Which of the goal's receipts the peer is sent.
@@ -101,7 +101,7 @@ impl ReceiptSender {
         path: Path,
         uptime: Duration,
     ) -> Result<Step, Error> {
-        let is_bulk = |message: &(Lane, Bytes)| message.0 == Lane::Bulk;
+        let is_bulk = |message: &(SyncLane, Bytes)| message.0 == SyncLane::Bulk;
         if !step.messages.iter().any(is_bulk) || !replica.has_receipts() {
             return Ok(step);
         }
@@ -161,7 +161,7 @@ impl ReceiptSender {
         self.is_backlog |= !self.unread.is_empty();
         if !receipts.is_empty() {
             let complete = if self.is_backlog { self.complete_with(&receipts) } else { Knowledge::default() };
-            step.send(Lane::Bulk, &Message::Receipts(Page::pack(receipts, complete)));
+            step.send(SyncLane::Bulk, &Message::Receipts(Page::pack(receipts, complete)));
         }
         if self.unread.is_empty() {
             self.told.join(&std::mem::take(&mut self.goal));

@@ -6,7 +6,7 @@ use cellmesh_replica::{Refusal, Replica, Snapshot, Verdict};
 use super::removals::Found;
 use super::{Attempt, Held, Receiver};
 use crate::wire::{Message, ToSender};
-use crate::{Error, Lane, Step};
+use crate::{Error, Step, SyncLane};
 
 impl Receiver {
     /// Merges what it can of one batch: the first with a frame that waits neither for evidence nor for an earlier frame.
@@ -70,7 +70,7 @@ impl Receiver {
                 Found::All => {}
                 Found::Nothing => return Ok(Attempt::Waiting),
                 Found::Needs(need) => {
-                    step.send(Lane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
+                    step.send(SyncLane::Control, &Message::ToSender(ToSender::Need(held.id, need)));
                     return Ok(Attempt::Waiting);
                 }
                 Found::Start(parts) => {

@@ -25,7 +25,7 @@ use crate::budget::Share;
 use crate::far_end::{FarEnd, credit_for};
 use crate::spans::{coarsen, within, without};
 use crate::wire::{Delivery, FirstKnown, FrameId, Message, Parcel, ToReceiver, ToSender};
-use crate::{Background, Config, Error, Lane, Step, weight};
+use crate::{Background, Config, Error, Step, SyncLane, weight};
 
 /// Keys that were merged one by one cut the knowledge into so many stretches that telling them could fill a link.
 const RETOLD_STRETCHES_MAX: usize = 256;
@@ -156,7 +156,7 @@ impl Receiver {
         self.confirm();
         let synced = replica.synced();
         while let Some((_, answer)) = self.answers.pop_front_if(|(lsn, _)| *lsn <= synced) {
-            step.send(Lane::Control, &Message::ToSender(answer));
+            step.send(SyncLane::Control, &Message::ToSender(answer));
         }
         step.backlog = self.share.is_busy();
         step.on_synced = self.answers.front().map(|(lsn, _)| *lsn);
@@ -177,11 +177,11 @@ impl Receiver {
             step.again_at(if response.is_some() { now } else { now + self.config.retry });
         }
         if let Some((id, response)) = response {
-            step.send(Lane::Control, &Message::ToSender(ToSender::Response(id, response)));
+            step.send(SyncLane::Control, &Message::ToSender(ToSender::Response(id, response)));
         }
         let bytes_max = 2 * self.share.bytes(&self.config);
         if let Some((batch, answer)) = intake.bases.answer(&self.wanted, now.subsec_micros(), bytes_max, replica)? {
-            step.send(Lane::Control, &Message::ToSender(ToSender::Answer(batch, answer)));
+            step.send(SyncLane::Control, &Message::ToSender(ToSender::Answer(batch, answer)));
             intake.bases.has_questions().then(|| step.again_at(now));
         }
         Ok(())

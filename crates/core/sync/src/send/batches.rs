@@ -14,7 +14,7 @@ use super::unpacked::Asked;
 use super::{Compared, Sender, expected};
 use crate::spans::overlay;
 use crate::wire::{Effort, Message, Patches, ToSender};
-use crate::{Error, Lane, Path, Step, weight};
+use crate::{Error, Path, Step, SyncLane, weight};
 
 /// How many times as long a batch may be when the cell is short of processors.
 const BATCH_STRETCH_MAX: f64 = 3.0;
@@ -205,7 +205,7 @@ impl Sender {
             let news = transactions.over(self.announced.lacks(&transactions).iter());
             self.announced = transactions;
             if news.stretch_count() > 0 {
-                step.send(Lane::Control, &Message::ToSender(ToSender::Transactions(news)));
+                step.send(SyncLane::Control, &Message::ToSender(ToSender::Transactions(news)));
             }
         }
     }
@@ -246,7 +246,7 @@ impl Sender {
         self.outlet.note_batch(weight, (message.len(), saved_bytes), self.has_backlog().then(means), now);
         self.timer.note_sent(if is_window { message.len() } else { 0 });
         self.peer.lock().note_packed(number, message.len());
-        step.messages.push((Lane::Bulk, message));
+        step.messages.push((SyncLane::Bulk, message));
         other
     }
 }

@@ -43,7 +43,7 @@ use crate::far_end::FarEnd;
 use crate::sketch::Need;
 use crate::spans::{Priorities, entries_within, within, without};
 use crate::wire::{Answer, FirstKnown, FrameId, Malformed, Message, Response, ToReceiver};
-use crate::{Config, Error, Lane, Pace, Path, Step};
+use crate::{Config, Error, Pace, Path, Step, SyncLane};
 
 /// What the peer said that it knows is used for this long. After that it is asked again.
 const WANT_FRESH: Duration = Duration::from_secs(2);
@@ -309,7 +309,7 @@ impl Sender {
         if let Need::Symbols(range) = &need {
             self.sweep.note_need(range.end, compared.len());
         }
-        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Supply(id, compared.supply(need, &span)?)));
+        step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Supply(id, compared.supply(need, &span)?)));
         if let Some(frame) = self.peer.lock().sent_frame(id) {
             frame.compared = Some(compared);
         }
@@ -359,7 +359,7 @@ fn expected(peer: &Mutex<FarEnd>, told: &Knowledge, span: &Span) -> Knowledge {
 }
 
 fn ask(span: Span, step: &mut Step) {
-    step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Ask(span)));
+    step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Ask(span)));
 }
 
 fn stored_bytes(replica: &Replica, span: &Span) -> u64 {

@@ -14,7 +14,7 @@ use crate::difference::{self, Matcher};
 use crate::far_end::SentFrame;
 use crate::spans::Priorities;
 use crate::wire::{Message, OFFERS_MAX, Offer, Parcel, Piece, Response, Then, ToReceiver};
-use crate::{Lane, Step, weight};
+use crate::{Step, SyncLane, weight};
 
 /// Each span that is set aside cuts every window in two. With this many, other frames wait.
 const SET_ASIDE_MAX: usize = 64;
@@ -161,7 +161,7 @@ impl Sender {
         let id = self.oversize.offers_made;
         self.oversize.offers_made += 1;
         let offer = Offer { id, key, unit, dot, bytes: bytes.len(), weight };
-        step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Offer(offer)));
+        step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Offer(offer)));
         self.oversize.offered.push(Outgoing { id, sent, bytes, checksum, matcher: None });
     }
 

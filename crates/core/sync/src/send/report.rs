@@ -7,7 +7,7 @@ use cellmesh_replica::Replica;
 
 use super::{Sender, expected};
 use crate::wire::{Message, ToReceiver};
-use crate::{Backlog, Lane, Path, Step};
+use crate::{Backlog, Path, Step, SyncLane};
 
 /// About how often a backlog is sampled.
 const SAMPLINGS: u32 = 6;
@@ -40,7 +40,7 @@ impl Sender {
         (self.reports.last_at, self.peer.lock().outgoing) = (now, backlog);
         // A backlog that stands still, as it does behind a full disk, is not worth a word or a timer.
         if backlog != reported {
-            step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
+            step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Backlog(backlog)));
             has_backlog.then(|| step.again_at(now + self.config.report_every));
         }
     }

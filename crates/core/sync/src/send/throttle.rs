@@ -18,7 +18,7 @@ use cellmesh_replica::{Replica, WriteHold};
 use super::traffic::{Taken, Traffic};
 use crate::budget::{Outrun, Share};
 use crate::wire::{Cargo, Message, ToReceiver};
-use crate::{Lane, Step};
+use crate::{Step, SyncLane};
 
 /// The lag that is allowed to stand. A write may meet it on two links.
 const LAG_MAX: Duration = Duration::from_secs(3);
@@ -129,7 +129,7 @@ impl Throttle {
         let cargo =
             Cargo { has_backlog, is_lagging: is_lagging && self.traffic.live_share() >= LIVE_SHARE_TO_GO_FIRST };
         if std::mem::replace(&mut self.cargo, cargo) != cargo {
-            step.send(Lane::Control, &Message::ToReceiver(ToReceiver::Cargo(cargo)));
+            step.send(SyncLane::Control, &Message::ToReceiver(ToReceiver::Cargo(cargo)));
         }
         share.set_lagging(cargo.is_lagging);
         self.outrun = outrun_rate.map(|rate| Outrun { since: self.outrun.map_or(now, |outrun| outrun.since), rate });

@@ -10,7 +10,7 @@ use cellmesh_crdt::{Blob, probe};
 
 use super::outlet::Sealed;
 use crate::wire::{ASKED_NAME_BYTES_MAX, ASKED_UNITS_MAX, Answer, Message, Parcel, Question, ToReceiver, diff};
-use crate::{Config, Lane, Step};
+use crate::{Config, Step, SyncLane};
 
 /// Batches begin to wait for answers when that saves this share of the values' bytes. Each beginning idles the link
 /// for a round trip, so they go on down to half of it.
@@ -110,7 +110,7 @@ impl Unpacked {
         }
         let units = values.iter().map(|value| (value.key.clone(), value.unit.clone())).collect();
         step.send(
-            Lane::Control,
+            SyncLane::Control,
             &Message::ToReceiver(ToReceiver::Question(Question::new(batch.number, is_awaited, units))),
         );
         if !is_awaited {
