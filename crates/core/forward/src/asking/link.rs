@@ -35,7 +35,7 @@ pub struct LinkFacts {
     pub round_trip: Duration,
 }
 
-pub(super) struct Link<W> {
+pub(super) struct LinkForwarder<W> {
     pub facts: LinkFacts,
     /// What the peer is known to have: all that its answers may have shown. A peer may come back with an older disk, so
     /// this ends with the link.
@@ -67,7 +67,7 @@ pub(super) enum Sent<W> {
     Abandoned,
 }
 
-impl<W: Work> Link<W> {
+impl<W: Work> LinkForwarder<W> {
     pub fn new(facts: LinkFacts) -> Self {
         let (shown, streams, sent) = Default::default();
         Self { facts, shown, request_bytes_max: None, streams, sent, abandoned_count: 0, quiet_since: None }

@@ -10,7 +10,7 @@ use cellmesh_crdt::{CellId, Knowledge, Tier};
 
 use super::Census;
 use super::ledger::{Reports, Stamp};
-use super::link::{Link, OWN_LINK};
+use super::link::{LinkForwarder, OWN_LINK};
 use crate::{Config, LinkFacts, SessionId, Transmits, Work};
 
 /// TCP, TLS and the cells' greeting, with one to spare.
@@ -25,9 +25,9 @@ pub(super) const HERE: PeerIndex = 0;
 pub(super) struct Remote<W> {
     pub name: CellId,
     /// The link, while it is in use.
-    pub link: Option<Link<W>>,
+    pub link: Option<LinkForwarder<W>>,
     /// The link, while it is up but given up for its silence.
-    pub silent_link: Option<Link<W>>,
+    pub silent_link: Option<LinkForwarder<W>>,
     pub want: Option<Want>,
     pub reports: Reports,
 }
@@ -71,7 +71,8 @@ impl<W: Work> Peers<W> {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
         let mut peers = Self { config, is_field, stamp: 0, list, indexes, census, wants_changed: false, counter: 0 };
         peers.index_of(&cell);
-        peers[HERE].link = Some(Link::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
+        peers[HERE].link =
+            Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
         peers
     }
 
@@ -105,13 +106,13 @@ impl<W: Work> Peers<W> {
     }
 
     /// The links in use, each with its peer.
-    pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut Link<W>)> {
+    pub fn links(&mut self) -> impl Iterator<Item = (PeerIndex, &mut LinkForwarder<W>)> {
         self.list.iter_mut().enumerate().filter_map(|(index, peer)| Some((index, peer.link.as_mut()?)))
     }
 
     /// The link while it is up, in use or not.
     #[inline]
-    pub fn any_link(&mut self, peer: PeerIndex) -> Option<&mut Link<W>> {
+    pub fn any_link(&mut self, peer: PeerIndex) -> Option<&mut LinkForwarder<W>> {
         let Remote { link, silent_link, .. } = &mut self[peer];
         link.as_mut().or(silent_link.as_mut())
     }

@@ -11,7 +11,7 @@ use cellmesh_replica::Lsn;
 
 use super::Census;
 use super::ledger::{Loss, Writes};
-use super::link::{Link, Sent};
+use super::link::{LinkForwarder, Sent};
 use super::peers::{PeerIndex, Peers};
 use super::routes::{Routes, around};
 use super::session::Request;
@@ -59,7 +59,7 @@ impl<W: Work> Router<W> {
         facts.round_trip = facts.round_trip.min(self.peers.config.dial_wait);
         self.handle_link_down(&facts.peer, now);
         let peer = self.peers.index_of(&facts.peer);
-        self.start_using(peer, Link::new(facts), now.uptime);
+        self.start_using(peer, LinkForwarder::new(facts), now.uptime);
     }
 
     pub fn handle_link_down(&mut self, cell: &CellId, now: Now) {
@@ -79,7 +79,7 @@ impl<W: Work> Router<W> {
         }
     }
 
-    fn start_using(&mut self, peer: PeerIndex, link: Link<W>, now: Duration) {
+    fn start_using(&mut self, peer: PeerIndex, link: LinkForwarder<W>, now: Duration) {
         self.peers[peer].link = Some(link);
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
