@@ -40,7 +40,7 @@ pub(super) struct Want {
     last_used: Duration,
 }
 
-pub(super) struct Peers<W> {
+pub(super) struct Destinations<W> {
     pub config: Config,
     pub is_field: bool,
     /// The stamp of the last report.
@@ -52,7 +52,7 @@ pub(super) struct Peers<W> {
     counter: u64,
 }
 
-impl<W> Index<PeerIndex> for Peers<W> {
+impl<W> Index<PeerIndex> for Destinations<W> {
     type Output = Remote<W>;
 
     fn index(&self, peer: PeerIndex) -> &Remote<W> {
@@ -60,13 +60,13 @@ impl<W> Index<PeerIndex> for Peers<W> {
     }
 }
 
-impl<W> IndexMut<PeerIndex> for Peers<W> {
+impl<W> IndexMut<PeerIndex> for Destinations<W> {
     fn index_mut(&mut self, peer: PeerIndex) -> &mut Remote<W> {
         &mut self.list[peer]
     }
 }
 
-impl<W: Work> Peers<W> {
+impl<W: Work> Destinations<W> {
     pub fn new(cell: CellId, tier: Tier, config: Config, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
         let mut peers = Self { config, is_field, stamp: 0, list, indexes, census, wants_changed: false, counter: 0 };

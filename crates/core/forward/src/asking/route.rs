@@ -8,7 +8,7 @@ use cellmesh_map::Stretch;
 
 use super::debt::Debt;
 use super::ledger::{Loss, Writes, beyond, meet};
-use super::peers::{HERE, PeerIndex, Peers};
+use super::peers::{Destinations, HERE, PeerIndex};
 use super::survey::{Findings, Survey};
 use crate::{Failure, SessionId, Sight, Work};
 
@@ -78,7 +78,7 @@ impl Route {
     }
 
     /// A replica that the range comes back to is filled anew. If disks were lost meanwhile, it gets less than it once showed.
-    pub fn forget_earlier_copies<W: Work>(&self, old: &Self, peers: &mut Peers<W>) {
+    pub fn forget_earlier_copies<W: Work>(&self, old: &Self, peers: &mut Destinations<W>) {
         let is_new = |peer: &PeerIndex| old.holders.iter().all(|holder| holder.peer != *peer);
         let here = (old.own == Own::Nothing && self.own != Own::Nothing).then_some(HERE);
         for peer in self.holders.iter().map(|holder| holder.peer).filter(is_new).chain(here) {
@@ -88,7 +88,7 @@ impl Route {
 
     /// Owes an actor's last write for this cell's clients from before the start. If it is not known how far the actor
     /// went, that is more than any replica has, until a survey has cut it down to what they do have.
-    pub fn recall_write<W: Work>(&mut self, writer: PeerIndex, last: Dot, peers: &mut Peers<W>, now: Duration) {
+    pub fn recall_write<W: Work>(&mut self, writer: PeerIndex, last: Dot, peers: &mut Destinations<W>, now: Duration) {
         self.debt.sources.insert(writer);
         self.owe(&vec![(self.stretch.span(), Vector::from_iter([last]))].into(), peers, now);
         self.spares_writes = peers.is_field;
@@ -101,14 +101,14 @@ impl Route {
 
     /// Whether it has the server that it should have, and owes nothing.
     #[inline]
-    pub fn is_settled<W>(&self, peers: &Peers<W>) -> bool {
+    pub fn is_settled<W>(&self, peers: &Destinations<W>) -> bool {
         let best = if self.own == Own::Serves { Some(HERE) } else { self.holders.first().map(|holder| holder.peer) };
         let is_best = |server| Some(server) == best || (peers.is_field && self.rank(server, peers) == 1);
         self.debt.is_paid() && self.server.is_some_and(is_best)
     }
 
     /// The lower the better. Core cells share the homes evenly. A field cell takes any, so as to need few links.
-    fn rank<W>(&self, peer: PeerIndex, peers: &Peers<W>) -> usize {
+    fn rank<W>(&self, peer: PeerIndex, peers: &Destinations<W>) -> usize {
         match self.holders.iter().position(|holder| holder.peer == peer) {
             None => 0,
             Some(place) if peers.is_field && self.holders[place].is_home => 1,
@@ -117,7 +117,7 @@ impl Route {
     }
 
     /// The replicas that may answer now, best first.
-    fn candidates<W: Work>(&self, peers: &Peers<W>, now: Duration) -> Vec<PeerIndex> {
+    fn candidates<W: Work>(&self, peers: &Destinations<W>, now: Duration) -> Vec<PeerIndex> {
         let here = (self.own == Own::Serves && self.words.get(&HERE) != Some(&false)).then_some(HERE);
         // Writes to held keys must not wait on a link.
         let is_held = self.own == Own::Serves || (self.own == Own::Loading && now < peers.config.start_wait);
@@ -136,7 +136,7 @@ impl Route {
     }
 
     /// Why it has no server, and whether it may get one without a new link.
-    pub fn outlook<W: Work>(&self, peers: &Peers<W>, now: Duration) -> (Failure, bool) {
+    pub fn outlook<W: Work>(&self, peers: &Destinations<W>, now: Duration) -> (Failure, bool) {
         let mut holders = self.holders.iter().map(|holder| holder.peer);
         if self.own != Own::Nothing || holders.clone().any(|peer| peers.is_linked(peer)) {
             return (Failure::Loading, true);
@@ -145,7 +145,7 @@ impl Route {
     }
 
     /// All that clients may have been shown of the range, but for what connections ran themselves since it was noted.
-    pub fn shown<W: Work>(&self, peers: &Peers<W>) -> Knowledge {
+    pub fn shown<W: Work>(&self, peers: &Destinations<W>) -> Knowledge {
         let link = self.server.and_then(|server| peers[server].link.as_ref());
         let mut shown = link.map(|link| link.shown.within(&self.stretch.span())).unwrap_or_default();
         shown.join(self.debt.owed());
@@ -153,7 +153,7 @@ impl Route {
     }
 
     /// Owes what a replica other than the server has shown.
-    pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Peers<W>, now: Duration) {
+    pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Destinations<W>, now: Duration) {
         self.spares_writes = false;
         self.debt.raise(shown, peers.next_number());
         self.survey.note_change(now);
@@ -161,18 +161,18 @@ impl Route {
     }
 
     /// The same for writes that were answered long ago, or only to a session that asked for them by name.
-    pub fn owe_old<W: Work>(&mut self, writes: &Knowledge, peers: &mut Peers<W>, now: Duration) {
+    pub fn owe_old<W: Work>(&mut self, writes: &Knowledge, peers: &mut Destinations<W>, now: Duration) {
         let spares_writes = self.spares_writes || (peers.is_field && self.is_local());
         self.owe(writes, peers, now);
         self.spares_writes = spares_writes;
     }
 
-    pub fn pay<W: Work>(&mut self, peers: &Peers<W>) {
+    pub fn pay<W: Work>(&mut self, peers: &Destinations<W>) {
         self.server.and_then(|server| peers[server].link.as_ref()).inspect(|link| self.debt.pay(&link.shown));
     }
 
     /// Takes the server's word for having this much.
-    pub fn credit<W: Work>(&mut self, known: &Knowledge, peers: &mut Peers<W>) {
+    pub fn credit<W: Work>(&mut self, known: &Knowledge, peers: &mut Destinations<W>) {
         if let Some(link) = self.server.and_then(|server| peers[server].link.as_mut()) {
             link.shown.join(&meet(self.debt.owed(), known));
         }
@@ -180,7 +180,7 @@ impl Route {
     }
 
     /// The old server's link must still be in use.
-    pub fn set_server<W: Work>(&mut self, server: Option<PeerIndex>, peers: &mut Peers<W>, now: Duration) {
+    pub fn set_server<W: Work>(&mut self, server: Option<PeerIndex>, peers: &mut Destinations<W>, now: Duration) {
         if server != self.server {
             let shown = self.shown(peers);
             if std::mem::replace(&mut self.server, server).is_some() {
@@ -195,7 +195,7 @@ impl Route {
     }
 
     /// Keeps the server while it may answer, and otherwise takes the best that may.
-    pub fn choose<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+    pub fn choose<W: Work>(&mut self, peers: &mut Destinations<W>, now: Duration) {
         let candidates = self.candidates(peers, now);
         if self.server.is_none_or(|server| !candidates.contains(&server)) {
             self.set_server(candidates.first().copied(), peers, now);
@@ -210,7 +210,7 @@ impl Route {
     }
 
     /// Takes the survey as far as it can go now, and returns what it has found to be lost.
-    pub fn advance<W: Work>(&mut self, peers: &mut Peers<W>, writes: &Writes, now: Duration) -> Option<Loss> {
+    pub fn advance<W: Work>(&mut self, peers: &mut Destinations<W>, writes: &Writes, now: Duration) -> Option<Loss> {
         if self.is_settled(peers) || !self.survey.is_due(now) {
             self.survey.stop();
             return None;
@@ -230,7 +230,7 @@ impl Route {
         self.judge(findings, peers, writes, now)
     }
 
-    fn begin_round<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+    fn begin_round<W: Work>(&mut self, peers: &mut Destinations<W>, now: Duration) {
         // A route that only wants a better server dials no other, and asks nobody until one is linked.
         let present = self.server.filter(|_| self.debt.is_paid()).map(|server| self.rank(server, peers));
         let is_of_use = |holder: &&Holder| present.is_none_or(|present| self.rank(holder.peer, peers) < present);
@@ -245,7 +245,7 @@ impl Route {
     fn judge<W: Work>(
         &mut self,
         mut findings: Findings,
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         writes: &Writes,
         now: Duration,
     ) -> Option<Loss> {
@@ -284,7 +284,13 @@ impl Route {
         loss
     }
 
-    fn waive<W: Work>(&mut self, loss: Loss, findings: &Findings, peers: &mut Peers<W>, writes: &Writes) -> Loss {
+    fn waive<W: Work>(
+        &mut self,
+        loss: Loss,
+        findings: &Findings,
+        peers: &mut Destinations<W>,
+        writes: &Writes,
+    ) -> Loss {
         probe!("session: what was shown is out of reach");
         let may_have_it = |holder: &&Holder| holder.is_home || self.debt.sources.contains(&holder.peer);
         let absent = self.holders.iter().filter(may_have_it).map(|holder| holder.peer);

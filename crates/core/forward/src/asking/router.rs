@@ -12,7 +12,7 @@ use cellmesh_replica::Lsn;
 use super::Census;
 use super::ledger::{Loss, Writes};
 use super::link::{LinkForwarder, Sent};
-use super::peers::{PeerIndex, Peers};
+use super::peers::{Destinations, PeerIndex};
 use super::routes::{Routes, around};
 use super::session::Request;
 use super::sessions::{Delivery, Sessions};
@@ -23,7 +23,7 @@ use crate::{Answer, Failure, Letter, LinkFacts, Outcome, STREAMS, Setup, Table, 
 const STRETCHES_MAX: usize = 64;
 
 pub(super) struct Router<W> {
-    peers: Peers<W>,
+    peers: Destinations<W>,
     routes: Routes,
     writes: Writes,
     sessions: Sessions<W>,
@@ -36,7 +36,7 @@ pub(super) struct Router<W> {
 
 impl<W: Work> Router<W> {
     pub fn new(setup: Setup, census: Arc<Census>) -> Self {
-        let mut peers = Peers::new(setup.cell.clone(), setup.tier, setup.config, census);
+        let mut peers = Destinations::new(setup.cell.clone(), setup.tier, setup.config, census);
         let routes = Routes::new(setup, &mut peers);
         let (writes, has_news, next_look, driver, needs_driver) = Default::default();
         Self { peers, routes, writes, sessions: Sessions::new(), has_news, next_look, driver, needs_driver }

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::ledger::Writes;
-use super::peers::{HERE, PeerIndex, Peers};
+use super::peers::{Destinations, HERE, PeerIndex};
 use super::route::{Holder, Own, Route};
 use crate::{Failure, Table, Work};
 
@@ -45,7 +45,7 @@ pub(super) struct Routes {
 }
 
 impl Routes {
-    pub fn new<W: Work>(setup: crate::Setup, peers: &mut Peers<W>) -> Self {
+    pub fn new<W: Work>(setup: crate::Setup, peers: &mut Destinations<W>) -> Self {
         // Before a restart, clients may have been shown anything that is on the disk.
         let mut first = Route::first();
         first.owe(&(setup.own_knowledge)(&RING), peers, Duration::ZERO);
@@ -78,7 +78,7 @@ impl Routes {
         &mut self,
         view: &View,
         map: &Map,
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         writes: &mut Writes,
         now: Duration,
     ) {
@@ -125,13 +125,13 @@ impl Routes {
 
     /// Has the route's replicas asked what they know.
     #[inline]
-    pub fn survey<W>(&mut self, index: usize, peers: &Peers<W>, now: Duration) {
+    pub fn survey<W>(&mut self, index: usize, peers: &Destinations<W>, now: Duration) {
         self.list[index].survey.request(&peers.config, now);
         self.surveyed.insert(index);
     }
 
     /// Gives the route a server that may answer, if there is one.
-    pub fn choose<W: Work>(&mut self, index: usize, peers: &mut Peers<W>, now: Duration) {
+    pub fn choose<W: Work>(&mut self, index: usize, peers: &mut Destinations<W>, now: Duration) {
         let route = &mut self.list[index];
         let old = route.server;
         route.choose(peers, now);
@@ -142,7 +142,7 @@ impl Routes {
     }
 
     /// Tells the connections which ranges are local, if that has changed.
-    pub fn publish<W: Work>(&mut self, peers: &mut Peers<W>, now: Duration) {
+    pub fn publish<W: Work>(&mut self, peers: &mut Destinations<W>, now: Duration) {
         if !std::mem::take(&mut self.is_table_stale) {
             return;
         }
@@ -157,7 +157,7 @@ impl Routes {
     }
 
     /// Notes what connections may have been shown in the ranges that were local by an old table, and are not now.
-    pub fn note_left<W: Work>(&mut self, old: &Table, peers: &mut Peers<W>, now: Duration) {
+    pub fn note_left<W: Work>(&mut self, old: &Table, peers: &mut Destinations<W>, now: Duration) {
         for index in 0..self.list.len() {
             if old.is_local(self.list[index].stretch.start) && !self.list[index].is_local() {
                 self.note_shown_here(index, peers, now);
@@ -166,7 +166,7 @@ impl Routes {
     }
 
     /// Notes that sessions may have been shown all that this cell's replica has of a range.
-    pub fn note_shown_here<W: Work>(&mut self, index: usize, peers: &mut Peers<W>, now: Duration) {
+    pub fn note_shown_here<W: Work>(&mut self, index: usize, peers: &mut Destinations<W>, now: Duration) {
         let route = &mut self.list[index];
         let shown = (self.own_knowledge)(&route.stretch.span());
         route.last_local_session = peers.last_session();
@@ -183,7 +183,7 @@ impl Routes {
         index: usize,
         (peer, is_by_name): (PeerIndex, bool),
         span: &Span,
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         now: Duration,
     ) {
         let shown = peers.any_link(peer).map(|link| link.shown.within(span)).unwrap_or_default();
@@ -205,7 +205,7 @@ impl Routes {
         &mut self,
         positions: &[Position],
         indexes: &[usize],
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         now: Duration,
     ) -> Way {
         let mut awaited = None;
@@ -234,7 +234,13 @@ impl Routes {
     }
 
     /// The best replica in reach that has all these ranges.
-    fn detour<W: Work>(&self, positions: &[Position], indexes: &[usize], peers: &mut Peers<W>, now: Duration) -> Way {
+    fn detour<W: Work>(
+        &self,
+        positions: &[Position],
+        indexes: &[usize],
+        peers: &mut Destinations<W>,
+        now: Duration,
+    ) -> Way {
         let routes = || indexes.iter().map(|index| &self.list[*index]);
         let served = routes().filter(|route| route.own == Own::Serves).count();
         if served == indexes.len() {
@@ -274,7 +280,7 @@ impl Routes {
         &mut self,
         index: usize,
         (peer, stream): (PeerIndex, usize),
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         now: Duration,
     ) {
         let route = &self.list[index];
@@ -304,7 +310,7 @@ pub(super) fn around(position: Position) -> Span {
 }
 
 /// The route for what a range of the new map shares with an old route.
-fn heir<W: Work>(old: &Route, range: &Range, view: &View, map: &Map, peers: &mut Peers<W>) -> Route {
+fn heir<W: Work>(old: &Route, range: &Range, view: &View, map: &Map, peers: &mut Destinations<W>) -> Route {
     let preferred = view.homes(range.stretch.start);
     let mut members = Vec::from_iter(range.members().iter().filter(|member| member.cell != view.cell));
     members.retain(|member| map.cell(&member.cell).is_some_and(|cell| !cell.is_retired()));

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::ledger::Stamp;
 use super::link::Sent;
-use super::peers::{HERE, PeerIndex, Peers};
+use super::peers::{Destinations, HERE, PeerIndex};
 use super::routes::{Routes, Way};
 use crate::wire::{QUESTION_STREAM, QUICK_STREAMS, WALK_STREAM};
 use crate::{Failure, Goal, Job, Login, Mailbox, Outcome, SessionId, Ticket, Work};
@@ -119,7 +119,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Sends or ends the requests at the front of the queue, until one has to wait.
-    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) {
         while let Some(request) = self.queue.pop_front() {
             if let Some(request) = self.send(request, routes, peers, now) {
                 return self.queue.push_front(request);
@@ -133,7 +133,7 @@ impl<W: Work> Session<W> {
         &mut self,
         mut request: Request<W>,
         routes: &mut Routes,
-        peers: &mut Peers<W>,
+        peers: &mut Destinations<W>,
         now: Duration,
     ) -> Option<Request<W>> {
         let is_lost = |stretch: &Stretch| request.job.positions.iter().any(|position| stretch.contains(*position));
@@ -197,7 +197,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Sends a request for a named cell. Returns it if that cell is being dialed.
-    pub fn ask(&mut self, request: Request<W>, peers: &mut Peers<W>, now: Duration) -> Option<Request<W>> {
+    pub fn ask(&mut self, request: Request<W>, peers: &mut Destinations<W>, now: Duration) -> Option<Request<W>> {
         let Goal::Ask(cell) = &request.job.goal else { return None };
         let (peer, stream) = (peers.index_of(cell), request.stream().unwrap_or(QUESTION_STREAM));
         peers.want(peer, now);
@@ -212,7 +212,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Has its requests run at once, or refused.
-    pub fn stop_waiting(&mut self, peers: &mut Peers<W>, now: Duration) {
+    pub fn stop_waiting(&mut self, peers: &mut Destinations<W>, now: Duration) {
         let made_by = now.saturating_sub(peers.config.wait_max / 2);
         self.withdraw(peers);
         for (peer, link) in peers.links() {
@@ -225,7 +225,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Forgets its requests, but for its questions, which hold up nothing.
-    pub fn forget_requests(&mut self, peers: &mut Peers<W>) {
+    pub fn forget_requests(&mut self, peers: &mut Destinations<W>) {
         self.withdraw(peers);
         self.queue.clear();
         let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == self.id && !it.is_question());
@@ -233,7 +233,7 @@ impl<W: Work> Session<W> {
     }
 
     /// None of its requests that has not started ever will.
-    pub fn abandon(&mut self, peers: &mut Peers<W>) {
+    pub fn abandon(&mut self, peers: &mut Destinations<W>) {
         self.has_given_up = true;
         self.withdraw(peers);
     }
@@ -244,7 +244,7 @@ impl<W: Work> Session<W> {
     }
 
     /// Has the replicas send back what they have not run.
-    pub fn withdraw(&mut self, peers: &mut Peers<W>) {
+    pub fn withdraw(&mut self, peers: &mut Destinations<W>) {
         let flight = &mut self.flight;
         if flight.unanswered_count > 0 {
             flight.is_closed = true;

@@ -10,7 +10,7 @@ use cellmesh_map::Stretch;
 use itertools::Itertools;
 
 use super::ledger::Loss;
-use super::peers::{HERE, Peers};
+use super::peers::{Destinations, HERE};
 use super::route::Route;
 use super::routes::Routes;
 use super::session::{Request, Session};
@@ -50,7 +50,7 @@ impl<W: Work> Sessions<W> {
         self.all.get_mut(&id)
     }
 
-    pub fn handle(&mut self, letter: Letter<W>, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+    pub fn handle(&mut self, letter: Letter<W>, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) {
         match letter {
             Letter::Jobs(submission) => self.submit(submission, routes, peers, now),
             Letter::StopWaiting(id) => self.touch(id).into_iter().for_each(|it| it.stop_waiting(peers, now)),
@@ -63,7 +63,7 @@ impl<W: Work> Sessions<W> {
         }
     }
 
-    fn submit(&mut self, submission: Submission<W>, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) {
+    fn submit(&mut self, submission: Submission<W>, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) {
         let Submission { session: id, user, protocol, mailbox, jobs, made_at } = submission;
         self.touched.push(id);
         let session = self.all.entry(id).or_insert_with(|| Session::new(id, user.clone(), mailbox));
@@ -87,7 +87,7 @@ impl<W: Work> Sessions<W> {
     }
 
     /// Has requests sent back that may be held by a replica which is no longer their server.
-    pub fn recall_strays(&mut self, routes: &Routes, peers: &mut Peers<W>) {
+    pub fn recall_strays(&mut self, routes: &Routes, peers: &mut Destinations<W>) {
         let mut ids = BTreeSet::new();
         for (peer, link) in peers.links() {
             let is_elsewhere = |at: &_| routes.list[routes.at(*at)].server != Some(peer);
@@ -98,7 +98,7 @@ impl<W: Work> Sessions<W> {
     }
 
     /// Ends the sessions that may have seen what a route has lost.
-    pub fn end_witnesses(&mut self, route: &Route, loss: &Loss, peers: &mut Peers<W>) {
+    pub fn end_witnesses(&mut self, route: &Route, loss: &Loss, peers: &mut Destinations<W>) {
         let firsts = route.debt.sources.iter().filter_map(|peer| Some((*peer, peers[*peer].reports.cut(loss)?)));
         let firsts = Vec::from_iter(firsts);
         let last_local = if firsts.iter().any(|(peer, _)| *peer == HERE) { route.last_local_session } else { 0 };
@@ -123,7 +123,7 @@ impl<W: Work> Sessions<W> {
     }
 
     /// Gives all that waits another try.
-    pub fn look(&mut self, peers: &mut Peers<W>, now: Duration) {
+    pub fn look(&mut self, peers: &mut Destinations<W>, now: Duration) {
         self.touched.extend(&self.waiting);
         for request in std::mem::take(&mut self.questions) {
             let left = self.touch(request.session).and_then(|session| session.ask(request, peers, now));
@@ -132,7 +132,7 @@ impl<W: Work> Sessions<W> {
     }
 
     /// Sends what the touched sessions can, and keeps those that have mail. Returns whether any had a queue.
-    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Peers<W>, now: Duration) -> bool {
+    pub fn send_queued(&mut self, routes: &mut Routes, peers: &mut Destinations<W>, now: Duration) -> bool {
         let mut has_tried = false;
         self.touched.retain(|id| {
             let Some(session) = self.all.get_mut(id) else { return false };
