@@ -61,7 +61,7 @@ struct Stream {
 
 pub(super) enum Sent<W> {
     Request(Request<W>),
-    /// For a round of the survey of the range that starts there.
+    /// For a round of the check of the range that starts there.
     Probe(Position, u64),
     /// It was given up, and keeps its number in case the answer still comes.
     Abandoned,

@@ -2,6 +2,7 @@
 //!
 //! Connections never wait for the router's lock: they post letters, and get outcomes in their mailboxes.
 
+mod check;
 mod debt;
 mod ledger;
 mod link;
@@ -12,7 +13,6 @@ mod router;
 mod routes;
 mod session;
 mod sessions;
-mod survey;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -24,12 +24,12 @@ use arc_swap::ArcSwap;
 use cellmesh_crdt::{CellId, Dot, Knowledge, Now, Span, Tier};
 use cellmesh_map::Stretch;
 use cellmesh_mesh::View;
+pub use check::is_one_key;
 pub use link::LinkFacts;
 use mailbox::Queue;
 pub use mailbox::{Letter, Mailbox, Submission};
 use parking_lot::Mutex;
 use router::Router;
-pub use survey::is_one_key;
 
 use crate::{Config, Direction, Table, WireError, Work, wire};
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use cellmesh_crdt::{Dot, Knowledge, Vector, probe};
 use cellmesh_map::Stretch;
 
+use super::check::{Findings, RouteCheck};
 use super::debt::Debt;
 use super::ledger::{Loss, Writes, beyond, meet};
 use super::peers::{Destinations, HERE, PeerIndex};
-use super::survey::{Findings, Survey};
 use crate::{Failure, SessionId, Sight, Work};
 
 /// What this cell's own disk can do for a range.
@@ -40,7 +40,7 @@ pub(super) struct Route {
     /// A number drawn when it last left a server.
     pub left_at: u64,
     pub debt: Debt,
-    pub survey: Survey,
+    pub check: RouteCheck,
     /// Whether each replica serves, by its own last word. That counts for more than the map.
     pub words: BTreeMap<PeerIndex, bool>,
     /// Whether a field cell had paid for the range before the present debt arose. Writes to held keys must not wait on
@@ -55,7 +55,7 @@ pub(super) struct Route {
 impl Route {
     /// The only route of a cell with no map.
     pub fn first() -> Self {
-        let (holders, debt, survey, words) = Default::default();
+        let (holders, debt, check, words) = Default::default();
         Self {
             stretch: Stretch::RING,
             own: Own::Loading,
@@ -63,7 +63,7 @@ impl Route {
             server: None,
             left_at: 0,
             debt,
-            survey,
+            check,
             words,
             spares_writes: false,
             last_witness: 0,
@@ -73,8 +73,8 @@ impl Route {
 
     /// The route of this range or a part of it, under a new map.
     pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>) -> Self {
-        let (debt, (survey, words)) = (self.debt.within(&stretch.span()), Default::default());
-        Self { stretch, own, holders, debt, survey, words, ..*self }
+        let (debt, (check, words)) = (self.debt.within(&stretch.span()), Default::default());
+        Self { stretch, own, holders, debt, check, words, ..*self }
     }
 
     /// A replica that the range comes back to is filled anew. If disks were lost meanwhile, it gets less than it once showed.
@@ -87,7 +87,7 @@ impl Route {
     }
 
     /// Owes an actor's last write for this cell's clients from before the start. If it is not known how far the actor
-    /// went, that is more than any replica has, until a survey has cut it down to what they do have.
+    /// went, that is more than any replica has, until a check has cut it down to what they do have.
     pub fn recall_write<W: Work>(&mut self, writer: PeerIndex, last: Dot, peers: &mut Destinations<W>, now: Duration) {
         self.debt.sources.insert(writer);
         self.owe(&vec![(self.stretch.span(), Vector::from_iter([last]))].into(), peers, now);
@@ -156,7 +156,7 @@ impl Route {
     pub fn owe<W: Work>(&mut self, shown: &Knowledge, peers: &mut Destinations<W>, now: Duration) {
         self.spares_writes = false;
         self.debt.raise(shown, peers.next_number());
-        self.survey.note_change(now);
+        self.check.note_change(now);
         self.pay(peers);
     }
 
@@ -187,7 +187,7 @@ impl Route {
                 (self.left_at, self.last_witness) = (peers.next_number(), peers.last_session());
             }
             self.debt.sources.extend(server);
-            self.survey.forget_goals();
+            self.check.forget_goals();
             let spares_writes = self.spares_writes && self.left_at == 0;
             self.owe(&shown, peers, now);
             self.spares_writes = spares_writes;
@@ -203,22 +203,22 @@ impl Route {
     }
 
     pub fn handle_sight(&mut self, peer: PeerIndex, round: u64, sight: Sight) {
-        if let Some(round) = self.survey.round.as_mut().filter(|present| present.id == round) {
+        if let Some(round) = self.check.round.as_mut().filter(|present| present.id == round) {
             self.words.insert(peer, sight.serves);
             round.sights.insert(peer, Some(sight));
         }
     }
 
-    /// Takes the survey as far as it can go now, and returns what it has found to be lost.
+    /// Takes the check as far as it can go now, and returns what it has found to be lost.
     pub fn advance<W: Work>(&mut self, peers: &mut Destinations<W>, writes: &Writes, now: Duration) -> Option<Loss> {
-        if self.is_settled(peers) || !self.survey.is_due(now) {
-            self.survey.stop();
+        if self.is_settled(peers) || !self.check.is_due(now) {
+            self.check.stop();
             return None;
         }
-        if self.survey.round.is_none() && now >= self.survey.next_at(&peers.config) {
+        if self.check.round.is_none() && now >= self.check.next_at(&peers.config) {
             self.begin_round(peers, now);
         }
-        let round = self.survey.round.as_mut()?;
+        let round = self.check.round.as_mut()?;
         for peer in self.holders.iter().map(|holder| holder.peer).chain([HERE]) {
             if let Some(link) = peers[peer].link.as_mut().filter(|_| !round.sights.contains_key(&peer)) {
                 link.probe(self.stretch, round.id);
@@ -226,7 +226,7 @@ impl Route {
             }
         }
         let expects_more = self.holders.iter().any(|holder| peers.is_dialing(holder.peer, now));
-        let findings = self.survey.end(expects_more, now)?;
+        let findings = self.check.end(expects_more, now)?;
         self.judge(findings, peers, writes, now)
     }
 
@@ -237,9 +237,9 @@ impl Route {
         let homes = Vec::from_iter(self.holders.iter().filter(|holder| holder.is_home).filter(is_of_use));
         homes.iter().for_each(|home| peers.want(home.peer, now));
         if present.is_some() && self.own != Own::Serves && !homes.iter().any(|home| peers.is_linked(home.peer)) {
-            return self.survey.skip(now);
+            return self.check.skip(now);
         }
-        self.survey.begin(peers.next_number(), self.shown(peers), &peers.config, now);
+        self.check.begin(peers.next_number(), self.shown(peers), &peers.config, now);
     }
 
     fn judge<W: Work>(

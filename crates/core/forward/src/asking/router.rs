@@ -95,7 +95,7 @@ impl<W: Work> Router<W> {
                 self.routes.choose(index, &mut self.peers, now);
             } else if !route.debt.sources.is_empty() && !self.peers.is_field {
                 // A field cell asks only for a request, since it would dial every home that it has ever used.
-                self.routes.survey(index, &self.peers, now);
+                self.routes.check(index, &self.peers, now);
             }
         }
         self.has_news = true;
@@ -109,12 +109,12 @@ impl<W: Work> Router<W> {
         for index in 0..self.routes.list.len() {
             let route = &mut self.routes.list[index];
             route.words.remove(&peer);
-            route.survey.round.iter_mut().for_each(|round| drop(round.sights.remove(&peer)));
+            route.check.round.iter_mut().for_each(|round| drop(round.sights.remove(&peer)));
             if route.server == Some(peer) {
                 route.set_server(None, &mut self.peers, now);
                 // Sessions that are idle now must not find out later that they have to end.
                 if was_in_use {
-                    self.routes.survey(index, &self.peers, now);
+                    self.routes.check(index, &self.peers, now);
                 }
             }
         }
@@ -179,7 +179,7 @@ impl<W: Work> Router<W> {
 
     fn handle_report(&mut self, peer: PeerIndex, report: Knowledge) {
         self.peers.record(peer, report);
-        for index in &self.routes.surveyed {
+        for index in &self.routes.checked {
             let route = &mut self.routes.list[*index];
             if route.server == Some(peer) && (1..=STRETCHES_MAX).contains(&route.debt.owed().stretch_count()) {
                 route.pay(&self.peers);
@@ -207,7 +207,7 @@ impl<W: Work> Router<W> {
             for index in self.routes.of(&request.job.positions) {
                 self.routes.list[index].words.insert(peer, false);
                 self.routes.choose(index, &mut self.peers, now);
-                self.routes.survey(index, &self.peers, now);
+                self.routes.check(index, &self.peers, now);
             }
             self.has_news = true;
         }
@@ -270,7 +270,7 @@ impl<W: Work> Router<W> {
     /// Takes the surveys and the waiting requests as far as they can go now.
     fn look(&mut self, now: Duration) {
         let mut has_moved = false;
-        for index in self.routes.surveyed.clone() {
+        for index in self.routes.checked.clone() {
             let (server, was_local) = (self.routes.list[index].server, self.routes.list[index].is_local());
             if let Some(loss) = self.routes.list[index].advance(&mut self.peers, &self.writes, now) {
                 self.handle_loss(index, &loss, now);
@@ -281,9 +281,9 @@ impl<W: Work> Router<W> {
             let route = &self.routes.list[index];
             has_moved |= server.is_some() && route.server != server;
             self.routes.is_table_stale |= route.is_local() != was_local;
-            if !route.survey.is_due(now) {
-                self.routes.list[index].survey.stop();
-                self.routes.surveyed.remove(&index);
+            if !route.check.is_due(now) {
+                self.routes.list[index].check.stop();
+                self.routes.checked.remove(&index);
             }
         }
         if has_moved {
@@ -294,7 +294,7 @@ impl<W: Work> Router<W> {
     }
 
     fn is_waiting(&self) -> bool {
-        !self.routes.surveyed.is_empty() || self.sessions.has_waiting()
+        !self.routes.checked.is_empty() || self.sessions.has_waiting()
     }
 
     /// Takes the letters, runs the timers, and hands over what is to be sent. `waker` is woken when there is more.

@@ -33,8 +33,8 @@ pub(super) enum Way {
 pub(super) struct Routes {
     /// In the order of the table.
     pub list: Vec<Route>,
-    /// The routes whose survey is under way.
-    pub surveyed: BTreeSet<usize>,
+    /// The routes whose check is under way.
+    pub checked: BTreeSet<usize>,
     /// Whether a route may have started or stopped being local.
     pub is_table_stale: bool,
     table: Arc<Table>,
@@ -51,7 +51,7 @@ impl Routes {
         first.owe(&(setup.own_knowledge)(&RING), peers, Duration::ZERO);
         Self {
             list: vec![first],
-            surveyed: BTreeSet::new(),
+            checked: BTreeSet::new(),
             is_table_stale: false,
             table: setup.table.load_full(),
             published: setup.table,
@@ -108,15 +108,15 @@ impl Routes {
             routes.filter(is_needed).for_each(|route| route.recall_write(writer, last, peers, now));
             writes.push_unplaced(last);
         }
-        self.surveyed.clear();
+        self.checked.clear();
         for index in 0..self.list.len() {
             let route = &self.list[index];
             if route.server.is_some() || route.own == Own::Serves {
                 self.choose(index, peers, now);
             }
             let route = &self.list[index];
-            if route.survey.is_due(now) || (route.server.is_some() && !route.is_settled(peers)) {
-                self.survey(index, peers, now);
+            if route.check.is_due(now) || (route.server.is_some() && !route.is_settled(peers)) {
+                self.check(index, peers, now);
             }
         }
         self.is_table_stale = true;
@@ -125,9 +125,9 @@ impl Routes {
 
     /// Has the route's replicas asked what they know.
     #[inline]
-    pub fn survey<W>(&mut self, index: usize, peers: &Destinations<W>, now: Duration) {
-        self.list[index].survey.request(&peers.config, now);
-        self.surveyed.insert(index);
+    pub fn check<W>(&mut self, index: usize, peers: &Destinations<W>, now: Duration) {
+        self.list[index].check.request(&peers.config, now);
+        self.checked.insert(index);
     }
 
     /// Gives the route a server that may answer, if there is one.
@@ -196,7 +196,7 @@ impl Routes {
             route.owe(&shown, peers, now)
         }
         self.is_table_stale |= route.server == Some(HERE);
-        self.survey(index, peers, now);
+        self.check(index, peers, now);
     }
 
     /// Where a request on these routes can go now.
@@ -216,7 +216,7 @@ impl Routes {
             if self.list[index].server.is_none() {
                 self.choose(index, peers, now);
             }
-            self.survey(index, peers, now);
+            self.check(index, peers, now);
             let route = &self.list[index];
             if route.server.is_none() {
                 route.holders.iter().filter(|holder| holder.is_home).for_each(|home| peers.want(home.peer, now));

@@ -12,7 +12,7 @@ use super::peers::PeerIndex;
 use crate::{Config, Sight};
 
 #[derive(Debug, Default)]
-pub(super) struct Survey {
+pub(super) struct RouteCheck {
     pub round: Option<Round>,
     /// What had been shown when the last round began, if that was under the present server.
     earlier_goal: Option<Knowledge>,
@@ -38,7 +38,7 @@ pub(super) struct Findings {
     pub goal: Option<Knowledge>,
 }
 
-impl Survey {
+impl RouteCheck {
     #[inline]
     pub fn request(&mut self, config: &Config, now: Duration) {
         self.due_until = now + config.wait_max;
