@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use cellmesh_harness::{CellPlan, ClusterPlan, Remote};
 use itertools::Itertools;
 
-use super::options::{Homecoming, Link, Options, Step};
+use super::options::{Homecoming, LinkKind, Options, Step};
 use crate::cells::field_cell;
 use crate::mix::{FIELD_SHARE, REGION_CELLS, Recipe, SHELF_KEYS};
 
@@ -89,7 +89,7 @@ impl Layout {
         (region < self.dark).then(|| self.options.returns[usize::from(region) % self.options.returns.len()])
     }
 
-    pub fn link(&self, region: u16) -> Link {
+    pub fn link(&self, region: u16) -> LinkKind {
         self.homecoming(region).map_or(self.options.link, |homecoming| homecoming.link)
     }
 

@@ -41,7 +41,7 @@ pub struct Options {
     pub returns: Vec<Homecoming>,
     /// The link of the field cells that stay linked
     #[arg(long, default_value = "orbit")]
-    pub link: Link,
+    pub link: LinkKind,
     /// About the floor of a heavy backlog
     #[arg(long, default_value = "32s", value_parser = parse_duration)]
     pub heavy: Duration,
@@ -117,7 +117,7 @@ pub enum Step {
 
 /// A kind of link to a field cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
-pub enum Link {
+pub enum LinkKind {
     /// 50 Mbit/s and 50 ms
     Orbit,
     /// 14 Mbit/s and 70 ms
@@ -126,7 +126,7 @@ pub enum Link {
     Vsat,
 }
 
-impl Link {
+impl LinkKind {
     pub(super) fn shape(self) -> Shape {
         let (megabits, round_trip_ms) = match self {
             Self::Orbit => (50.0, 50),
@@ -141,7 +141,7 @@ impl Link {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Homecoming {
     pub(super) backlog: Return,
-    pub(super) link: Link,
+    pub(super) link: LinkKind,
 }
 
 impl FromStr for Homecoming {
@@ -151,7 +151,7 @@ impl FromStr for Homecoming {
         let (backlog, link) = text.split_once(':').context("give a backlog and a link, as in heavy:lte")?;
         Ok(Self {
             backlog: Return::from_str(backlog, false).map_err(|_| anyhow!("the backlogs are heavy, light and long"))?,
-            link: Link::from_str(link, false).map_err(|_| anyhow!("the links are orbit, lte and vsat"))?,
+            link: LinkKind::from_str(link, false).map_err(|_| anyhow!("the links are orbit, lte and vsat"))?,
         })
     }
 }
