@@ -47,6 +47,11 @@ impl Config {
         2 * self.strict + self.margin()
     }
 
+    /// A link may be this slow to speak before its silence counts for `MERGED` reads. It is less than the gap.
+    pub(crate) fn patience(&self) -> Duration {
+        2 * self.strict
+    }
+
     /// A peer is told of what it has not confirmed after half of the strict bound. The rest is for the way there.
     pub(crate) fn lag(&self) -> Duration {
         self.strict / 2

@@ -176,7 +176,7 @@ impl Fetcher {
         if let Some(asked) = self.end(&key) {
             self.answered.insert(key, asked.need);
         }
-        ahead.wants.lock().note_answer(&name);
+        ahead.wants.lock().note_answer(&name, from.id);
         Ok(())
     }
 

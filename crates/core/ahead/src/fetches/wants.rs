@@ -40,6 +40,8 @@ struct Want {
     need: Need,
     claim: Claim,
     since: Duration,
+    /// The links that have answered since. A peer's fetch waits for one answer from each, and then gets what there is.
+    answered: Vec<u64>,
 }
 
 /// What follows from a look at one key.
@@ -93,7 +95,7 @@ impl Wants {
         }
         *count += 1;
         let claim = if *count == 1 { Claim::Alone(short_name) } else { Claim::Pipelined(short_name) };
-        self.add(name, Want { waiter, need, claim, since: now });
+        self.add(name, Want { waiter, need, claim, since: now, answered: Vec::new() });
         true
     }
 
@@ -102,7 +104,7 @@ impl Wants {
         let is_other = |want: &Want| !matches!(want.waiter, Waiter::Peer(other, _) if other == link);
         self.keys.get_mut(name).into_iter().for_each(|wants| wants.retain(is_other));
         let (claim, need) = (request.claim, Need::Goal(Mode::Merged, need));
-        self.add(name, Want { waiter: Waiter::Peer(link, request), need, claim, since: now });
+        self.add(name, Want { waiter: Waiter::Peer(link, request), need, claim, since: now, answered: Vec::new() });
     }
 
     fn add(&mut self, name: &Name, want: Want) {
@@ -110,8 +112,11 @@ impl Wants {
         self.changed.insert(name.clone());
     }
 
-    pub(super) fn note_answer(&mut self, name: &Name) {
-        self.changed.extend(self.keys.contains_key(name).then(|| name.clone()));
+    pub(super) fn note_answer(&mut self, name: &Name, link: u64) {
+        let Some(wants) = self.keys.get_mut(name) else { return };
+        let of_peers = wants.iter_mut().filter(|want| matches!(want.waiter, Waiter::Peer(..)));
+        of_peers.for_each(|want| want.answered.push(link));
+        self.changed.insert(name.clone());
     }
 
     /// The keys with news, and the next few others if `with_others`.
@@ -157,17 +162,22 @@ impl Wants {
                 is_passed_on = from.is_some() && now < want.since + config.tick() && !in_reach.covers(&lacking);
                 lacking = if is_passed_on { lacking } else { lacks(&lacking.meet(&in_reach)) };
             }
-            if is_gone || (lacking.is_empty() && !matches!(want.need, Need::Word(_))) {
+            // What a session has seen mostly arrives in a moment. If not, it may be a key that another home has fetched.
+            let is_astray = is_passed_on || (matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick());
+            let links = reach.behind(from).filter(|(link, source)| {
+                !lacking.is_empty()
+                    && source.can_be_asked(&span.start)
+                    && !want.answered.contains(link)
+                    && ((is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offers(&span))).is_empty())
+            });
+            let asks = Vec::from_iter(links.map(|(link, _)| (link, lacking.clone(), want.claim)));
+            // Goals are out of date for a while after a move, so two cells that each waited for all could wait for each other.
+            let is_over = if from.is_some() { asks.is_empty() } else { lacking.is_empty() };
+            if is_gone || (is_over && !matches!(want.need, Need::Word(_))) {
                 self.end(want, is_gone, &mut progress);
                 continue;
             }
-            // What a session has seen mostly arrives in a moment. If not, it may be a key that another home has fetched.
-            let is_astray = is_passed_on || (matches!(want.need, Need::Seen(_)) && now >= want.since + config.tick());
-            for (link, source) in reach.behind(from).filter(|(_, source)| source.can_be_asked(&span.start)) {
-                if (is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offers(&span))).is_empty() {
-                    progress.asks.push((link, lacking.clone(), want.claim));
-                }
-            }
+            progress.asks.extend(asks);
             progress.as_frames |= matches!(&want.waiter, Waiter::Peer(_, request) if request.digest.is_none());
             self.keys.entry(name.clone()).or_default().push(want);
         }

@@ -10,7 +10,7 @@
 //!   goals, and reads wait for them to end.
 //! - A field cell whose span has left a link goes on naming its writes there, until another link has spoken for the span.
 //!   Such a *stray* goal is passed to all core cells, since its first hearer may no longer be a home.
-//! - A goal that leaves a link is *parked* for a while, and for as long as its span is in doubt.
+//! - A goal that leaves a link is *parked* for longer than any link may be slow to speak, and for as long as one is.
 
 mod announce;
 mod reach;

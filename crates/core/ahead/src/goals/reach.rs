@@ -80,8 +80,12 @@ impl Reach {
         for (id, source) in &mut self.sources {
             source.follow(links.get(id).copied(), (accepted, can_ask), self.listening_since, config, now);
         }
-        let doubted = self.find_unheard(known, accepted, config, now);
-        self.sources.values_mut().for_each(|source| source.unpark(&doubted, now));
+        let mut kept = self.find_unheard(known, accepted, config, now);
+        let is_stuck = |source: &Source| source.announced_at.is_some_and(|at| now >= at + config.patience());
+        kept.extend(
+            self.working().filter(|(_, it)| !it.is_holder && is_stuck(it)).flat_map(|(_, it)| it.spoken.clone()),
+        );
+        self.sources.values_mut().for_each(|source| source.unpark(&kept, now));
         self.sources.retain(|_, source| !source.is_spent(config, now));
 
         let in_reach = lacked(&joined(self.sources.values().map(|source| &source.writes)), known);
@@ -101,7 +105,7 @@ impl Reach {
         self.behind(None).filter(|(_, source)| source.is_working())
     }
 
-    /// Returns all the spans that are in doubt, also those that this cell only passes on.
+    /// Returns all the spans that are in doubt for `MERGED` reads, also those that this cell only passes on.
     fn find_unheard(&mut self, known: &Knowledge, accepted: &Spans, config: &Config, now: Duration) -> Spans {
         let towards_core = || self.working().filter(|(_, source)| !source.is_holder);
         let by_homes = Spans::from_iter(towards_core().flat_map(|(_, source)| source.spoken.clone()));
@@ -127,7 +131,7 @@ impl Reach {
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
         (self.heard, self.awaited, self.lateness) = (heard, awaited, lateness);
-        strict
+        merged
     }
 
     /// The doubts that a link's peer is to hear of.

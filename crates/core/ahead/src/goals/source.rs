@@ -185,7 +185,7 @@ impl Source {
             }
         };
         raise(&self.spoken, self.announced_at, config.own_due() - config.lag().min(config.own_due()));
-        raise(&self.unspoken, self.unspoken_since, 2 * config.strict);
+        raise(&self.unspoken, self.unspoken_since, config.patience());
         (&self.unspoken & lost).iter().for_each(|span| doubts.raise(span, &doubt(Mode::Merged)));
         doubts
     }

@@ -175,6 +175,27 @@ fn a_word_that_was_long_on_its_way_is_late() {
 }
 
 #[test]
+fn a_key_that_two_ships_wrote_comes_at_once_after_one_has_moved() {
+    let [key] = late();
+    let mut net = overdue(std::slice::from_ref(&key));
+    let second = net.add_cell();
+    net.ships.push(second);
+    fill(&mut net, second, "more", 100, 5000);
+    net.write(second, &key, Change::Put(1, 0, "second".into()));
+    net.connect(second, HOME);
+    net.link(second, HOME).set_rate_limit(Some(1));
+    net.run(seconds(60));
+    leave_home(&mut net);
+    attach(&mut net);
+    net.run(seconds(2));
+    let (payloads, took) = read_in(Mode::Merged, &mut net, NEW, &key);
+    assert!(
+        payloads.len() == 2 && payloads[0] == Blob::from("new") && took < seconds(2),
+        "{payloads:?} after {took:?}"
+    );
+}
+
+#[test]
 fn a_ship_that_goes_dark_between_homes_or_after_is_forgotten() {
     for is_attached in [false, true] {
         let [key] = late();
