@@ -16,6 +16,7 @@ pub trait Connection {
 }
 
 const RETRIES_MAX: usize = 40;
+/// A refusal that may pass waits on a move or a backlog, which takes seconds.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) fn request(words: &[&[u8]]) -> Request {

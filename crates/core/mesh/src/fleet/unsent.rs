@@ -11,13 +11,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Actor, CellId, Dot, Knowledge, Packed, Span, Spans, Vector};
 use cellmesh_map::{Range, Version};
+use cellmesh_types::collect::CONFLICT_KEPT_MS;
 use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
 use super::table::{Fact, Table};
-
-/// A loss is listed for as long as a conflict is.
-const LOSS_KEPT: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Far longer than news takes to spread. A cell that tells of these writes later still has a home settle them again.
 const ARRIVED_KEPT: Duration = Duration::from_secs(600);
@@ -166,7 +164,8 @@ impl Unsent {
             let is_younger = |since_ms: u64, age: Duration| u128::from(now_ms.abs_diff(since_ms)) < age.as_millis();
             match awaited.lost_ms {
                 _ if awaited.has_arrived() => is_younger(awaited.changed_ms, ARRIVED_KEPT),
-                Some(lost_ms) => is_younger(lost_ms, LOSS_KEPT),
+                // A loss is listed for as long as a conflict is.
+                Some(lost_ms) => is_younger(lost_ms, Duration::from_millis(CONFLICT_KEPT_MS)),
                 None => true,
             }
         });

@@ -15,6 +15,7 @@ use crate::connection::{Ending, Next, Port, Session};
 use crate::forward::{Failure, Job};
 use crate::work::{Disks, Executor, Holding, Work, Writes};
 
+/// A long wait looks ever less often, and so may answer this much late.
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 
 /// Some answered writes, and who is known to have them.

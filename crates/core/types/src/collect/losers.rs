@@ -9,7 +9,7 @@ use crate::value::{self, ASSIGNMENT};
 use crate::{Kind, json};
 
 /// How long `MESH CONFLICTS` lists a value that lost.
-const KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1_000;
+pub const CONFLICT_KEPT_MS: u64 = 30 * 24 * 60 * 60 * 1_000;
 
 pub(super) struct Loser<'a> {
     pub part: &'a Blob,
@@ -30,7 +30,7 @@ pub(super) fn find<'a>(unit: &'a Unit, expiry: &'a Expiry, stable: &'a Stable) -
         Item::all(number_parts(unit)).filter(|item| item.role == Role::Rerun).map(|Item { part, version, .. }| Loser {
             part,
             dot: version.dot,
-            due_at_ms: version.time_ms.saturating_add(KEPT_MS),
+            due_at_ms: version.time_ms.saturating_add(CONFLICT_KEPT_MS),
         });
     let losers = parts.iter().filter(|part| part.versions.len() > 1).filter(is_assignment).flat_map(|part| {
         let is_rival = |version: &&Version| (stable.has)(version.dot) && expiry.has_common_fate(version.dot);
@@ -38,7 +38,8 @@ pub(super) fn find<'a>(unit: &'a Unit, expiry: &'a Expiry, stable: &'a Stable) -
         let winner = value::winner(&rivals).cloned();
         rivals.into_iter().filter_map(move |rival| {
             let winner = winner.as_ref().filter(|winner| winner.dot != rival.dot)?;
-            let due_at_ms = if rival.payload == winner.payload { 0 } else { winner.time_ms.saturating_add(KEPT_MS) };
+            let due_at_ms =
+                if rival.payload == winner.payload { 0 } else { winner.time_ms.saturating_add(CONFLICT_KEPT_MS) };
             Some(Loser { part: &part.name, dot: rival.dot, due_at_ms })
         })
     });

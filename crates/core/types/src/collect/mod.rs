@@ -8,6 +8,7 @@ mod numbers;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Key, Part, Unit, Vector};
 
+pub use self::losers::CONFLICT_KEPT_MS;
 use crate::expiry::{self, Expiry};
 use crate::kind::for_each_unit;
 use crate::number::{self, Item, Number, Role};

@@ -14,6 +14,7 @@ const MIB: usize = 1 << 20;
 /// A cache of this size is worth huge pages, if the budget is large enough to bear their slack.
 const HUGE_PAGES_CACHE_BYTES: usize = 8 * MIB;
 const HUGE_PAGES_MEMORY_BYTES_MIN: usize = 512 * MIB;
+/// Reading the resident size takes a system call, so looks slow down from the first gap to the second while it holds.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 const LOOK_GAP_MAX: Duration = Duration::from_millis(500);
 /// Most pages that are given back are soon needed again, so this is the gap unless the budget is nearly used up.
