@@ -197,6 +197,10 @@ async fn a_dead_homes_keys_pass_to_another_with_all_that_any_home_has_and_back_a
             Ok(address)
         };
         let mut client = Follower::connect(&cluster.wait_for("a successor", successor).await?).await?;
+        for index in (0..20).rev() {
+            let value = client.insist(&format!("GET {{rice}}{index}")).await?;
+            ensure!(value == noise(100 * round + index, 5000), "a write that a home in reach has is missing");
+        }
         assert_eq!(client.insist("INCR rice").await?, (2 * round + 2).to_string());
 
         cluster.relay.heal();
