@@ -84,3 +84,29 @@ LZ4 when RocksDB flushes. That zstd saved only 19%. Now, when it saves under a q
 | both | 219 to 278 | 2.7 to 3.3, 0.5 to 0.6 |
 
 The machine was overloaded, so only the CPU times are firm. The second flush thread showed no gain there, but may on a quiet one.
+
+## A threshold that every busy home was over
+
+**Problem.** Six cells at 14 Mbit/s merged 15% slower than in 0.2.0: 29 to 31 s against 26. The links were as full as before, but carried
+0.94 to 1.03 times the floor's bytes against 0.92. A build that printed each batch's effort and the cell's slowdown showed why. Homes sent
+three fifths of the download at zstd level 1. The effort could rise only while heavy jobs took under 1.5 times their processor time. Waking a
+thread alone makes that 1.2 to 1.4, and the journals and questions of 0.3.0 brought a home to 1.5 to 2.
+
+Wrong guesses on the way: a change of home in mid-merge (there was none), and the second connection. Raising the drill's priority with `nice`
+changed nothing, since the kernel shares processors among sessions first.
+
+| rule | merge, floor 25.4 s | bytes over the floor's |
+| --- | --- | --- |
+| Two thresholds on the slowdown: no rise above 1.5, and a fall to level 1 from 3 | 29.3, 29.8 s | 0.977, 0.945 |
+| The ladder's rates divided by the slowdown (chosen) | 27.6 s | 0.932 |
+| Time each batch's packing, and step by that | not built: each step takes a period and a new stream, and fixed costs hide what the next step would take | |
+
+These are single runs with 1% loss, on a shared machine. The chosen rule has no thresholds: a home at twice its processor time still packs
+strongly, and one at four times packs firmly, which keeps half of the gain for a third of the time.
+
+A link with room used to count as proof that a processor was behind. A home that passes on what ships are still uploading has room too. So
+room lowers the effort only if the sender never rests. The first version let a resting link raise its effort as well. A link that waited for its
+turn on a 50 Mbit/s line then took its trickle for its rate, and began its turn at the strongest effort.
+
+At 2 Mbit/s the merge took 37.5 s for a floor of 30.6. The download's line lost 5.5 s before it was full: two handshakes, the first uploads, and
+slow start at 600 ms. It lost 2 s more to repairs, and the last window took 1.5 s.

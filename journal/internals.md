@@ -188,7 +188,7 @@ as differences from the link's last ones or from what the receiver first said it
 or member's name takes one byte if it is among the link's last 255.
 
 One zstd stream for each direction compresses the batches. The slower a full link is, the harder it is compressed; a field
-link's backlog starts out harder the longer its round trip. When the link has room, or the cell is short of CPU, the effort
+link's backlog starts out harder the longer its round trip. The longer the cell's jobs wait for a processor, and when a sender that never rests leaves its link room, the effort
 falls, and a large batch is packed by itself, or not at all while the lightest effort saves less than a quarter. An idle
 link frees the stream, and sends nothing.
 

@@ -96,3 +96,9 @@ Telling the two apart is the next thing to try.
 
 The window alone stays. Merge time comes before a fetch's wait, and the one tuning with a measured gain in the second lost a
 tenth of the first. The rate is `alternatives/rate-by-one-way-delay.patch`.
+
+## A window that other lanes kept shut
+
+Forwarded requests are not paced, but count against the window. Behind a relay, enough of them kept it shut, and frames and fetches got no byte
+for over 16 s. The rule that gave an overtaken lane a turn applied only while the window was open. It now applies always, and the turn is a whole
+piece, so merging gets a fifth of such a link.

@@ -50,3 +50,9 @@ are a smoke test, and a change to merging or moves needs 100,000.
   skipped, at most three times, and the byte limit is the same.
 - It demanded that a session see other connections' writes when the only cell that had one was retired. The interface
   excepts cells out of reach.
+
+## Seeds whose links are too thin
+
+About one seed in 10,000 fails with "no convergence" and is no fault of the cells. It draws one frame in flight, pieces of some 30 bytes and a delay
+of 150 ms together, so a link carries 100 to 200 bytes a second, and its counters have many writers. With the limit raised for the experiment, two such
+seeds converged after 61 to 80 s, and their backlogs moved all the time. The draw and the limit were left as they are.

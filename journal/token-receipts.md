@@ -132,3 +132,13 @@ None was built. It takes the loss of a disk that no other core cell or neighbour
 
 One seed in 60,000 showed an older bug. Pipelined tokens are bound to a home before they leave. When the home changed
 meanwhile, an early one was turned back to be bound anew while a later one ran. Now all that follow it are turned back too.
+
+## A spared holder as a source
+
+The simulator found a repeat that showed twice, about once in 10,000 seeds. Each time a cell had lost its disk, and was filled from a holder
+that had been spared the receipts. Homes then took the cell's knowledge as proof that it had them.
+
+- **A neighbour of the holder.** Mended: a holder is never spared the receipts of any cell that chains of neighbours join to it.
+- **A home, while the other homes are down.** Left. The home could note which writes came from holders and ask the other homes for their
+  receipts later, but a repeat can come before they are back. Refusing unknown tokens meanwhile is what 0.2.0 did, and it shut ships out. The repeat is
+  voided once another home has both receipts, so only replies in between are too high. Seed 9406219 showed it.
