@@ -185,11 +185,11 @@ impl Replica {
             .filter(|served| (served.range.first, served.range.last) == (range.start().0, range.end().0))
             .ok_or(Refusal::NotServed)?;
         let mut unstored_notes = self.notes.lock();
-        let mut tail = self.lock_tail();
+        let mut tail = self.log.lock_tail();
         let dot = tail.next_dot([served.index].into_iter());
         let notes = notes_for(dot);
         let head = Head::Write { actor: dot.actor, ranges: smallvec![served.range], notes: notes.clone() };
-        let lsn = self.append_head(tail, &head).lsn;
+        let lsn = self.log.append_head(tail, &head).lsn;
         unstored_notes.record(notes, lsn);
         Ok(dot)
     }

@@ -81,7 +81,8 @@ impl Config {
             cache_bytes: bytes / 16 * 9,
             room_bytes: (bytes / 2 * 3).max(32 * MIB),
             value_bytes_max: 512 * MIB,
-            unwritten_bytes_max: (bytes / 8).min(256 * MIB),
+            // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.
+            unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
             history_bytes: (bytes / 8).min(256 * MIB),
             log_trim_bytes,

@@ -194,20 +194,13 @@ impl Replica {
             dirtied_bytes += take(&mut key.entry.dirtied_bytes);
         }
         if dirtied_bytes > 0 {
-            self.append_nothing(dirtied_bytes);
+            self.log.append_nothing(dirtied_bytes);
         }
-    }
-
-    /// Logs an entry that changes nothing, so that a write-back has work.
-    pub(crate) fn append_nothing(&self, dirtied_bytes: usize) {
-        let mut body = Vec::new();
-        Head::Write { actor: self.actor(), ranges: SmallVec::new(), notes: Vec::new() }.encode([], &mut body);
-        self.append(self.lock_tail(), &body, dirtied_bytes);
     }
 
     fn commit_one(&self, key: &mut OpenKey) -> (Appended<'_>, Option<Dot>) {
         let Served { actor, index, range, .. } = key.served;
-        let (appended, sequence) = self.append_write(index, take(&mut key.entry.dirtied_bytes), |body| {
+        let (appended, sequence) = self.log.append_write(index, take(&mut key.entry.dirtied_bytes), |body| {
             Head::Write { actor, ranges: SmallVec::from_buf([range]), notes: Vec::new() }.encode([], body);
             key.encode_delta(body);
         });
@@ -226,14 +219,14 @@ impl Replica {
         }
 
         let unstored_notes = (!notes.is_empty()).then(|| self.notes.lock());
-        let mut tail = self.lock_tail();
+        let mut tail = self.log.lock_tail();
         let dot = has_keys.then(|| tail.next_dot(changed(open).map(|key| key.served.index)));
         // Once the write is in the log a link may send it, and must then find its receipts.
         if let (Some(dot), Some(unstored_notes)) = (dot, &unstored_notes) {
             self.file_receipts(&mut notes, dot, unstored_notes);
         }
         tail.count_written(dirtied_bytes.max(body.len()));
-        let appended = self.append(tail, &body, dirtied_bytes);
+        let appended = self.log.append(tail, &body, dirtied_bytes);
         if let Some(mut unstored_notes) = unstored_notes {
             unstored_notes.record(notes, appended.lsn);
         }

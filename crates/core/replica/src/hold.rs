@@ -21,8 +21,7 @@ impl Replica {
     #[inline]
     pub fn check_open_to_clients(&self) -> Result<(), Refusal> {
         self.health()?;
-        let outruns_disk = self.busy.load(Ordering::Relaxed) && self.is_reserve_used_up.load(Ordering::Relaxed);
-        if outruns_disk || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
+        if self.log.is_outrun() || self.holds_writes() { Err(Refusal::Busy) } else { Ok(()) }
     }
 
     /// Whether any [`WriteHold`] is alive.

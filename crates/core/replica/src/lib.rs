@@ -26,6 +26,7 @@ mod health;
 mod history;
 mod hold;
 mod journal;
+mod latest;
 mod loading;
 mod log;
 pub mod memory;

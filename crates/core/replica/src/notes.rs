@@ -185,9 +185,9 @@ impl Replica {
     pub(crate) fn log_notes_with(&self, make: impl FnOnce(&UnstoredNotes) -> Vec<Note>) -> Lsn {
         let mut unstored = self.notes.lock();
         let notes = make(&unstored);
-        let tail = self.lock_tail();
+        let tail = self.log.lock_tail();
         let head = Head::Write { actor: tail.last_dot.actor, ranges: SmallVec::new(), notes: notes.clone() };
-        let lsn = self.append_head(tail, &head).lsn;
+        let lsn = self.log.append_head(tail, &head).lsn;
         unstored.record(notes, lsn);
         lsn
     }

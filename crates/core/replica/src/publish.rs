@@ -287,7 +287,7 @@ impl Replica {
     /// The less often it is called, the more local writes share a record.
     pub fn publish(&self) -> bool {
         let mut publisher = self.publisher.lock();
-        let mut commits = take(&mut *self.synced_commits.lock());
+        let mut commits = self.log.take_synced();
         let Some(lsn) = commits.last().map(|commit| commit.block.last) else { return false };
         for commit in &mut commits {
             publisher.read(commit).expect("the block was encoded by this process");
@@ -306,9 +306,9 @@ impl Replica {
         self.health.announce(Event::Published);
         drop((expelled, outdated));
 
-        let mut tail = self.tail.lock();
+        let mut tail = self.log.tail.lock();
         commits.into_iter().for_each(|commit| tail.recycle(commit.block, self.config.unpublished_bytes_max));
-        self.relieve(tail);
+        self.log.relieve(tail);
         true
     }
 

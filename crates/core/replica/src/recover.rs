@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, RING, Removal, Removals, Span, Vector, probe};
@@ -44,12 +43,7 @@ impl Replica {
         let mut replay = Replay { replica: &replica, lsn, rises, unneeded, unapplied };
         replay.run(listed)?;
         let lsn = replay.lsn;
-        // After damage the place has gone back, and the next start must not take that for new damage.
-        replica.segments.device.note_progress(lsn);
-        replica.sync_progress();
-
-        replica.synced.store(lsn.0, Ordering::Release);
-        replica.lock_tail().resume_after(lsn);
+        replica.log.resume_after(lsn);
         let knowledge = replica.knowledge.get_mut().clone();
         let published = &mut replica.history.get_mut().published;
         // Position 0 stands for the store as it was opened, which history does not reach back to.
@@ -89,18 +83,18 @@ impl Replay<'_> {
                 return self.give_up_the_rest();
             }
         }
-        if self.replica.segments.device.progress() > Some(self.lsn) {
+        if self.replica.log.segments.device.progress() > Some(self.lsn) {
             probe!("the log ends before a place that was synced");
             return self.give_up_the_rest();
         }
         self.raise_knowledge();
-        let Replica { segments, config, .. } = self.replica;
+        let (segments, config) = (&self.replica.log.segments, &self.replica.config);
         self.unneeded.iter().try_for_each(|segment| segments.reuse(*segment, config.log_trim_bytes))
     }
 
     /// Returns whether the log is whole so far.
     fn segment(&mut self, number: u64, bytes: usize) -> Result<bool, StorageError> {
-        let segments = &self.replica.segments;
+        let segments = &self.replica.log.segments;
         let before = self.lsn;
         for found in block::find_all(number, &segments.device.read(number)?) {
             let block::Found { first, mut content } = found?;
@@ -129,7 +123,7 @@ impl Replay<'_> {
         // What a killed process wrote and never synced has now been seen, so it must outlive a loss of power.
         segments.device.sync(number)?;
         segments.close(Segment { number, bytes, last: self.lsn });
-        let is_due = self.replica.tail.lock().dirty_bytes > self.replica.config.unwritten_bytes_max;
+        let is_due = self.replica.log.tail.lock().dirty_bytes > self.replica.config.unwritten_bytes_max;
         if is_due && segments.device.has_room() {
             probe!("a replay writes back");
             self.write_back()?;
@@ -142,7 +136,7 @@ impl Replay<'_> {
         probe!("the log is damaged");
         self.write_back()?;
         mark_all_damaged(&*self.replica.cache.backing.store)?;
-        self.replica.segments.remove_all()
+        self.replica.log.segments.remove_all()
     }
 
     fn entry(&mut self, entry: Entry) -> Result<(), StorageError> {
@@ -201,7 +195,7 @@ impl Replay<'_> {
         self.replica.cache.backing.readers.for_each(count, &|group| {
             let applied = groups[group].iter().map(|(span, delta)| self.apply(span.as_deref().unwrap_or(&RING), delta));
             match applied.sum::<Result<usize, _>>() {
-                Ok(dirtied_bytes) => self.replica.tail.lock().dirty_bytes += dirtied_bytes,
+                Ok(dirtied_bytes) => self.replica.log.tail.lock().dirty_bytes += dirtied_bytes,
                 Err(error) => _ = failure.set(error),
             }
         });
@@ -229,7 +223,7 @@ impl Replay<'_> {
     /// Brings the store up to the last entry, with no entry of its own in the log.
     fn write_back(&mut self) -> Result<(), StorageError> {
         let replica = self.replica;
-        replica.lock_tail().resume_after(self.lsn);
+        replica.log.lock_tail().resume_after(self.lsn);
         self.raise_knowledge();
         let knowledge = Arc::new(replica.knowledge.lock().clone());
         let cut = replica.cut(None, |tail| tail.lsn()).map_err(cause)?;

@@ -1,9 +1,9 @@
 //! The replica's shared state, and what can be asked of it as a whole.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use cellmesh_crdt::{Actor, Border, Dot, Knowledge, Position, Spans};
+use cellmesh_crdt::{Actor, Dot, Knowledge, Spans};
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 
@@ -12,10 +12,8 @@ use crate::closings::ClosingLedger;
 use crate::health::Health;
 use crate::history::History;
 use crate::journal::{EpochRemovals, Journals};
-use crate::log::commit::LogWriter;
-use crate::log::inlets::Inlets;
+use crate::log::Log;
 use crate::log::segments::Segments;
-use crate::log::tail::{Commit, Tail};
 use crate::notes::UnstoredNotes;
 use crate::publish::Publisher;
 use crate::receipts::ReceiptIndex;
@@ -24,7 +22,7 @@ use crate::snapshot::Stored;
 use crate::span_lock::SpanLock;
 use crate::store::meta::Meta;
 use crate::store::row::RowCodec;
-use crate::write_back::Cut;
+use crate::write_back::WriteBacks;
 use crate::{Config, Event, Lsn, Readers, Refusal, Store};
 
 /// One cell's data. All methods may be called from any thread.
@@ -42,32 +40,15 @@ pub struct Replica {
     pub(crate) receipts: RwLock<ReceiptIndex>,
     /// Held while repeats are settled, since no merge may bring their writes before that is done.
     pub(crate) settling: Mutex<()>,
-    pub(crate) inlets: Inlets,
-    /// It lacks what is still in the inlets: use [`Replica::lock_tail`] for anything but its counts of bytes.
-    pub(crate) tail: CachePadded<Mutex<Tail>>,
-    pub(crate) log_writer: Mutex<LogWriter>,
-    pub(crate) segments: Segments,
-    pub(crate) synced: AtomicU64,
-    pub(crate) synced_commits: Mutex<Vec<Commit>>,
+    pub(crate) log: Log,
     pub(crate) publisher: Mutex<Publisher>,
     pub(crate) history: RwLock<History>,
-    /// Held for a whole write-back. It keeps an epoch that found the disk full.
-    pub(crate) unstored_cut: Mutex<Option<Cut>>,
+    pub(crate) write_backs: WriteBacks,
     pub(crate) stored: Mutex<Arc<Stored>>,
-    /// Held while the log is trimmed.
-    pub(crate) trimming: Mutex<()>,
-    /// Whether the store was flushed since its last batch.
-    pub(crate) was_flushed: AtomicBool,
     /// The latest time of another cell's write that was near enough to this cell's clock.
     pub(crate) adopted_time_ms: AtomicU64,
-    /// Where the check of the journal goes on, and how often it has failed.
-    pub(crate) audited_to: Mutex<Border>,
-    pub(crate) journal_faults: AtomicU64,
     pub(crate) swept_units: Arc<AtomicU64>,
     pub(crate) fresh_names: AtomicU64,
-    /// Whether the disk is behind, and if so, whether this cell's own writes have had their share of that.
-    pub(crate) busy: AtomicBool,
-    pub(crate) is_reserve_used_up: AtomicBool,
     pub(crate) damaged: Mutex<Spans>,
     pub(crate) health: Arc<Health>,
 }
@@ -101,7 +82,9 @@ impl Replica {
             bytes_cached_by_scan_max: (config.cache_bytes / 16).max(64 << 10),
             large_keys: config.large_keys,
         };
+        let health = Arc::<Health>::default();
         Self {
+            log: Log::new(config.clone(), health.clone(), segments, actor, lsn),
             cache: Cache::new(&config, backing, &Arc::new(Layout::new(actor))).into(),
             config,
             span_lock: SpanLock::default(),
@@ -112,28 +95,15 @@ impl Replica {
             removals: Mutex::default(),
             receipts: RwLock::default(),
             settling: Mutex::default(),
-            inlets: Inlets::default(),
-            tail: Mutex::new(Tail::new(actor, lsn)).into(),
-            log_writer: Mutex::default(),
-            segments,
-            synced: AtomicU64::new(lsn.0),
-            synced_commits: Mutex::default(),
             publisher: Mutex::default(),
             history: RwLock::default(),
-            unstored_cut: Mutex::default(),
+            write_backs: WriteBacks::new(actor),
             stored: Mutex::new(Arc::new(stored)),
-            trimming: Mutex::default(),
-            was_flushed: AtomicBool::new(false),
             adopted_time_ms: AtomicU64::new(0),
-            // A random start, so that a cell that often restarts does not check only the start of the ring.
-            audited_to: Mutex::new(Border::before(Position(actor.0.reverse_bits()))),
-            journal_faults: AtomicU64::new(0),
             swept_units: Arc::default(),
             fresh_names: AtomicU64::new(0),
-            busy: AtomicBool::new(false),
-            is_reserve_used_up: AtomicBool::new(false),
             damaged: Mutex::default(),
-            health: Arc::default(),
+            health,
         }
     }
 
@@ -144,22 +114,35 @@ impl Replica {
 
     /// The actor that writes now.
     pub fn actor(&self) -> Actor {
-        self.tail.lock().last_dot.actor
+        self.log.tail.lock().last_dot.actor
     }
 
     /// The actor's last write, synced or not. Its sequence number is 0 if there was none.
     pub fn last_dot(&self) -> Dot {
-        self.lock_tail().last_dot
+        self.log.lock_tail().last_dot
     }
 
     /// The end of the log, synced or not.
     pub fn appended(&self) -> Lsn {
-        self.lock_tail().lsn()
+        self.log.lock_tail().lsn()
     }
 
     /// The place up to which the log is on disk.
     pub fn synced(&self) -> Lsn {
-        Lsn(self.synced.load(Ordering::Acquire))
+        self.log.synced()
+    }
+
+    /// Writes and syncs all pending entries as one block, and returns whether there were any.
+    ///
+    /// Entries that arrive meanwhile make up the next block, so the commit groups itself with no timer. After
+    /// [`Refusal::DiskFull`] the entries are kept for the next call.
+    pub fn write_log(&self) -> Result<bool, Refusal> {
+        self.log.write()
+    }
+
+    /// Whether the disk is so far behind that a backlog should wait, if commands are to find room and short syncs.
+    pub fn is_crowded(&self) -> bool {
+        self.log.is_crowded()
     }
 
     /// About how much memory the cached keys take.
@@ -174,7 +157,7 @@ impl Replica {
 
     /// How often the journal was found to lack a write that the rows have. It is a bug, after which sweeps scan.
     pub fn journal_faults(&self) -> u64 {
-        self.journal_faults.load(Ordering::Relaxed)
+        self.write_backs.audit.faults()
     }
 
     /// How many units have been read to find what other cells lack.
@@ -195,6 +178,6 @@ impl Replica {
     /// Why a merge or the cell's own upkeep would be refused now, if it would.
     pub fn check_writable(&self) -> Result<(), Refusal> {
         self.health()?;
-        if self.busy.load(Ordering::Relaxed) { Err(Refusal::Busy) } else { Ok(()) }
+        if self.log.is_busy() { Err(Refusal::Busy) } else { Ok(()) }
     }
 }

@@ -95,7 +95,7 @@ impl Replica {
         assert!(ranges.is_sorted_by(|left, right| left.end() < right.start()), "served ranges overlap");
         let mut shards = self.cache.lock_all();
         let knowledge = self.lock_knowledge();
-        self.lock_tail().rises = Rises::over(ranges.iter().cloned());
+        self.log.lock_tail().rises = Rises::over(ranges.iter().cloned());
         change_layout(&mut shards, |layout| {
             let with_round = |range: Positions| {
                 let span = Border::around(range.clone());
@@ -138,7 +138,7 @@ impl Replica {
         let mut shards = self.cache.lock_all();
         // An actor that ended with a different entry in each range would keep them apart for ever.
         self.raise_own_entry_over(&shards[0].ledger.layout);
-        self.lock_tail().last_dot = Dot { actor, sequence: 0 };
+        self.log.lock_tail().last_dot = Dot { actor, sequence: 0 };
         change_layout(&mut shards, |layout| layout.actor = actor);
         self.note_served(&shards[0].ledger.layout);
     }
@@ -197,7 +197,7 @@ impl Replica {
         let vector = Vector::from_iter([dot]);
         if !knowledge.covers(&span, &vector) {
             knowledge.raise(&span, &vector);
-            self.append_head(self.lock_tail(), &Head::Raise { span, dot });
+            self.log.append_head(self.log.lock_tail(), &Head::Raise { span, dot });
         }
     }
 
@@ -226,7 +226,7 @@ impl Replica {
         let mut knowledge = self.lock_knowledge();
         knowledge.set(span, Vector::default());
         let mut unstored_notes = self.notes.lock();
-        let lsn = self.append_head(self.lock_tail(), &Head::Drop { positions, notes: notes.clone() }).lsn;
+        let lsn = self.log.append_head(self.log.lock_tail(), &Head::Drop { positions, notes: notes.clone() }).lsn;
         unstored_notes.record(notes, lsn);
         Ok(lsn)
     }

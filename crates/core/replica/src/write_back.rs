@@ -2,11 +2,12 @@
 
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use cellmesh_crdt::{Border, Knowledge};
+use cellmesh_crdt::{Actor, Border, Knowledge};
+use parking_lot::Mutex;
 
-use crate::journal::{self, BackfillStep, Before, Journals};
+use crate::journal::{Audit, BackfillStep, Before, Journals};
 use crate::log::entry::Head;
 use crate::log::tail::LockedTail;
 use crate::snapshot::Stored;
@@ -21,6 +22,24 @@ pub(crate) struct Cut {
     /// The journals as the batch leaves them.
     journals: Journals,
     has_meta: bool,
+}
+
+/// What one write-back leaves for the next.
+pub(crate) struct WriteBacks {
+    /// Held for a whole write-back. It keeps an epoch that found the disk full.
+    unstored_cut: Mutex<Option<Cut>>,
+    /// Held while the log is trimmed.
+    trimming: Mutex<()>,
+    /// Whether the store was flushed since its last batch.
+    was_flushed: AtomicBool,
+    pub audit: Audit,
+}
+
+impl WriteBacks {
+    pub fn new(actor: Actor) -> Self {
+        let (unstored_cut, trimming, was_flushed) = Default::default();
+        Self { unstored_cut, trimming, was_flushed, audit: Audit::new(actor) }
+    }
 }
 
 impl Replica {
@@ -43,7 +62,7 @@ impl Replica {
         if is_lacking() {
             self.health()?;
             self.write_back_with(|| {
-                self.append_nothing(0);
+                self.log.append_nothing(0);
                 // The log that was replayed may have forgotten removals too, so the blocks must come after it.
                 let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position > 0) else {
                     return Ok(None);
@@ -61,11 +80,11 @@ impl Replica {
         &self,
         read_step: impl FnOnce() -> Result<Option<BackfillStep>, Refusal>,
     ) -> Result<bool, Refusal> {
-        let mut unstored = self.unstored_cut.lock();
+        let mut unstored = self.write_backs.unstored_cut.lock();
         // Stretches that differ only in the own entry coalesce once it is raised.
         drop(self.lock_knowledge());
         let retried = self.store_synced(&mut unstored)?;
-        *unstored = self.cut(read_step()?, |tail| self.append_head(tail, &Head::Cut).lsn)?;
+        *unstored = self.cut(read_step()?, |tail| self.log.append_head(tail, &Head::Cut).lsn)?;
         Ok(self.store_synced(&mut unstored)? || retried)
     }
 
@@ -84,7 +103,7 @@ impl Replica {
         step: Option<BackfillStep>,
         place: impl FnOnce(LockedTail) -> Lsn,
     ) -> Result<Option<Cut>, Refusal> {
-        if self.lock_tail().is_cut() {
+        if self.log.lock_tail().is_cut() {
             return Ok(None);
         }
         let mut shards = self.cache.lock_all();
@@ -95,8 +114,8 @@ impl Replica {
         let (knowledge, mut notes) = (self.knowledge.lock(), self.notes.lock());
         notes.cut();
         let removals = take(&mut *self.removals.lock());
-        let lsn = place(self.lock_tail());
-        let mut tail = self.lock_tail();
+        let lsn = place(self.log.lock_tail());
+        let mut tail = self.log.lock_tail();
         (tail.cut, tail.cut_bytes) = (lsn, take(&mut tail.dirty_bytes));
         drop((tail, notes, knowledge, shards));
 
@@ -106,14 +125,13 @@ impl Replica {
         let dropped = Vec::from_iter(dropped.map(|(positions, _)| Border::around(positions.clone())));
         dropped.iter().for_each(|span| batch.clear_items(row_key::span(span)));
         let (stored, backing) = (self.stored.lock().clone(), &self.cache.backing);
-        let is_unsound = !journal::audit(&self.snapshot_of(stored.clone()), &mut self.audited_to.lock())?;
-        self.journal_faults.fetch_add(is_unsound.into(), Ordering::Relaxed);
+        let is_unsound = !self.write_backs.audit.check_more(&self.snapshot_of(stored.clone()))?;
         let before = Before {
             is_unsound,
             store: &*backing.store,
             codec: &backing.codec,
             knowledge: &stored.knowledge,
-            was_flushed: self.was_flushed.swap(false, Ordering::Relaxed),
+            was_flushed: self.write_backs.was_flushed.swap(false, Ordering::Relaxed),
             dropped: &dropped,
             limits: self.config.journal,
         };
@@ -143,9 +161,9 @@ impl Replica {
         *self.stored.lock() = Arc::new(stored);
         self.notes.lock().cut_is_stored();
         self.cache.cut_is_stored();
-        let mut tail = self.tail.lock();
+        let mut tail = self.log.tail.lock();
         tail.cut_bytes = 0;
-        self.relieve(tail);
+        self.log.relieve(tail);
         Ok(())
     }
 
@@ -153,12 +171,12 @@ impl Replica {
     ///
     /// While commits follow each other, each block shows that the one before it was synced.
     pub fn sync_progress(&self) {
-        self.segments.device.sync_progress();
+        self.log.segments.device.sync_progress();
     }
 
     /// Whether the log has grown enough for [`Replica::trim_log`].
     pub fn is_trim_due(&self) -> bool {
-        self.segments.closed_bytes() > self.config.log_trim_bytes
+        self.log.is_trim_due()
     }
 
     /// Writes back, flushes the store, and frees the segments that a restart no longer needs.
@@ -170,23 +188,20 @@ impl Replica {
     /// Trims the log and gives its spare space back, as suits a cell that has gone quiet.
     pub fn shrink_log(&self) -> Result<(), Refusal> {
         self.write_back()?;
-        // On a full disk the segments that are there are worth more than their space.
-        if self.segments.device.has_room() {
-            self.segments.shrink(&self.log_writer).map_err(|error| self.health.write_failed(error))?;
-        }
+        self.log.shrink().map_err(|error| self.health.write_failed(error))?;
         self.trim(0)
     }
 
     fn trim(&self, spare_bytes_max: usize) -> Result<(), Refusal> {
-        let _trimming = self.trimming.lock();
+        let _trimming = self.write_backs.trimming.lock();
         self.write_back()?;
         let lsn = self.stored.lock().lsn;
         // A trim may leave no block that shows how far the store has come.
         self.sync_progress();
-        let trimmed = self.cache.backing.store.flush().and_then(|()| self.segments.trim(lsn, spare_bytes_max));
+        let trimmed = self.cache.backing.store.flush().and_then(|()| self.log.segments.trim(lsn, spare_bytes_max));
         trimmed.map_err(|error| self.health.write_failed(error))?;
-        self.was_flushed.store(true, Ordering::Relaxed);
-        self.relieve(self.tail.lock());
+        self.write_backs.was_flushed.store(true, Ordering::Relaxed);
+        self.log.relieve(self.log.tail.lock());
         Ok(())
     }
 
@@ -195,7 +210,8 @@ impl Replica {
     /// Writes stay refused after [`Refusal::DiskFull`] until a call of this succeeds.
     pub fn prepare_log(&self) -> Result<(), Refusal> {
         self.health.check_not_stopped()?;
-        let prepared = if self.segments.device.has_room() { self.segments.prepare() } else { Err(StorageError::Full) };
+        let prepared =
+            if self.log.segments.device.has_room() { self.log.segments.prepare() } else { Err(StorageError::Full) };
         prepared.map_err(|error| self.health.write_failed(error))?;
         if self.health().is_err() {
             self.write_back()?;

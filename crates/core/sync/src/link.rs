@@ -62,8 +62,6 @@ pub struct Step {
     pub backlog: bool,
     /// Whether the spans that both ends want may have changed.
     pub pending_changed: bool,
-    /// What an operator should know.
-    pub warnings: Vec<String>,
 }
 
 impl Step {

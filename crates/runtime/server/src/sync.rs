@@ -307,7 +307,6 @@ impl Shared {
             socket
                 .send(if lane == cellmesh_sync::SyncLane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
-        step.warnings.drain(..).for_each(|warning| tracing::warn!(peer = %socket.peer(), "{warning}"));
         step.pending_changed.then(|| self.pending_changed.notify_one());
         Ok(Some(step))
     }

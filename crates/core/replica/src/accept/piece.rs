@@ -55,9 +55,9 @@ impl Merge<'_> {
         let mut knowledge = replica.knowledge.lock();
         knowledge.raise(&span, upto);
         replica.removals.lock().add_merged(&span, &removals);
-        let mut tail = replica.lock_tail();
+        let mut tail = replica.log.lock_tail();
         tail.keep_merged(Merged { origin, keys });
-        let appended = replica.append(tail, &body, dirtied_bytes);
+        let appended = replica.log.append(tail, &body, dirtied_bytes);
         drop(knowledge);
         deltas.iter().for_each(|delta| locked.shard(delta.position).stamp(delta.position, &delta.key, appended.lsn));
         drop((stop_on_panic, locked));

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use cellmesh_crdt::{Actor, Border, Dot, Position, RING, Vector};
+use parking_lot::Mutex;
 
 use super::difference::Found;
 use super::mark::Mark;
@@ -14,8 +16,31 @@ use crate::{Refusal, Snapshot, StoredUnit};
 
 const UNITS_PER_AUDIT: usize = 512;
 
+pub(crate) struct Audit {
+    next: Mutex<Border>,
+    faults: AtomicU64,
+}
+
+impl Audit {
+    /// It starts at a random place, so that a cell that often restarts does not check only the start of the ring.
+    pub fn new(actor: Actor) -> Self {
+        Self { next: Mutex::new(Border::before(Position(actor.0.reverse_bits()))), faults: 0.into() }
+    }
+
+    /// Returns whether each of the next rows had its marks.
+    pub fn check_more(&self, snapshot: &Snapshot) -> Result<bool, Refusal> {
+        let is_sound = check(snapshot, &mut self.next.lock())?;
+        self.faults.fetch_add((!is_sound).into(), Ordering::Relaxed);
+        Ok(is_sound)
+    }
+
+    pub fn faults(&self) -> u64 {
+        self.faults.load(Ordering::Relaxed)
+    }
+}
+
 /// Checks some rows from this border on, and moves the border past them. Returns whether each had its marks.
-pub(crate) fn audit(snapshot: &Snapshot, next: &mut Border) -> Result<bool, Refusal> {
+fn check(snapshot: &Snapshot, next: &mut Border) -> Result<bool, Refusal> {
     if *next == Border::End {
         *next = RING.start.clone();
     }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use cellmesh_crdt::{Blob, Border, Knowledge, Removal, Removals, Span, Vector};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::audit::audit;
+pub(crate) use self::audit::Audit;
 use self::backfill::Backfill;
 pub(crate) use self::backfill::Step as BackfillStep;
 pub use self::backfill::{BLOCK_UNITS, Block};

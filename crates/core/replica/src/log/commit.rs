@@ -2,9 +2,10 @@
 
 use std::sync::atomic::Ordering;
 
+use super::Log;
 use super::segments::Open;
 use super::tail::Commit;
-use crate::{Event, Refusal, Replica, StorageError};
+use crate::{Event, Refusal, StorageError};
 
 /// The state of the one caller that writes to the device.
 #[derive(Default)]
@@ -14,18 +15,25 @@ pub(crate) struct LogWriter {
     waiting: Option<Commit>,
 }
 
-impl Replica {
-    /// Writes and syncs all pending entries as one block, and returns whether there were any.
-    ///
-    /// Entries that arrive meanwhile make up the next block, so the commit groups itself with no timer. After
-    /// [`Refusal::DiskFull`] the entries are kept for the next call.
-    pub fn write_log(&self) -> Result<bool, Refusal> {
-        let mut writer = self.log_writer.lock();
+impl Log {
+    /// Returns whether any entries were pending.
+    pub fn write(&self) -> Result<bool, Refusal> {
+        let mut writer = self.writer.lock();
         self.health.check_not_stopped()?;
         let waiting = writer.waiting.take();
         let retried = self.write_commit(&mut writer, waiting)?;
         let commit = self.gather().take_commit();
         Ok(self.write_commit(&mut writer, commit)? || retried)
+    }
+
+    /// Whether enough of it is closed for a trim.
+    pub fn is_trim_due(&self) -> bool {
+        self.segments.closed_bytes() > self.config.log_trim_bytes
+    }
+
+    /// Starts again with small segments. On a full disk those that are there are worth more than their space.
+    pub fn shrink(&self) -> Result<(), StorageError> {
+        if self.segments.device.has_room() { self.segments.shrink(&self.writer) } else { Ok(()) }
     }
 
     fn write_commit(&self, writer: &mut LogWriter, commit: Option<Commit>) -> Result<bool, Refusal> {

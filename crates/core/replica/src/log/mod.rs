@@ -7,9 +7,63 @@ pub(crate) mod inlets;
 pub(crate) mod segments;
 pub(crate) mod tail;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use cellmesh_crdt::Actor;
+use crossbeam_utils::CachePadded;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::StorageError;
+use self::commit::LogWriter;
+use self::inlets::Inlets;
+use self::segments::Segments;
+use self::tail::{Commit, Tail};
+use crate::health::Health;
+use crate::{Config, StorageError};
+
+/// An entry's way: through an inlet to the tail, and from there with its commit to a segment.
+pub(crate) struct Log {
+    config: Config,
+    health: Arc<Health>,
+    inlets: Inlets,
+    /// It lacks what is still in the inlets: use [`Log::lock_tail`] for anything but its counts of bytes.
+    pub tail: CachePadded<Mutex<Tail>>,
+    writer: Mutex<LogWriter>,
+    pub segments: Segments,
+    synced: AtomicU64,
+    synced_commits: Mutex<Vec<Commit>>,
+    busy: AtomicBool,
+    is_reserve_used_up: AtomicBool,
+}
+
+impl Log {
+    /// A log that this actor goes on with after the store's place.
+    pub fn new(config: Config, health: Arc<Health>, segments: Segments, actor: Actor, stored: Lsn) -> Self {
+        let (inlets, writer, synced_commits, busy, is_reserve_used_up) = Default::default();
+        let (tail, synced) = (Mutex::new(Tail::new(actor, stored)).into(), stored.0.into());
+        Self { config, health, inlets, tail, writer, segments, synced, synced_commits, busy, is_reserve_used_up }
+    }
+
+    /// Goes on after the entries that were recovered.
+    pub fn resume_after(&self, lsn: Lsn) {
+        // After damage the place has gone back, and the next start must not take that for new damage.
+        self.segments.device.note_progress(lsn);
+        self.segments.device.sync_progress();
+        self.synced.store(lsn.0, Ordering::Release);
+        self.lock_tail().resume_after(lsn);
+    }
+
+    #[inline]
+    pub fn synced(&self) -> Lsn {
+        Lsn(self.synced.load(Ordering::Acquire))
+    }
+
+    /// The commits that were synced since the last call.
+    pub fn take_synced(&self) -> Vec<Commit> {
+        std::mem::take(&mut self.synced_commits.lock())
+    }
+}
 
 /// A place in the log: the number of entries up to and including one. The default is synced from the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

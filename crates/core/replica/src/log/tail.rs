@@ -4,14 +4,15 @@ use std::mem::{replace, take};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering;
 
-use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Knowledge, RING, Span, Vector, overlap};
+use cellmesh_crdt::{Actor, Border, Dot, KeyDelta, Span};
 use parking_lot::MutexGuard;
 
-use super::Lsn;
 use super::block::Block;
 use super::entry::{Head, PREFIX_BYTES};
 use super::inlets::{Held, Place, Taken};
-use crate::{Event, Origin, Positions, Replica};
+use super::{Log, Lsn};
+use crate::health::Health;
+use crate::{Event, Origin, Positions};
 
 /// A buffer above this size is freed after use instead of being filled again.
 const REUSED_BUFFER_BYTES_MAX: usize = 2 << 20;
@@ -49,13 +50,13 @@ impl Rises {
         }
     }
 
-    fn over_span(&self, span: &Span) -> Vec<(Positions, u64)> {
+    pub fn over_span(&self, span: &Span) -> Vec<(Positions, u64)> {
         let first = self.ranges.partition_point(|(range, _)| Border::after(*range.end()) <= span.start);
         let reached = self.ranges[first..].iter().take_while(|(range, _)| Border::before(*range.start()) < span.end);
         reached.filter(|(_, sequence)| *sequence > 0).cloned().collect()
     }
 
-    fn take(&mut self) -> Vec<(Positions, u64)> {
+    pub fn take(&mut self) -> Vec<(Positions, u64)> {
         self.risen.drain(..).map(|range| (self.ranges[range].0.clone(), take(&mut self.ranges[range].1))).collect()
     }
 }
@@ -183,18 +184,18 @@ impl Drop for LockedTail<'_> {
 /// unlocked: a woken thread may take the processor from the one that woke it.
 pub(crate) struct Appended<'a> {
     pub lsn: Lsn,
-    replica: &'a Replica,
+    health: &'a Health,
     due: [Option<Event>; 3],
 }
 
 impl Drop for Appended<'_> {
     fn drop(&mut self) {
-        self.due.into_iter().flatten().for_each(|event| self.replica.health.announce(event));
+        self.due.into_iter().flatten().for_each(|event| self.health.announce(event));
     }
 }
 
-impl Replica {
-    pub(crate) fn lock_tail(&self) -> LockedTail<'_> {
+impl Log {
+    pub fn lock_tail(&self) -> LockedTail<'_> {
         // The first round does nearly all the copying, while the inlets are free again.
         let mut tail = self.gather();
         let inlets = self.inlets.hold(&mut tail.taken);
@@ -203,7 +204,7 @@ impl Replica {
     }
 
     /// The tail with every write that was made before the call. The inlets go on.
-    pub(super) fn gather(&self) -> MutexGuard<'_, Tail> {
+    pub fn gather(&self) -> MutexGuard<'_, Tail> {
         let mut tail = self.tail.lock();
         drop(self.inlets.hold(&mut tail.taken));
         self.move_taken(&mut tail);
@@ -245,7 +246,7 @@ impl Replica {
     }
 
     /// Puts a write to one served range in the log, by way of an inlet. Returns its sequence number too.
-    pub(crate) fn append_write(
+    pub fn append_write(
         &self,
         range: usize,
         dirtied_bytes: usize,
@@ -257,23 +258,43 @@ impl Replica {
             drop(self.gather());
         }
         let due = [entered.is_first.then_some(Event::LogPending), None, None];
-        (Appended { lsn: entered.place.lsn, replica: self, due }, entered.place.sequence)
+        (Appended { lsn: entered.place.lsn, health: &self.health, due }, entered.place.sequence)
     }
 
     /// Puts an encoded entry in the log. `dirtied_bytes` is what its change adds to the store's next batch.
-    pub(crate) fn append(&self, mut tail: LockedTail, body: &[u8], dirtied_bytes: usize) -> Appended<'_> {
+    pub fn append(&self, mut tail: LockedTail, body: &[u8], dirtied_bytes: usize) -> Appended<'_> {
         let (was_empty, was_cut, sequence) = (tail.commit.block.is_empty(), tail.is_cut(), tail.last_dot.sequence);
         let lsn = tail.commit.block.push(sequence, body);
         tail.unpublished_bytes += PREFIX_BYTES + body.len();
         let [changed, due] = self.count_growth(&mut tail, was_cut, dirtied_bytes);
-        Appended { lsn, replica: self, due: [was_empty.then_some(Event::LogPending), changed, due] }
+        Appended { lsn, health: &self.health, due: [was_empty.then_some(Event::LogPending), changed, due] }
     }
 
     /// Puts an entry with no keys in the log.
-    pub(crate) fn append_head(&self, tail: LockedTail, head: &Head) -> Appended<'_> {
+    pub fn append_head(&self, tail: LockedTail, head: &Head) -> Appended<'_> {
         let mut body = Vec::new();
         head.encode([], &mut body);
         self.append(tail, &body, body.len())
+    }
+
+    /// Puts an entry in the log that changes nothing, so that a write-back has work.
+    pub fn append_nothing(&self, dirtied_bytes: usize) {
+        let (tail, mut body) = (self.lock_tail(), Vec::new());
+        Head::Write { actor: tail.last_dot.actor, ranges: [].into_iter().collect(), notes: Vec::new() }
+            .encode([], &mut body);
+        self.append(tail, &body, dirtied_bytes);
+    }
+
+    /// Whether the disk is behind.
+    #[inline]
+    pub fn is_busy(&self) -> bool {
+        self.busy.load(Ordering::Relaxed)
+    }
+
+    /// Whether this cell's own writes have also had their share of that.
+    #[inline]
+    pub fn is_outrun(&self) -> bool {
+        self.is_busy() && self.is_reserve_used_up.load(Ordering::Relaxed)
     }
 
     fn is_behind(&self, tail: &Tail) -> bool {
@@ -286,7 +307,6 @@ impl Replica {
         self.segments.closed_bytes() / 4 > self.config.log_trim_bytes
     }
 
-    /// Whether the disk is so far behind that a backlog should wait, if commands are to find room and short syncs.
     pub fn is_crowded(&self) -> bool {
         let tail = self.tail.lock();
         tail.dirty_bytes + tail.cut_bytes > self.config.unwritten_bytes_max / 4 * 3
@@ -295,43 +315,11 @@ impl Replica {
     }
 
     /// Lets writes in again, if a step has caught up far enough.
-    pub(crate) fn relieve(&self, tail: MutexGuard<Tail>) {
+    pub fn relieve(&self, tail: MutexGuard<Tail>) {
         let relieved = !self.is_behind(&tail) && self.busy.swap(false, Ordering::Relaxed);
         drop(tail);
         if relieved {
             self.health.announce(Event::Relieved);
-        }
-    }
-
-    /// All knowledge at the end of the log, to change it. Merges wait while it is held.
-    pub(crate) fn lock_knowledge(&self) -> MutexGuard<'_, Knowledge> {
-        let mut knowledge = self.knowledge.lock();
-        let mut tail = self.gather();
-        let (rises, actor) = (tail.rises.take(), tail.last_dot.actor);
-        drop(tail);
-        raise_own_entry(&mut knowledge, &RING, actor, rises);
-        knowledge
-    }
-
-    /// The knowledge over a span as of the end of the log. It may be told once the place that comes with it is synced.
-    ///
-    /// Only the copy is raised, so the cost does not grow with the number of stretches outside the span.
-    pub fn latest(&self, span: &Span) -> (Knowledge, Lsn) {
-        let knowledge = self.knowledge.lock();
-        let tail = self.gather();
-        let (rises, actor, lsn) = (tail.rises.over_span(span), tail.last_dot.actor, tail.lsn());
-        drop(tail);
-        let mut known = knowledge.within(span);
-        drop(knowledge);
-        raise_own_entry(&mut known, span, actor, rises);
-        (known, lsn)
-    }
-}
-
-fn raise_own_entry(knowledge: &mut Knowledge, within: &Span, actor: Actor, rises: Vec<(Positions, u64)>) {
-    for (range, sequence) in rises {
-        if let Some(span) = overlap(&Border::around(range), within) {
-            knowledge.raise(&span, &Vector::from_iter([Dot { actor, sequence }]));
         }
     }
 }

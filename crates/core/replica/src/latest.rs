@@ -1,0 +1,40 @@
+//! The knowledge at the end of the log. A write only notes its rise in the tail, and it is applied here.
+
+use cellmesh_crdt::{Actor, Border, Dot, Knowledge, RING, Span, Vector, overlap};
+use parking_lot::MutexGuard;
+
+use crate::{Lsn, Positions, Replica};
+
+impl Replica {
+    /// All knowledge at the end of the log, to change it. Merges wait while it is held.
+    pub(crate) fn lock_knowledge(&self) -> MutexGuard<'_, Knowledge> {
+        let mut knowledge = self.knowledge.lock();
+        let mut tail = self.log.gather();
+        let (rises, actor) = (tail.rises.take(), tail.last_dot.actor);
+        drop(tail);
+        raise_own_entry(&mut knowledge, &RING, actor, rises);
+        knowledge
+    }
+
+    /// The knowledge over a span as of the end of the log. It may be told once the place that comes with it is synced.
+    ///
+    /// Only the copy is raised, so the cost does not grow with the number of stretches outside the span.
+    pub fn latest(&self, span: &Span) -> (Knowledge, Lsn) {
+        let knowledge = self.knowledge.lock();
+        let tail = self.log.gather();
+        let (rises, actor, lsn) = (tail.rises.over_span(span), tail.last_dot.actor, tail.lsn());
+        drop(tail);
+        let mut known = knowledge.within(span);
+        drop(knowledge);
+        raise_own_entry(&mut known, span, actor, rises);
+        (known, lsn)
+    }
+}
+
+fn raise_own_entry(knowledge: &mut Knowledge, within: &Span, actor: Actor, rises: Vec<(Positions, u64)>) {
+    for (range, sequence) in rises {
+        if let Some(span) = overlap(&Border::around(range), within) {
+            knowledge.raise(&span, &Vector::from_iter([Dot { actor, sequence }]));
+        }
+    }
+}
