@@ -16,6 +16,8 @@ A third fault had the same root. The router's waits added up to 9.5 s, and stock
 
 ## The deadline
 
+It has since [moved to the connection](one-deadline.md).
+
 | client | gives up after | then |
 | --- | --- | --- |
 | go-redis | 3 s for a whole pipeline | sends it again, up to three times |
@@ -107,6 +109,8 @@ answered in each 64th of the ring.
 Only the last was built.
 
 ## Left as it is
+
+This has [changed](outliving-a-home.md) for a machine that is gone.
 
 A silent home is still given up after 750 ms. That is over 1% of a minute, so p99 in that minute cannot stay near calm. A shorter
 wait would make a busy machine's pauses cost `UNCERTAIN` writes.

@@ -37,3 +37,26 @@ Three homes with two threads each. One is stopped for 37 ms of every 50, and ano
 | after | 5.3 s | 2.6 s |
 
 A hold stops all of a cell's writers, also those of slots that the slow home does not keep.
+
+## Backlogs and moves held bystanders
+
+In a storm of 60 cells at 50 Mbit/s, 5,115 writes at core cells were refused. Logging each hold on ten depots at their peak showed more: one
+move of a slot in calm took p99 from 0.1 s to 2 to 4 s, and 130 moves cost 40,000 refusals.
+
+Whose lag it was had been judged from the last 64 records of history, once, when the ceiling was set. Live writes are small and many, so they
+can fill those 64 while the queue is full of a ship's chunks. A move's sweep is in no record at all, and neither is the other merging
+that keeps the peer busy.
+
+| option | verdict |
+| --- | --- |
+| Hold nobody while any backlog is being merged | With 240 field cells that is always, so the lag would be unbounded again. On paper. |
+| Pause every backlog when a link lags, also between homes | Two homes can each pause the other, and the slowest link of a storm would idle the rest. On paper. |
+| Count what the link is given by cause; field backlogs wait first; writers only if the lag still grows (chosen) | `links::throttle::a_returning_ship` held a writer after 6 s before, and holds none now. |
+
+Backlogs wait only if new writes are at least 40% of the lagging link's traffic. With less, that would gain little and lengthen the merge.
+
+The first version let every backlog cancel the evidence against the writers. A slow ship then got a turn each time the lag dipped, writers
+ran free for 3 s, and history ran out: the lag reached 13.4 s. Now, once the lag has grown with no backlog in play, that stands until the link is level.
+
+The disk's queues had the same fault. A merge checks for room once a frame, and overshoots, and writes to held keys then waited.
+Clients now have a reserve of their own, a quarter of the limit.

@@ -129,7 +129,10 @@ pub(super) fn client(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
         ("setinfo", [option, value]) => {
             let value = as_text(client_name(value)?.as_ref());
             match &*keyword(option) {
-                "lib-name" => session.listing.update(|line| line.library = value),
+                "lib-name" => {
+                    session.note_library(value.as_ref());
+                    session.listing.update(|line| line.library = value);
+                }
                 "lib-ver" => session.listing.update(|line| line.library_version = value),
                 _ => return Err(Reply::error(format!("ERR Unrecognized option '{}'", quoted(option)))),
             }

@@ -9,7 +9,8 @@
 //! | [`GRACE`] more | [`Alarm::GiveUp`] | answers for the rest by itself, and needs no other thread or cell for that |
 //!
 //! Each reply starts the clock again, so a bulk transfer goes at its link's pace. But go-redis gives a whole pipeline the
-//! time of one command. So a pipeline that has a write, and is too small to fill any link, has one run of the clock.
+//! time of one command. So a pipeline that has a write, and is too small to fill any link, has one run of the clock, unless
+//! its client is known to be of the other kind.
 
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ pub(super) struct Output {
 #[derive(Debug, Default)]
 pub(crate) struct Deadline {
     wait_max: Duration,
+    /// Whether the client is known not to time a pipeline as a whole.
+    pub(super) times_each_reply: bool,
     /// Since when some request has been unanswered, and no reply has been made.
     since: Option<Duration>,
     reply_bytes: u64,
@@ -101,7 +104,7 @@ impl Deadline {
     /// When the present run of the clock began, or would if it began now.
     fn began_at(&self, now: Duration) -> Duration {
         let whole = self.pipeline.as_ref().filter(|it| it.has_write && it.bytes <= SMALL_PIPELINE_BYTES);
-        whole.map_or(self.since.unwrap_or(now), |pipeline| pipeline.began_at)
+        whole.filter(|_| !self.times_each_reply).map_or(self.since.unwrap_or(now), |pipeline| pipeline.began_at)
     }
 
     /// The uptime at which waits end.

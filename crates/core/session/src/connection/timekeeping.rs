@@ -9,6 +9,9 @@ use super::deadline::{Alarm, Output, PAUSE};
 use super::task::Task;
 use crate::forward::Letter;
 
+/// These wait for a pipeline for as long as replies keep coming. Any other may be like go-redis.
+const LIBRARIES_THAT_TIME_EACH_REPLY: [&str; 3] = ["redis-py", "ioredis", "node-redis"];
+
 /// What a client's socket says of the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Presence {
@@ -21,6 +24,12 @@ pub(super) enum Presence {
 }
 
 impl Session {
+    /// The client has named its library.
+    pub fn note_library(&mut self, name: &[u8]) {
+        self.deadline.times_each_reply =
+            LIBRARIES_THAT_TIME_EACH_REPLY.iter().any(|it| name.starts_with(it.as_bytes()));
+    }
+
     /// Whether the command at hand may wait for a replica.
     pub(super) fn may_wait(&self, now: Now) -> bool {
         self.presence == Presence::There && self.deadline.may_wait(self.command_offset, now.uptime)

@@ -137,9 +137,10 @@ fn a_write_that_is_forwarded_only_as_its_wait_ends_still_has_a_deadline() {
 }
 
 /// Sends a pipeline whose first wait ends after two seconds and whose second never does. Returns the replies in time.
-fn wait_twice(first: &str) -> String {
+fn wait_twice(library: &str, first: &str) -> String {
     let mut world = World::new();
     let ([home, _], client) = (world.homes("{new}k"), session_ahead_of_its_cell(&mut world));
+    assert_eq!(world.run(client, &format!("CLIENT SETINFO LIB-NAME {library}")), "OK");
     world.send(client, &format!("{first}; GET {{new}}k; GET k"));
     world.muted.extend(crate::world::CORES);
     world.pass(Duration::from_secs(2));
@@ -149,9 +150,10 @@ fn wait_twice(first: &str) -> String {
 }
 
 #[test]
-fn the_waits_of_a_pipeline_add_up_only_if_sending_it_again_does_no_harm() {
-    assert_eq!(wait_twice("INCR {own}k"), "1; 1; -BEHIND");
-    assert_eq!(wait_twice("GET {own}k"), "nil; 1");
+fn the_waits_of_a_pipeline_add_up_only_if_no_write_is_then_sent_again() {
+    assert_eq!(wait_twice("go-redis(,go1.22)", "INCR {own}k"), "1; 1; -BEHIND");
+    assert_eq!(wait_twice("redis-py", "INCR {own}k"), "1; 1");
+    assert_eq!(wait_twice("go-redis(,go1.22)", "GET {own}k"), "nil; 1");
 }
 
 #[test]
