@@ -43,7 +43,7 @@ and for leftovers.
 
 A whole frame must still be in memory to be merged. Refusing all that is over half of `--memory` would keep the budget, but a small ship
 would then never get a value that a depot had saved. So a cell takes up to its `--memory` or the largest request, whichever is more. Beyond that
-the key alone is left out, with a warning at the sender.
+the key alone was left out, until [that limit went too](large-commands.md).
 
 ## What went wrong
 
