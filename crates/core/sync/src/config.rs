@@ -33,7 +33,8 @@ pub struct Config {
     pub batch_bytes_min: usize,
     /// The greatest weight that a batch is filled to. A key that is begun may add as much again.
     pub batch_bytes_max: usize,
-    /// A unit of more weight crosses in pieces, which other frames pass and a cut does not lose.
+    /// A unit of more weight crosses in pieces, which other frames pass and a cut does not lose. On a link that has
+    /// proved to be fast, the limit is higher.
     pub oversize_bytes: usize,
     /// In a backlog, a payload of this size may cross as its difference from the peer's own.
     pub patched_bytes_min: usize,

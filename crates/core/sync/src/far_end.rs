@@ -75,6 +75,8 @@ pub(crate) struct FarEnd {
     pub credit_bytes: usize,
     /// The weight of all the batches that it has confirmed.
     pub confirmed_weight: u64,
+    /// Their bytes on the wire.
+    pub confirmed_bytes: u64,
     /// What keeps it busy, and what it was last told of this end.
     pub load: crate::wire::Load,
     pub told_load: crate::wire::Load,
@@ -141,6 +143,7 @@ impl FarEnd {
             self.credit_used_bytes -= flight.credit_bytes();
             self.batches_confirmed += 1;
             self.confirmed_weight += flight.weight as u64;
+            self.confirmed_bytes += flight.wire_bytes as u64;
         }
         self.credit_bytes = credit_bytes;
         Ok(())

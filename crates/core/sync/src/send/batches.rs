@@ -135,7 +135,7 @@ impl Sender {
         let mut room = Room {
             weight: weight_max,
             compared_items: self.config.compared_items_max,
-            unit_weight: self.config.oversize_bytes,
+            unit_weight: self.oversize_bytes(),
         };
         let priority_min = self.tail.queue.priority();
         while !room.is_used_up()

@@ -9,6 +9,7 @@ mod compared;
 mod level;
 mod outlet;
 mod oversize;
+mod proven;
 mod queue;
 mod report;
 mod resume;
@@ -31,6 +32,7 @@ use rangemap::RangeMap;
 pub(crate) use self::compared::Compared;
 use self::outlet::{Load, Outlet};
 use self::oversize::Oversize;
+use self::proven::Proven;
 use self::report::Reports;
 use self::sweep::Sweep;
 use self::tail::Tail;
@@ -86,6 +88,7 @@ pub(crate) struct Sender {
     tail: Tail,
     sweep: Sweep,
     oversize: Oversize,
+    proven: Proven,
     timer: WindowTimer,
     throttle: Throttle,
     outlet: Outlet,
@@ -117,6 +120,7 @@ impl Sender {
             first_known: FirstKnown::default(),
             sweep: Sweep::default(),
             oversize: Oversize::default(),
+            proven: Proven::default(),
             timer: WindowTimer::default(),
             throttle: Throttle::default(),
             unpacked: Unpacked::default(),
@@ -182,6 +186,7 @@ impl Sender {
         mut step: Step,
     ) -> Result<Step, Error> {
         self.outlet.note_path(path, now);
+        self.proven.note(self.peer.lock().confirmed_bytes, now);
         // Judged before a batch leaves, which makes room.
         let is_full = self.tail.weight() >= self.share.bytes(&self.config);
         let credit_bytes = self.credit_bytes(self.share.bytes(&self.config));

@@ -104,9 +104,14 @@ impl Oversize {
 }
 
 impl Sender {
+    /// A unit of more weight crosses in pieces.
+    pub(super) fn oversize_bytes(&self) -> usize {
+        self.config.oversize_bytes.max(self.proven.whole_bytes)
+    }
+
     /// Takes the oversize frames out of a load.
     pub(super) fn set_aside(&mut self, load: Load, weight_max: usize, replica: &Replica, step: &mut Step) -> Load {
-        let bytes_max = self.config.oversize_bytes;
+        let bytes_max = self.oversize_bytes();
         let (load_weight, long_weight) = (load.weight(), 3 * weight_max + bytes_max);
         // One that was left uncut for its transactions may take far longer than a batch should.
         let goes_whole = |frame: &Frame| {
@@ -167,6 +172,7 @@ impl Sender {
 
     /// The next piece of the most urgent frame, and of those the nearest to its end.
     pub(super) fn load_piece(&mut self, weight_max: usize, replica: &Replica) -> Load {
+        let whole_bytes = self.oversize_bytes();
         let Oversize { offered, withdrawn, has_new_room, .. } = &mut self.oversize;
         if let Some((offer, _)) = withdrawn.extract_if(.., |(_, has_response)| *has_response).next() {
             return Load::of_piece(Piece { offer, runs: Vec::new(), then: Then::Withdrawn }, Vec::new(), None);
@@ -177,7 +183,7 @@ impl Sender {
             return Load::default();
         };
         // A batch's weight goes by how earlier ones compressed, and these bytes may not compress at all.
-        let bytes_max = weight_max.clamp(self.config.oversize_bytes / 4, self.config.oversize_bytes / 2);
+        let bytes_max = weight_max.clamp(self.config.oversize_bytes / 4, whole_bytes / 2);
         let (runs, given) = matcher.advance(bytes, bytes_max, PASSED_BYTES_PER_PIECE);
         let is_done = matcher.done_bytes() == bytes.len();
         *has_new_room |= is_done;
