@@ -184,7 +184,7 @@ impl Entry {
         matches!(&self.body, Body::Split(overlay) if overlay.needs_store(&owner, name))
     }
 
-    /// Brings the packed rows of these units into the processor's cache. No name is taken if there are none.
+    /// Brings these units of a large key into the processor's cache. No name is taken for a small key.
     pub fn prefetch(&self, names: impl Iterator<Item = Blob>) {
         if let Body::Split(overlay) = &self.body {
             overlay.prefetch(names);

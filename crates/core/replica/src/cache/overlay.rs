@@ -111,9 +111,11 @@ impl Overlay {
     }
 
     pub fn prefetch(&self, names: impl Iterator<Item = Blob>) {
-        if self.rest.packed().page_count() > 0 {
+        /// Fewer slots stay in the processor's cache.
+        const SLOTS_MIN: usize = 4096;
+        if self.rest.packed().page_count() > 0 || self.slots.len() >= SLOTS_MIN {
             let names = Vec::from_iter(names);
-            self.rest.packed().prefetch(self.slots.lacking(&names));
+            self.rest.packed().prefetch(self.slots.prefetch(&names));
         }
     }
 

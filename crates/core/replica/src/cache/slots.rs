@@ -1,6 +1,7 @@
 //! The cached units of a large key.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::mem::take;
 use std::ops::Bound;
 
@@ -83,11 +84,19 @@ impl Slots {
         self.table.find(hash, |(other, slot)| *other == hash && *slot.unit.name == *name).map(|(_, slot)| &**slot)
     }
 
-    /// Those of the names that have no slot, as far as their hashes tell.
-    pub fn lacking<'a>(&self, names: &'a [Blob]) -> impl Iterator<Item = &'a [u8]> {
+    /// Brings these names' slots into the processor's cache, and returns the names that seem to have none.
+    ///
+    /// Each step is taken for all names before the next, so that their waits for memory overlap.
+    pub fn prefetch<'a>(&self, names: &'a [Blob]) -> impl Iterator<Item = &'a [u8]> {
         let hashes = Vec::from_iter(names.iter().map(|name| self.hash(name)));
-        let lacks = |(_, hash): &(_, u64)| self.table.find(*hash, |(other, _)| other == hash).is_none();
-        names.iter().zip(hashes).filter(lacks).map(|(name, _)| &**name)
+        let slots = Vec::from_iter(hashes.into_iter().map(|hash| self.table.find(hash, |(other, _)| *other == hash)));
+        let units = || slots.iter().flatten().map(|(_, slot)| &slot.unit);
+        black_box(units().map(|unit| unit.name.len() + unit.parts.len()).sum::<usize>());
+        let payloads = units().filter_map(|unit| unit.parts.first()?.versions.first()).map(|version| &version.payload);
+        black_box(
+            units().map(|unit| &unit.name).chain(payloads).filter_map(|it| it.first()).fold(0, |all, it| all ^ it),
+        );
+        names.iter().zip(slots).filter(|(_, slot)| slot.is_none()).map(|(name, _)| &**name)
     }
 
     pub fn get_mut(&mut self, name: &[u8]) -> Option<&mut Slot> {

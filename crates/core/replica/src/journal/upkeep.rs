@@ -269,7 +269,17 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
     }
     let firsts = (0..journal.leaves.len()).map(|leaf| positions(&journal.span_of(leaf)).0).collect_vec();
     let mut shares = vec![Vec::new(); firsts.len()];
+    let mut last = 0;
     for mark in marks {
+        // A large key's marks come in order, and comparing their names with many borders is most of what they would cost.
+        let is_before = |next: &Leaf| !mark.follows(&next.start);
+        if mark.is_of_unit()
+            && mark.follows(&journal.leaves[last].start)
+            && journal.leaves.get(last + 1).is_none_or(is_before)
+        {
+            shares[last].push(mark);
+            continue;
+        }
         let mut leaf = firsts.partition_point(|first| *first <= mark.position).saturating_sub(1);
         if firsts[leaf] == mark.position && mark.is_of_unit() {
             leaf = journal.leaves[..=leaf].partition_point(|leaf| mark.follows(&leaf.start)).saturating_sub(1);
@@ -279,6 +289,7 @@ fn share_out(journal: &Journal, marks: Vec<Mark>) -> Vec<Vec<Mark>> {
             over.skip(1).for_each(|other| shares[other].push(mark.clone()));
         }
         shares[leaf].push(mark);
+        last = leaf;
     }
     shares
 }
