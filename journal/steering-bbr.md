@@ -45,13 +45,29 @@ Shares over 95.5% come from a repair that was pending when the count began.
 The cap first came from BBR's estimate, which bunched acknowledgements inflate. It now comes from the segments that the
 kernel counts as delivered, in or out of order.
 
-Capping only while the round trip shows a queue (`alternatives/cap-only-behind-a-queue.patch`) spares a new link a false
+Capping only while the round trip shows a queue spares a new link a false
 plateau. Over four runs each, uploads gained half a second in their first ten and downloads nothing: merges took 60.7 to 62.3 s
-against 59.2 to 64.4 s, two at a time on 8 cores. It would never cap behind a very short queue, so it was left out.
+against 59.2 to 64.4 s, two at a time on 8 cores. It would never cap behind a very short queue, so it was left out at first.
 
 A later change cut the unsent bytes in the kernel to 8 KiB, so that fetches would wait less. Requests beside bulk then took 2.7 s
 instead of 1.2. The kernel ran dry between two writes, BBR marked its samples as limited by the application, and so it never left
 its start, with a window of three round trips. At least 16 KiB now wait there.
+
+## The slowest of many lines
+
+A merge ends with its slowest line, and a trace showed one upload at a fifth of its line for 8 s. A packet lost in slow start had made one period
+no better than the last. The cap then hid all further growth from BBR. Four runs of a drill could not show so rare a case, which is why capping only behind a queue had seemed
+to gain nothing. So 20 to 40 single links ran side by side for each rule, at 2 Mbit/s and 600 ms with 1% loss and a queue of 100 ms. The figure is the seconds
+that a link had fallen behind its line's full rate after 31 s, of which headers and losses alone cost 1.4.
+
+| cap a rate that stands still | mean | the three worst |
+| --- | --- | --- |
+| always, 20 links and then 40 | 4.8; 4.8 | 6.3, 6.3, 7.7; 7.1, 7.7, 9.2 |
+| only behind a queue or under heavy loss (chosen) | 4.2; 4.6 | 4.5, 4.5, 4.7; 5.7, 5.9, 6.4 |
+| the same, and lift it when both are gone | 4.5 | 4.9, 5.5, 5.8; requests beside the bulk took a sixth longer |
+| not in a connection's first six periods | 4.4 | 4.9, 5.0, 5.4 |
+
+Heavy loss stands in for the queue where that is very short. At 14 Mbit/s (12 links each) and 400 kbit/s (30 each) the first two rules did not differ.
 
 ## The price
 

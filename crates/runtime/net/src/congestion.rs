@@ -1,7 +1,7 @@
 //! Runs a socket on BBR, and mends what BBR does badly on a long link that is full.
 //!
-//! BBR overruns a short queue, and the repairs then hold up the stream for seconds. So once the rate stops growing, it is
-//! capped just above the best that was delivered.
+//! BBR overruns a short queue, and the repairs then hold up the stream for seconds. So once the rate stops growing, and
+//! a queue or heavy loss shows that the line is why, it is capped just above the best that was delivered.
 //!
 //! Every ten seconds BBR also stops for a round trip or more to measure it, which costs a ship's link a tenth of its time,
 //! and it needs dozens of round trips to take a line that has become free. A new start has neither fault.
@@ -28,6 +28,10 @@ const CAP_GAIN: f64 = 1.12;
 /// A rate that passes the best by this much is still growing. Headers and losses take half of what the cap leaves, so a
 /// capped link that has the line to itself shows only 5%.
 const GROWTH_MIN: f64 = 1.03;
+/// A full line shows such a queue. If it has none, it loses this share of the bytes, and a few packets more than chance would.
+const QUEUE_MIN: Duration = Duration::from_millis(15);
+const OVERRUN_SHARE_MIN: f64 = 0.05;
+const OVERRUN_BYTES_MIN: f64 = 4500.0;
 
 mod option {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -50,6 +54,8 @@ pub(crate) struct Bbr {
     /// The best bytes a second before the last start, and since.
     best_rates: [f64; 2],
     is_capped: bool,
+    /// The kernel's count when this period began.
+    resent_bytes: u32,
 }
 
 impl Bbr {
@@ -60,11 +66,12 @@ impl Bbr {
             WARNED.call_once(|| tracing::warn!(%error, "this kernel does not offer BBR, so lossy links will be slow"));
             return None;
         }
-        Some(Self::new(Instant::now(), 0))
+        Some(Self::new(Instant::now(), &TcpInfo::default()))
     }
 
-    fn new(now: Instant, delivered_bytes: u64) -> Self {
-        Self { started_at: now, full_at: now, period: (now, delivered_bytes), best_rates: [0.0; 2], is_capped: false }
+    fn new(now: Instant, info: &TcpInfo) -> Self {
+        let (period, resent_bytes) = ((now, info.delivered_bytes), info.resent_bytes);
+        Self { started_at: now, full_at: now, period, best_rates: [0.0; 2], is_capped: false, resent_bytes }
     }
 
     /// The socket has no room for a write, so the link is what holds the cell back.
@@ -82,7 +89,7 @@ impl Bbr {
     fn decide(&mut self, now: Instant, info: &TcpInfo) -> Option<Order> {
         let period = Some(info.least_round_trip).filter(|time| *time >= ROUND_TRIP_MIN)? + PERIOD_SLACK;
         if now - std::mem::replace(&mut self.full_at, now) >= period * REST_PERIODS {
-            *self = Self::new(now, info.delivered_bytes);
+            *self = Self::new(now, info);
             return Some(Order { cap_bytes_per_second: None, restart: true });
         }
         if now - self.period.0 < period {
@@ -91,7 +98,11 @@ impl Bbr {
         let (began_at, before) = std::mem::replace(&mut self.period, (now, info.delivered_bytes));
         let bytes = info.delivered_bytes.saturating_sub(before) as f64;
         let (rate, best) = (bytes / (now - began_at).as_secs_f64(), self.best_rates[0].max(self.best_rates[1]));
-        let is_growing = rate >= best * GROWTH_MIN;
+        let resent_bytes = info.resent_bytes.wrapping_sub(std::mem::replace(&mut self.resent_bytes, info.resent_bytes));
+        let is_line_full = info.smoothed_round_trip >= info.least_round_trip + QUEUE_MIN
+            || f64::from(resent_bytes) > OVERRUN_SHARE_MIN * bytes + OVERRUN_BYTES_MIN;
+        // One lost packet can stop a new connection's growth for a period.
+        let is_growing = rate >= best * GROWTH_MIN || !(is_line_full || self.is_capped);
         let was_capped = std::mem::replace(&mut self.is_capped, !is_growing);
         self.best_rates[1] = self.best_rates[1].max(rate);
         let restart = (is_growing && was_capped) || now - self.started_at + period >= RESTART_EVERY;
@@ -109,10 +120,11 @@ mod tests {
     /// The orders for a link that is found full at these seconds, having delivered so many kilobytes since the last.
     fn orders(round_trip_ms: u64, moments: &[(u64, u32)]) -> Vec<(Option<u32>, bool)> {
         let (start, least_round_trip) = (Instant::now(), Duration::from_millis(round_trip_ms));
-        let (mut bbr, mut delivered_bytes) = (Bbr::new(start, 0), 0);
+        let (mut bbr, mut delivered_bytes) = (Bbr::new(start, &TcpInfo::default()), 0);
         let order = |&(second, kilobytes): &(u64, u32)| {
             delivered_bytes += u64::from(kilobytes) * 1000;
-            let info = TcpInfo { least_round_trip, delivered_bytes, ..TcpInfo::default() };
+            let smoothed_round_trip = least_round_trip + QUEUE_MIN;
+            let info = TcpInfo { least_round_trip, smoothed_round_trip, delivered_bytes, ..TcpInfo::default() };
             let order = bbr.decide(start + Duration::from_secs(second), &info)?;
             Some((order.cap_bytes_per_second.map(|cap| cap / 1000), order.restart))
         };
@@ -128,6 +140,26 @@ mod tests {
             [free, free, capped(112), capped(112), restarted, free, capped(224), restarted]
         );
         assert_eq!(orders(1, &moments), []);
+    }
+
+    #[test]
+    fn a_rate_that_stands_still_with_no_queue_is_capped_only_under_heavy_loss() {
+        let is_capped = |resent_bytes_per_second: u32| {
+            let (start, round_trip) = (Instant::now(), Duration::from_millis(600));
+            let mut bbr = Bbr::new(start, &TcpInfo::default());
+            let orders = [1, 2].map(|second: u32| {
+                let info = TcpInfo {
+                    least_round_trip: round_trip,
+                    smoothed_round_trip: round_trip,
+                    delivered_bytes: 100_000 * u64::from(second),
+                    resent_bytes: resent_bytes_per_second * second,
+                    ..TcpInfo::default()
+                };
+                bbr.decide(start + Duration::from_secs(second.into()), &info).unwrap()
+            });
+            orders[1].cap_bytes_per_second.is_some()
+        };
+        assert_eq!([1500, 15_000].map(is_capped), [false, true]);
     }
 
     #[test]

@@ -16,6 +16,9 @@ mod option {
 #[derive(Default)]
 pub(crate) struct TcpInfo {
     pub(crate) least_round_trip: Duration,
+    pub(crate) smoothed_round_trip: Duration,
+    /// It wraps around.
+    pub(crate) resent_bytes: u32,
     /// The bytes that have reached the peer, in order or not.
     pub(crate) delivered_bytes: u64,
     /// The segments that have come from it. It wraps around.
@@ -34,6 +37,8 @@ impl TcpInfo {
         let acknowledged_bytes = u64::from(words[high]) << 32 | u64::from(words[low]);
         Ok(Self {
             least_round_trip: Duration::from_micros(words[37].into()),
+            smoothed_round_trip: Duration::from_micros(words[17].into()),
+            resent_bytes: words[25].wrapping_mul(words[4]),
             delivered_bytes: acknowledged_bytes + u64::from(words[7]) * u64::from(words[4]),
             received_segments: words[38],
             peer_has_gap: words[7] > 0,
