@@ -99,9 +99,16 @@ impl Homecoming {
         let before = Gauges::of(cluster, home).await?;
         cluster.serve(away).await?;
         let started = Instant::now();
-        try_join_all([wait_until_shown(cluster, away, &of_core), wait_until_shown(cluster, home, &of_away)]).await?;
+        let shown =
+            || try_join_all([wait_until_shown(cluster, away, &of_core), wait_until_shown(cluster, home, &of_away)]);
+        // A home that is behind forwards reads, which would cost more than its merge does. So they come afterwards.
+        match self.home {
+            true => wait_for("the home to catch up", PATIENCE, || cluster.wait_until_caught_up()).await?,
+            false => drop(shown().await?),
+        }
         let seconds = started.elapsed().as_secs_f64();
         let (at_home, at_away) = (Gauges::of(cluster, home).await?, Gauges::of(cluster, away).await?);
+        shown().await?;
         println!(
             "merged in {seconds:.2} s; {} bytes sent and {} received by {away}, which foresaw {in_the_dark} to send",
             at_away.link_bytes_sent, at_away.link_bytes_received
