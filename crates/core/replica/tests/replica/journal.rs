@@ -238,3 +238,35 @@ fn a_peer_whose_knowledge_changes_all_through_a_large_key_is_shown_each_change()
     let removals = Vec::from_iter(cell.frames().into_iter().flat_map(|frame| frame.removals.named));
     check(&cell, &theirs, &removals, 300);
 }
+
+#[test]
+fn a_backfill_marks_old_rows_and_its_blocks_outlast_a_drop_beside_them() {
+    let old = Cell::open(MemoryDisk::default(), Config::default(), 1);
+    (0..5000).for_each(|index| _ = old.put(&index.to_string(), "", "old"));
+    old.raise_own_entry().expect("the log is written");
+    let before = known(&old);
+    old.put("7", "", "new");
+    old.trim_log().expect("the store is flushed");
+    old.disk.remove_journals();
+    let cell = Cell::open(old.disk.clone(), Config { unwritten_bytes_max: 1 << 20, ..Config::default() }, 2);
+    let steps = std::iter::repeat_with(|| cell.backfill().expect("the store is read")).take_while(|more| *more).count();
+    assert_eq!(changed_keys(&snapshot(&cell), &before, 1000).0, [Blob::from("7")].into());
+    assert!(steps > 3 && cell.swept_units() < 10, "{steps} steps, and {} units read", cell.swept_units());
+
+    let blocks = || {
+        let all = snapshot(&cell).blocks(&RING, usize::MAX).expect("the store is read");
+        Vec::from_iter(all.into_iter().map(|block| (block.span, block.digest)))
+    };
+    let (earlier, dropped) = (blocks(), Position(1 << 62)..=Position(1 << 63));
+    cell.set_served(Vec::new());
+    cell.drop_range(dropped.clone(), Vec::new()).expect("the log is written");
+    let (dropped, mut expected) = (Border::around(dropped), earlier);
+    expected.retain(|(span, _)| !dropped.contains(&span.end));
+    expected
+        .iter_mut()
+        .filter(|(span, _)| dropped.contains(&span.start))
+        .for_each(|it| it.0.start = dropped.start.clone());
+    assert_eq!(blocks(), expected);
+    assert_eq!(snapshot(&cell).blocks_known().within(&dropped).stretch_count(), 0);
+    assert_eq!(cell.journal_faults(), 0);
+}

@@ -52,6 +52,29 @@ fn a_return_across_an_upgrade_reads_little_once_the_stores_are_backfilled() {
     assert!(units < 60_000 / 5 && bytes < 10_000, "{units} units were read, and {bytes} bytes sent");
 }
 
+#[test]
+fn a_version_that_came_after_a_cells_blocks_were_made_is_still_compared() {
+    let (mut net, [home, ship, neighbor]) = (Net::new(3, 1), [0, 1, 2]);
+    let meet = |net: &mut Net, one, other| {
+        net.connect(one, other);
+        net.catch_up();
+        net.cut(one, other);
+    };
+    fill(&mut net, home, "key", 1000, 1);
+    meet(&mut net, home, ship);
+    net.set(home, "brief", b"value");
+    meet(&mut net, home, neighbor);
+    net.write(home, "brief", Change::Clear);
+    for cell in [home, ship] {
+        upgrade(&mut net, cell);
+        while backfill(&net, cell) {}
+    }
+    meet(&mut net, ship, neighbor);
+    assert_eq!(net.payloads(ship, "brief").len(), 1);
+    meet(&mut net, ship, home);
+    assert_eq!(net.payloads(ship, "brief").len(), 0);
+}
+
 /// Each cell is upgraded at its own time, and makes its blocks between writes and merges.
 #[test]
 fn blocks_never_hide_a_removal() {
