@@ -12,9 +12,11 @@ use super::options::{Homecoming, LinkKind, Options, Step};
 use crate::cells::field_cell;
 use crate::mix::{FIELD_SHARE, REGION_CELLS, Recipe, SHELF_KEYS};
 
-/// Counters under each tag of the field, and among the keys of each writer at the core.
+/// Counters under each tag of the field.
 const FIELD_KEYS: u64 = 1000;
-const CORE_KEYS: u64 = 100_000;
+/// Each writer at the core has a counter for so many stored keys, up to a limit.
+const KEYS_PER_CORE_COUNTER: u64 = 100;
+const CORE_KEYS_MAX: u64 = 100_000;
 /// Five of a region's six cells increment the hot counter.
 const HOT_CELLS_PER_REGION: u16 = 5;
 
@@ -122,7 +124,7 @@ impl Layout {
     pub fn recipe(&self, run: u32, writer: u32) -> Recipe {
         Recipe {
             regions: self.regions,
-            core_keys: CORE_KEYS,
+            core_keys: (u64::from(self.shelves) * SHELF_KEYS).div_ceil(KEYS_PER_CORE_COUNTER).min(CORE_KEYS_MAX),
             core_run: run + writer,
             spares_regions: true,
             shelves: self.shelves,
