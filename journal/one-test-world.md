@@ -40,7 +40,10 @@ seed comes from the clock, and the old world happened to reach a lucky one. The 
 
 **The drop before a handover** took 233 to 270 s of its 300. The planted bug loses a write only if the map's change and the drop
 outrun the sync of that write, and on loopback the sync nearly always wins. The `removal` round puts a minute's backlog in front
-of it. On 2 cores, six runs of six then showed 611 to 1,215 lost writes in the first round, in 45 to 92 s. Without the bug the round passes.
+of it. On 2 cores, six runs of six then showed 611 to 1,215 lost writes in the first round, in 45 to 92 s. Without the bug the round passed.
+
+An hour of changes later the same round stalled on 2 cores, with the bug or without it: the sweep to a joining home never ended. So the
+test now also fails when a drain does not finish. We left its load as it is, since that fault is the product's.
 
 **`reads_ahead_show_just_what_was_fetched`** took 11.5 CPU-minutes. Its STRICT bound is 50 ms, so a cell works out its goals 200 times a
 second instead of twice. Every fetched key cuts knowledge into more stretches. In the seeds with one frame in flight that lasts for 6
@@ -48,7 +51,8 @@ simulated seconds, at several milliseconds a poll, and these few seeds take most
 
 | tried | result |
 | --- | --- |
-| Poll reading ahead only when it asks, as the server does | Kept. |
+| Poll reading ahead only when it asks, as the server does | Kept. Alone it gave little: 482 s against 534 s on 2 cores, beside other tests. |
+| Knowledge in shared blocks, made for other reasons | With it the test takes 5.0 CPU-minutes, and 51 s on 8 cores of a loaded machine. |
 | Give each seed a job of its own, not a fixed share of a thread | Kept. It shortens the wait, not the CPU time. |
 | Copy knowledge instead of rebuilding it in `join`, `over` and `lacked` | 49 s against 50 s for 8 seeds. Dropped. |
 | A longer bound, or fewer turns while the links catch up | Not done: it would reach fewer orders of events. |
