@@ -139,12 +139,25 @@ async fn a_command_on_many_large_keys_or_for_many_subscribers_stays_within_memor
     Ok(())
 }
 
+/// Two cells with 256 MiB each, and a hash of more counters than one write can change there.
+async fn with_many_counters(horizon: Option<String>) -> Result<Cluster> {
+    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
+    let cluster = Cluster::start(ClusterPlan { serve_arguments, horizon, ..plan(1, 1) }).await?;
+    run_all(&cluster, "core-1", (0..400_000).map(|field| command!["HINCRBY", "{a}tally", field, 1])).await?;
+    Ok(cluster)
+}
+
+fn check_peaks(cluster: &Cluster) -> Result<()> {
+    ["core-1", "field-1"].into_iter().try_for_each(|cell| {
+        let peak = peak_mebibytes(cluster, cell)?;
+        ensure!(peak < 256, "{cell} took {peak} MiB");
+        Ok(())
+    })
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn commands_that_would_not_fit_in_memory_are_refused_and_change_nothing() -> Result<()> {
-    const MEMBERS: usize = 400_000;
-    let serve_arguments = vec!["--threads=2".into(), "--memory=256MiB".into()];
-    let cluster = Cluster::start(ClusterPlan { serve_arguments, horizon: Some("10s".into()), ..plan(1, 1) }).await?;
-    run_all(&cluster, "core-1", (0..MEMBERS).map(|field| command!["HINCRBY", "{a}tally", field, 1])).await?;
+    let cluster = with_many_counters(None).await?;
     run_all(&cluster, "core-1", (0..100).map(|key| command!["SET", key, noise(key, 2_000_000)])).await?;
     cluster.run("core-1", "SADD {a}copy kept").await?;
     let mut client = cluster.connect("core-1").await?;
@@ -153,24 +166,26 @@ async fn commands_that_would_not_fit_in_memory_are_refused_and_change_nothing() 
         let reply = client.show(refused).await?;
         ensure!(reply.starts_with("OOM"), "{reply}");
     }
-    cluster.wait_for_reply_everywhere("HLEN {a}tally", &MEMBERS.to_string()).await?;
+    cluster.wait_for_reply_everywhere("HLEN {a}tally", "400000").await?;
     cluster.wait_for_reply_everywhere("SMEMBERS {a}copy", "[kept]").await?;
+    check_peaks(&cluster)
+}
 
-    // The cell deletes an expired key by itself, in steps.
-    assert_eq!(client.show("PEXPIRE {a}tally 1").await?, "1");
+#[tokio::test(flavor = "multi_thread")]
+async fn an_expired_hash_of_many_counters_is_deleted_within_memory() -> Result<()> {
+    let cluster = with_many_counters(Some("10s".into())).await?;
+    assert_eq!(cluster.run("core-1", "PEXPIRE {a}tally 1").await?, "1");
     let is_deleted = || async {
-        let status = cluster.run("core-1", "MESH KEYINFO {a}tally").await?;
-        ensure!(status.contains("\"value_bytes\":0"), "{status}");
+        // Each look holds the key for a pass over it, in which nothing is deleted.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let sizes = cluster.run("core-1", "MESH KEYINFO {a}tally").await?;
+        ensure!(sizes.contains("\"value_bytes\":0"), "{sizes}");
         Ok(())
     };
     cluster.wait_for("the counters to be deleted", is_deleted).await?;
     cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
     cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await?;
-    for cell in ["core-1", "field-1"] {
-        let peak = peak_mebibytes(&cluster, cell)?;
-        ensure!(peak < 256, "{cell} took {peak} MiB");
-    }
-    Ok(())
+    check_peaks(&cluster)
 }
 
 #[tokio::test(flavor = "multi_thread")]

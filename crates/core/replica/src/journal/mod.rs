@@ -38,6 +38,7 @@ pub use self::difference::{ChangedKeys, Difference};
 use self::mark::Mark;
 pub use self::sample::Sample;
 use self::upkeep::Upkeep;
+use self::written::Written;
 use crate::store::row::RowCodec;
 use crate::store::{Batch, Rows, Store, Table, damaged, put, row_key};
 use crate::{JournalLimits, StorageError};
@@ -171,7 +172,7 @@ impl Journals {
     ) -> Result<Self, StorageError> {
         let mut known = before.knowledge.clone();
         before.dropped.iter().for_each(|span| known.set(span.clone(), Vector::default()));
-        let (mut written, sizes) = written::marks(batch, before.codec, &known)?;
+        let Written { marks: mut written, floor: mut unmarked, sizes } = written::marks(batch, before, &known)?;
         // The step read the rows before the drop.
         let (step, is_new) = (step.filter(|_| before.dropped.is_empty()), self.written.leaves.is_empty());
         let begins = is_new && known.stretch_count() > 0;
@@ -184,7 +185,8 @@ impl Journals {
         let leaves_made = &mut next.leaves_made;
         let mut upkeep = Upkeep { before, batch, leaves_made, sizes: &sizes, refilled, is_changed: false };
         let floor_if = |is_lacking: bool| if is_lacking { known.clone() } else { Knowledge::default() };
-        upkeep.update(&mut next.written, WRITTEN_SHARE, written, floor_if(is_new || before.is_unsound))?;
+        unmarked.join(&floor_if(is_new || before.is_unsound));
+        upkeep.update(&mut next.written, WRITTEN_SHARE, written, unmarked)?;
         let mut floor = floor_if(is_new);
         floor.join(&removals.floor);
         upkeep.refilled = None;
