@@ -70,6 +70,7 @@ impl Replica {
             lsn,
             history_position: 0,
             journals,
+            open_leaves: Default::default(),
         };
         let backing = Backing {
             store,

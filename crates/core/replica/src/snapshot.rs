@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Span, Unit, Vector};
 
 use crate::health::Health;
-use crate::journal::Journals;
+use crate::journal::{Journals, OpenLeaves};
 use crate::store::row::{Apart, Decoded, RowCodec};
 use crate::store::{Rows, Table, row_key};
 use crate::{Lsn, Refusal, Replica, StorageError};
@@ -19,6 +19,7 @@ pub(crate) struct Stored {
     pub lsn: Lsn,
     pub history_position: u64,
     pub journals: Journals,
+    pub open_leaves: OpenLeaves,
 }
 
 /// A unit with all its dots. Its large payloads are empty until [`Snapshot::load`] reads them.

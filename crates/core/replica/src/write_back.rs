@@ -156,8 +156,9 @@ impl Replica {
             cut.batch.set(Table::Meta, meta::ROW_KEY, Some(&meta));
         }
         backing.store.write(&cut.batch)?;
-        let journals = take(&mut cut.journals);
-        let stored = Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position, journals };
+        let (journals, open_leaves) = (take(&mut cut.journals), Default::default());
+        let stored =
+            Stored { rows: backing.store.snapshot(), knowledge, lsn: cut.lsn, history_position, journals, open_leaves };
         *self.stored.lock() = Arc::new(stored);
         self.notes.lock().cut_is_stored();
         self.cache.cut_is_stored();

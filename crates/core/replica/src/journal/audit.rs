@@ -59,8 +59,7 @@ fn check(snapshot: &Snapshot, next: &mut Border) -> Result<bool, Refusal> {
         units.push(stored);
         ControlFlow::Continue(())
     })?;
-    let found =
-        snapshot.stored.journals.written.find(&*snapshot.stored.rows, &span, (&Vector::default(), &upto), usize::MAX);
+    let found = snapshot.stored.journals.written.find(&snapshot.stored, &span, (&Vector::default(), &upto), usize::MAX);
     let Found { end, marks, floor } = found.map_err(|error| snapshot.health.read_failed(error))?;
     span.end = end;
     let mut marked = BTreeMap::<(Position, Actor), Vec<Mark>>::new();

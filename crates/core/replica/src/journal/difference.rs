@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 
 use cellmesh_crdt::{Blob, Border, Knowledge, Part, Position, Removal, Removals, Span, Spans, Vector, probe};
 
+use super::Journal;
 use super::mark::Mark;
 use super::places::Places;
-use super::{Journal, page};
-use crate::store::Rows;
+use crate::snapshot::Stored;
 use crate::{Refusal, Snapshot, StorageError, StoredUnit};
 
 /// How a snapshot differs from a cell that knows `base`, over a span where both know the same throughout.
@@ -68,7 +68,7 @@ impl Journal {
     /// Goes no further than one leaf, or than `marks_max` marks of one actor in one page.
     pub(super) fn find(
         &self,
-        rows: &dyn Rows,
+        stored: &Stored,
         span: &Span,
         (base, upto): (&Vector, &Vector),
         marks_max: usize,
@@ -78,19 +78,17 @@ impl Journal {
             return Ok(Found { end: span.end.clone(), marks: Vec::new(), floor: upto.beyond(base).collect() });
         };
         let mut span = span.start.clone()..span.end.clone().min(self.span_of(index).end);
-        let (pages, mut floor) = (leaf.read(rows, 0..leaf.page_bytes.len())?, Knowledge::default());
-        let open = |page| page::open(page).inspect(|(own, _)| floor.join(own)).map(|(_, sections)| sections);
-        let sections: Vec<_> = pages.iter().map(|page| &**page).map(open).collect::<Result<_, _>>()?;
+        let leaf = stored.open_leaves.get(leaf, &*stored.rows)?;
 
         let lacked = |floor: &Vector| Vector::from_iter(floor.meet(upto).beyond(base));
-        let mut pieces = floor.pieces(&span).into_iter().map(|(piece, floor)| (piece.end, lacked(&floor)));
+        let mut pieces = leaf.floor.pieces(&span).into_iter().map(|(piece, floor)| (piece.end, lacked(&floor)));
         let (first_end, floor) = pieces.next().unwrap_or((span.end.clone(), Vector::default()));
         span.end = pieces.take_while(|(_, next)| *next == floor).last().map_or(first_end, |(end, _)| end);
 
         let mut marks = Vec::<Mark>::new();
-        for sections in sections {
-            let mut run = 0;
-            sections.visit(&span.clone(), base, |mark| {
+        for mut sections in leaf.pages(&span, base) {
+            let (mut run, wanted) = (0, span.clone());
+            let mut visit = |mark: Mark| {
                 run = if marks.last().is_some_and(|last| last.dot.actor == mark.dot.actor) { run + 1 } else { 0 };
                 if run >= marks_max
                     && let start = mark.span().start
@@ -101,7 +99,8 @@ impl Journal {
                 }
                 marks.push(mark);
                 ControlFlow::Continue(())
-            })?;
+            };
+            sections.try_for_each(|section| section.visit(&wanted, base, &mut visit))?;
         }
         Ok(Found { end: span.end, marks, floor })
     }
@@ -117,14 +116,14 @@ impl Snapshot {
 
     fn find_difference(&self, span: &Span, base: &Vector, bytes_max: usize) -> Result<Difference, StorageError> {
         const PLACES_MAX: usize = 4096;
-        let (rows, journals) = (&*self.stored.rows, &self.stored.journals);
+        let (stored, journals) = (&*self.stored, &self.stored.journals);
         let (mut span, upto) = self.knowledge().first_piece(span);
         let written = match base.is_empty() {
             true => None,
-            false => Some(journals.written.find(rows, &span, (base, &upto), PLACES_MAX)?),
+            false => Some(journals.written.find(stored, &span, (base, &upto), PLACES_MAX)?),
         };
         written.iter().for_each(|written| span.end = written.end.clone());
-        let removed = journals.removed.find(rows, &span, (base, &upto), bytes_max / size_of::<Removal>())?;
+        let removed = journals.removed.find(stored, &span, (base, &upto), bytes_max / size_of::<Removal>())?;
         span.end = removed.end;
         let named = removed.marks.iter().cloned().filter_map(Mark::into_removal).collect();
         let mut removals = Removals::new(named, removed.floor);

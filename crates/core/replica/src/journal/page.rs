@@ -9,6 +9,7 @@ use cellmesh_crdt::{Blob, Dot, Knowledge, Packed, Position, Span, Vector};
 use serde::{Deserialize, Serialize};
 
 use super::mark::{Mark, Name, positions};
+use super::open::Section;
 use crate::StorageError;
 use crate::store::{damaged, put, take};
 
@@ -121,9 +122,20 @@ pub(super) fn open(mut page: &[u8]) -> Result<(Knowledge, Sections<'_>), Storage
     Ok((floor, Sections(page)))
 }
 
-pub(super) struct Sections<'a>(&'a [u8]);
+pub(super) struct Sections<'a>(pub &'a [u8]);
 
 impl Sections<'_> {
+    /// Each of them, given the length of the page that they end.
+    pub fn list(mut self, page_bytes: usize) -> Result<Vec<Section>, StorageError> {
+        let mut sections = Vec::new();
+        while !self.0.is_empty() {
+            let start = page_bytes - self.0.len();
+            let (Head { newest, positions, .. }, _): (_, &[u8]) = take(&mut self.0)?;
+            sections.push(Section { bytes: start..page_bytes - self.0.len(), newest, positions });
+        }
+        Ok(sections)
+    }
+
     /// Visits the marks in the span that `known` lacks. A break skips the rest of that section.
     pub fn visit(
         mut self,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use cellmesh_crdt::{Border, Knowledge, Removal, Span, Vector, overlap};
+use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Journal;
@@ -72,7 +73,8 @@ struct Piece {
 impl Journal {
     /// Where `theirs` is behind, in the leaves that are read.
     fn sampled_pieces(&self, span: &Span, mine: &Knowledge, theirs: &Knowledge) -> Vec<Piece> {
-        let leaves = self.leaves_over(span);
+        let behind = theirs.lacks(&mine.within(span));
+        let leaves = Vec::from_iter(behind.iter().flat_map(|span| self.leaves_over(span)).dedup()).into_iter();
         let stride = leaves.len().div_ceil(LEAVES_READ_MAX).max(1);
         let mut spans = Vec::from_iter(leaves.step_by(stride).filter_map(|leaf| overlap(&self.span_of(leaf), span)));
         spans.extend(self.leaves.is_empty().then(|| span.clone()));
@@ -95,7 +97,7 @@ impl Replica {
     pub fn sample(&self, snapshot: &Snapshot, span: &Span, theirs: &Knowledge) -> Result<Sample, Refusal> {
         let journals = &snapshot.stored.journals;
         let find = |journal: &Journal, Piece { span, base, upto, .. }: &Piece| {
-            let found = journal.find(&*snapshot.stored.rows, span, (base, upto), usize::MAX);
+            let found = journal.find(&snapshot.stored, span, (base, upto), usize::MAX);
             let mut found = found.map_err(|error| self.health.read_failed(error))?;
             found.marks.sort_by(|left, right| (left.position, &left.name).cmp(&(right.position, &right.name)));
             found.marks.dedup_by(|later, earlier| (later.position, &later.name) == (earlier.position, &earlier.name));

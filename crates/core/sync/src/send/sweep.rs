@@ -149,12 +149,18 @@ impl Sweep {
         let is_rationed = self.is_frugal && self.sampled_at.is_some_and(|at| self.now < at + SAMPLE_GAP);
         // A frugal cell's batches are packed lightly too.
         let effort = if self.is_frugal { Effort::Light } else { Effort::Strong };
-        for span in without(&self.unswept, &self.sampled).into_iter().filter(|_| !is_rationed) {
+        let unsampled = without(&self.unswept, &self.sampled);
+        if let Some((first, last)) = unsampled.first().zip(unsampled.last()).filter(|_| !is_rationed) {
+            // There may be hundreds of spans, so one sample is taken of all. The peer counts as level between them.
+            let around = first.start.clone()..last.end.clone();
+            let snapshot = chunk::snapshot(replica, &around, &theirs(&around))?;
+            let mut known = theirs(&around);
+            known.join(&snapshot.knowledge().over(&Vec::from_iter(unsampled.gaps(&around))));
+            self.sizes.retain(|(border, _)| !unsampled.contains(border));
+            let sizes = estimate::sizes(replica, &snapshot, &around, &known, effort)?;
+            self.sizes.extend(sizes.into_iter().filter(|(border, _)| unsampled.contains(border)));
+            self.sampled.extend(unsampled);
             self.sampled_at = Some(self.now);
-            let snapshot = chunk::snapshot(replica, &span, &theirs(&span))?;
-            self.sizes.retain(|(border, _)| !span.contains(border));
-            self.sizes.extend(estimate::sizes(replica, &snapshot, &span, &theirs(&span), effort)?);
-            self.sampled.insert(span);
         }
         self.sizes.retain(|(border, _)| self.unswept.contains(border));
         Ok(self.sizes.iter().map(|(_, bytes)| bytes).sum())
