@@ -21,14 +21,13 @@ mod reads;
 mod share;
 mod worker;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cellmesh_crdt::{Blob, Border, Key, Knowledge, Now, Position, Span, Spans};
+use cellmesh_crdt::{Blob, Key, Now, Position, Spans, without};
 use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
 use cellmesh_sync::{Error, Link, Path};
 use parking_lot::{Mutex, RwLock};
@@ -68,13 +67,18 @@ pub enum AheadLane {
     Fetch,
 }
 
+/// A message, with its link and lane.
+pub type LaneMessage = (u64, AheadLane, Bytes);
+
 /// What [`ReadAhead::poll`] did.
 #[derive(Debug, Default)]
 pub struct Step {
     /// Messages for these links, in order.
-    pub messages: Vec<(u64, AheadLane, Bytes)>,
+    pub messages: Vec<LaneMessage>,
     /// Links whose sending half must be polled.
     pub hurried: Vec<u64>,
+    /// Links that carry something that a read waits for.
+    pub awaited: Vec<u64>,
     /// Links that must end.
     pub failures: Vec<(u64, Error)>,
     /// Poll again at this uptime.
@@ -109,33 +113,18 @@ pub struct ReadAhead {
     evidence: Mutex<Evidence>,
     wants: Mutex<Wants>,
     wishes: Wishes,
-    /// The links that only trail writes which never pause, as of when.
-    trailing: Mutex<(Vec<u64>, Duration)>,
     totals: Mutex<Totals>,
     worker: Mutex<Worker>,
-    worker_waker: Mutex<Option<Waker>>,
 }
 
 impl ReadAhead {
     /// Reading ahead for this replica. It does nothing until it is polled with links.
     pub fn new(config: Config, replica: Arc<Replica>) -> Arc<Self> {
         let overlay = Overlay::new(replica.clone(), config.memory_bytes);
-        let (is_behind, watch, reach, evidence, wants, wishes, trailing, totals, worker, worker_waker) =
-            Default::default();
-        let ahead = Arc::new(Self {
-            config,
-            overlay,
-            is_behind,
-            watch,
-            reach,
-            evidence,
-            wants,
-            wishes,
-            trailing,
-            totals,
-            worker,
-            worker_waker,
-        });
+        let (is_behind, watch, evidence, wants, wishes, totals, worker) = Default::default();
+        let reach = RwLock::new(Reach::new(config));
+        let ahead =
+            Arc::new(Self { config, overlay, is_behind, watch, reach, evidence, wants, wishes, totals, worker });
         let weak = Arc::downgrade(&ahead);
         replica.observe_frames(move |frame, keys| {
             weak.upgrade().inspect(|ahead| ahead.evidence.lock().before_merge(frame, keys, &ahead.overlay));
@@ -161,54 +150,16 @@ impl ReadAhead {
         self.overlay.execute(keys, access, now, command)
     }
 
-    /// The same for a command that changes nothing but its keys. It may be tried several times, to spare a merge.
-    #[inline]
-    pub fn execute_plain<R>(
-        &self,
-        keys: &[&[u8]],
-        access: Access,
-        now: Now,
-        command: impl Fn(&mut [&mut dyn Key]) -> R,
-    ) -> Result<Executed<R>, Refusal> {
-        self.overlay.execute_plain(keys, access, now, command)
-    }
-
-    /// The first fetched keys in a range, in order. Keys at one position come together.
-    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
-        self.overlay.keys(positions, count)
-    }
-
-    /// What reads in the span may have shown beyond the replica's own knowledge.
-    pub fn knowledge(&self, span: &Span) -> Knowledge {
-        self.overlay.knowledge(span)
-    }
-
-    /// The same for one key.
-    pub fn knowledge_of(&self, key: &[u8]) -> Knowledge {
-        let upto = self.overlay.upto(key);
-        Vec::from_iter((!upto.is_empty()).then(|| (Border::around_key(Position::of(key), key), upto))).into()
-    }
-
     /// Handles the links' messages, and sends what is due. It may read the disk.
     ///
     /// `neighbors` must be listed after `messages` were taken. Poll again when a message arrives, a link begins or ends, a
     /// link's [`Step::pending_changed`](cellmesh_sync::Step::pending_changed) is set, or the waker is woken.
-    pub fn poll(
-        &self,
-        messages: Vec<(u64, AheadLane, Bytes)>,
-        neighbors: &[Neighbor],
-        waker: &Waker,
-        now: Now,
-    ) -> Step {
-        *self.worker_waker.lock() = Some(waker.clone());
-        let bytes = |messages: &[(u64, AheadLane, Bytes)]| {
-            messages.iter().map(|(.., message)| message.len() as u64).sum::<u64>()
-        };
-        let received = bytes(&messages);
+    pub fn poll(&self, messages: Vec<LaneMessage>, neighbors: &[Neighbor], waker: &Waker, now: Now) -> Step {
+        self.wants.lock().worker = Some(waker.clone());
+        let bytes = |all: &[LaneMessage]| all.iter().map(|(.., message)| message.len() as u64).sum::<u64>();
+        self.totals.lock().bytes_received += bytes(&messages);
         let step = self.worker.lock().poll(self, messages, neighbors, now);
-        let mut totals = self.totals.lock();
-        totals.bytes_received += received;
-        totals.bytes_sent += bytes(&step.messages);
+        self.totals.lock().bytes_sent += bytes(&step.messages);
         step
     }
 
@@ -216,7 +167,7 @@ impl ReadAhead {
     /// there then wait for that poll.
     pub fn note_spans(&self, spans: &Spans) {
         let mut watch = self.watch.write();
-        let new = knowledge::without(spans, &watch.heard);
+        let new = without(spans, &watch.heard);
         self.is_behind.fetch_or(!new.is_empty(), Ordering::Release);
         watch.unexamined.extend(new);
     }
@@ -230,9 +181,9 @@ impl ReadAhead {
     fn update_reach(&self, neighbors: &[Neighbor], now: Duration) -> bool {
         let (replica, mut reach) = (&self.overlay.replica, self.reach.write());
         let (before, examined) = (reach.outline(), self.watch.read().unexamined.clone());
-        let mut new = reach.update(neighbors, replica, &self.config, now);
+        let mut new = reach.update(neighbors, replica, now);
         let mut watch = self.watch.write();
-        new.unexamined = knowledge::without(&watch.unexamined, &examined);
+        new.unexamined = without(&watch.unexamined, &examined);
         self.is_behind.store(!new.behind.is_empty() || !new.unexamined.is_empty(), Ordering::Release);
         *watch = new;
         before != reach.outline()

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::fetches::{Checked, Need};
 use crate::goals::Reach;
-use crate::knowledge::most;
 use crate::{Name, ReadAhead, name_of};
 
 /// Which writes a read must show: `MESH READS`.
@@ -107,11 +106,11 @@ impl ReadAhead {
             return self.wait(&name, reader, Need::Word(mode), waker, now);
         }
         let shown = self.shown(&name, &reach);
-        let in_reach = shown.lacks(&most(reach.goal(Mode::Strict), &span));
+        let in_reach = shown.lacks(&reach.goal(Mode::Strict).most(&span));
         if in_reach.is_empty() || (mode == Mode::Strict && shown.checked.strict_until >= Some(since)) {
             return Poll::Ready(Freshness::Current);
         }
-        let lacking = shown.lacks(&in_reach.meet(&most(reach.goal(mode), &span)));
+        let lacking = shown.lacks(&in_reach.meet(&reach.goal(mode).most(&span)));
         if lacking.is_empty() {
             self.wishes.note_read(key);
             self.totals.lock().stale_reads += 1;
@@ -135,7 +134,6 @@ impl ReadAhead {
     fn wait<T>(&self, name: &Name, reader: u64, need: Need, waker: &Waker, now: Duration) -> Poll<T> {
         if self.wants.lock().add_reader(name, reader, need, waker, now) {
             self.totals.lock().waits += 1;
-            self.worker_waker.lock().take().into_iter().for_each(Waker::wake);
         }
         Poll::Pending
     }
@@ -155,9 +153,8 @@ impl ReadAhead {
     ///
     /// Under writes that never pause they never do. It is then enough that neither has had to announce anything.
     pub fn is_caught_up(&self, link: u64, is_level: bool, now: Now) -> bool {
-        let (trailing, as_of) = self.trailing.lock().clone();
         let (reach, known) = (self.reach.read(), self.overlay.replica.published().knowledge);
-        let only_trails = trailing.contains(&link) && now.uptime < as_of + self.config.lag() && reach.has_heard(link);
-        (is_level || only_trails) && reach.has_brought_all(link, &known)
+        let Some(source) = reach.sources.get(&link) else { return is_level };
+        (is_level || source.only_trails(now.uptime)) && known.covers_all(&source.offer)
     }
 }

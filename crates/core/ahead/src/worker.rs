@@ -11,12 +11,11 @@ use cellmesh_sync::fetch::Stream;
 use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
-use crate::fetches::{Claim, Fetcher, Note, Progress};
-use crate::goals::{Announcement, Announcer, Greeting, Own, Tenures};
-use crate::knowledge::{is_empty, most};
+use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
+use crate::goals::{Announcement, Announcer, Greeting, Own, Reach, Source, Tenures};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
-use crate::{AheadLane, Mode, Neighbor, ReadAhead, Step, name_of};
+use crate::{AheadLane, LaneMessage, Mode, Neighbor, ReadAhead, Step, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
@@ -45,7 +44,7 @@ struct Channel {
     /// Packed messages, in order.
     unsent: Vec<(AheadLane, Bytes)>,
     /// Keys that may leave once the log is synced to here. Goals do not wait for them, since the disk may have failed.
-    unsynced: Option<(Lsn, Vec<(Note, Frame)>)>,
+    unsynced: Option<(Lsn, Vec<Said>)>,
 }
 
 impl Channel {
@@ -60,7 +59,7 @@ impl Channel {
 
     fn send_synced_keys(&mut self, ahead: &ReadAhead) {
         if let Some((_, keys)) = self.unsynced.take_if(|(lsn, _)| *lsn <= ahead.overlay.replica.synced()) {
-            let (notes, frames) = keys.into_iter().unzip();
+            let (notes, frames) = keys.into_iter().map(|Said { note, frame }| (note, frame)).unzip();
             self.send(&Message::Keys(notes), frames, ahead);
         }
     }
@@ -80,7 +79,7 @@ pub(crate) struct Worker {
     known: Arc<Knowledge>,
     rounds: Rounds,
     tick_at: Duration,
-    /// Whether a goal or a link's spans have changed since the reach was worked out.
+    /// Whether a goal has changed since the reach was worked out.
     has_heard: bool,
     /// Whether peers should hear of something before the next tick, and when they last could.
     has_news: bool,
@@ -89,23 +88,14 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn poll(
-        &mut self,
-        ahead: &ReadAhead,
-        messages: Vec<(u64, AheadLane, Bytes)>,
-        neighbors: &[Neighbor],
-        now: Now,
-    ) -> Step {
+    pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
         let have_links_changed = self.follow_links(ahead, neighbors, uptime);
-        for (id, lane, bytes) in messages {
-            let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == id) else { continue };
-            match self.receive(ahead, (lane, &bytes), from, now) {
-                Ok(is_goal) => self.has_heard |= is_goal,
-                Err(error) => step.failures.push((id, error)),
-            }
+        for message in messages {
+            let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == message.0) else { continue };
+            step.failures.extend(self.receive(ahead, message, from, now).err().map(|error| (from.id, error)));
         }
-        let has_fallen_silent = ahead.reach.read().next_silence(config).is_some_and(|at| uptime >= at);
+        let has_fallen_silent = ahead.reach.read().next_silence().is_some_and(|at| uptime >= at);
         let ticks = uptime >= self.tick_at;
         let is_late = {
             let watch = ahead.watch.read();
@@ -113,16 +103,15 @@ impl Worker {
         };
         // Goals cost in proportion to the links, so a cell with many gathers news for longer.
         let has_rested = uptime >= self.announced_at + config.look() * (1 + neighbors.len() as u32 / 4);
-        self.has_heard |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
+        self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
         let is_due = ticks || (has_rested && (self.has_heard || self.has_news) && !self.own.is_cut_up());
         if is_due || have_links_changed || is_late || has_fallen_silent {
             self.forget_dropped_spans(ahead);
             self.has_news |= ahead.update_reach(neighbors, uptime) || have_links_changed;
         }
         if is_due {
-            self.has_news |= neighbors.iter().any(|to| self.channels[&to.id].announcer.is_outdated(to));
             (self.has_heard, self.announced_at) = (false, uptime);
-            if std::mem::take(&mut self.has_news) || ticks {
+            if self.has_news || ticks {
                 self.announce(ahead, neighbors, uptime);
             }
         }
@@ -148,13 +137,10 @@ impl Worker {
         old.iter().for_each(|neighbor| _ = self.tenures.note(neighbor, false, &ahead.config, now));
         for to in &new {
             let tenure = self.tenures.note(to, true, &ahead.config, now);
-            ahead.reach.write().add_link(to, tenure, &ahead.config, now);
+            ahead.reach.write().sources.insert(to.id, Source::new(to, tenure, ahead.config, now));
             let holds = ahead.overlay.replica.accepted().into_iter().filter(|_| to.link.is_uplink()).collect();
-            self.channels.entry(to.id).or_default().send(
-                &Message::Greeting(Greeting { tenure, holds }),
-                Vec::new(),
-                ahead,
-            );
+            let greeting = Message::Greeting(Greeting { tenure, holds });
+            self.channels.entry(to.id).or_default().send(&greeting, Vec::new(), ahead);
         }
         !new.is_empty() || old.len() < count
     }
@@ -170,81 +156,77 @@ impl Worker {
         }
     }
 
-    /// Returns whether the message bears on what is in reach.
     fn receive(
         &mut self,
         ahead: &ReadAhead,
-        (lane, bytes): (AheadLane, &[u8]),
+        (_, lane, bytes): LaneMessage,
         from: &Neighbor,
         now: Now,
-    ) -> Result<bool, Error> {
-        let (config, channel) = (&ahead.config, self.channels.get_mut(&from.id).expect("every link has a channel"));
-        let (message, keys) = channel.streams[lane as usize].unpack(bytes)?;
+    ) -> Result<(), Error> {
+        let channel = self.channels.get_mut(&from.id).expect("every link has a channel");
+        let (message, keys) = channel.streams[lane as usize].unpack(&bytes)?;
+        if let Message::Keys(notes) = message {
+            (notes.len() == keys.len()).then_some(()).ok_or(Malformed::new("a fetch has no key"))?;
+            return notes.into_iter().zip(keys).try_for_each(|said| channel.fetcher.receive(said, from, ahead, now));
+        }
+        let Reach { sources, timeline, .. } = &mut *ahead.reach.write();
+        let mark_count: usize = sources.values().map(|source| source.list.mark_count()).sum();
+        let source = sources.get_mut(&from.id).expect("every link is a source");
+        self.has_heard |= lane == AheadLane::Goals;
         match message {
-            Message::Greeting(greeting) => ahead.reach.write().handle_greeting(from.id, greeting, config),
-            Message::Announcement(announcement) => {
-                self.has_news |= ahead.reach.write().handle_announcement(from, announcement, config, now.uptime);
+            Message::Greeting(greeting) => source.handle_greeting(greeting),
+            Message::Announcement(said) => {
+                self.has_news |= source.handle_announcement(said, from, timeline, now.uptime)
             }
             Message::Page(page) => {
-                let sources = &mut ahead.reach.write().sources;
-                let marks: usize = sources.values().map(|source| source.list.mark_count()).sum();
-                let source = sources.get_mut(&from.id).expect("every link is a source");
                 let page = page.checked(&source.list, &source.ever_synced, &ahead.overlay.replica);
-                source.list.add(page, self.rounds.number, marks * MARK_BYTES <= config.memory_bytes / 2);
-                return Ok(false);
+                source.list.add(page, self.rounds.number, mark_count * MARK_BYTES <= ahead.config.memory_bytes / 2);
             }
-            Message::Keys(notes) if notes.len() == keys.len() => {
-                notes
-                    .into_iter()
-                    .zip(keys)
-                    .try_for_each(|(note, key)| channel.fetcher.receive(note, key, from, ahead, now))?;
-                return Ok(false);
-            }
-            Message::Keys(_) => return Err(Malformed::new("a fetch has no key").into()),
+            Message::Keys(_) => (),
         }
-        Ok(true)
+        Ok(())
     }
 
     fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
-        self.own.sample(replica, &ahead.reach, config, now);
+        let in_reach = ahead.reach.read().goal(Mode::Strict).clone();
+        self.own.sample(replica, &in_reach, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
             self.own.date(&mut ahead.reach.write(), config, now);
         }
-        let mut quiet = Vec::new();
+        let (is_steady, has_news) = (self.own.is_steady(config, now), std::mem::take(&mut self.has_news));
         for to in neighbors {
             let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
-            if let Some(announcement) = channel.announcer.update(to, &self.own, &ahead.reach, config, now) {
+            let announcement = channel.announcer.update(to, &self.own, &ahead.reach.read(), has_news, now);
+            if let Some(announcement) = announcement {
                 let bytes = channel.send(&Message::Announcement(announcement), Vec::new(), ahead);
-                channel.announcer.note_sent(bytes, to, now);
+                channel.announcer.share.pay(bytes, to.path, now);
             }
-            let is_quiet = is_empty(&channel.announcer.told) && !channel.announcer.is_outdated(to);
-            quiet.extend(
-                (is_quiet && to.link.shared() == to.link.spans() && to.silence < config.silence).then_some(to.id),
-            );
+            let is_quiet = channel.announcer.told.is_empty() && !channel.announcer.is_outdated(to);
+            let trails = is_steady && is_quiet && to.link.shared() == to.link.spans() && to.silence < config.silence;
+            ahead.reach.write().sources.entry(to.id).and_modify(|source| source.trailing_at = trails.then_some(now));
             if is_quiet && !ahead.is_active() {
                 channel.streams.iter_mut().for_each(Stream::rest);
             }
         }
-        *ahead.trailing.lock() = (if self.own.is_steady(config, now) { quiet } else { Vec::new() }, now);
     }
 
     fn tick(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Now) {
         let (config, replica, uptime) = (&ahead.config, &ahead.overlay.replica, now.uptime);
         self.tick_at = uptime + config.tick();
         let needs_rounds = self.channels.values().any(|channel| channel.lister.is_listing);
-        let is_new_round = self.rounds.advance(needs_rounds, replica, &ahead.reach, config, uptime);
+        let is_new_round = self.rounds.advance(needs_rounds, ahead, uptime);
         for to in neighbors {
             let Channel { lister, announcer, fetcher, .. } =
                 self.channels.get_mut(&to.id).expect("every link has a channel");
-            is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach, config, uptime));
-            fetcher.tick(to, !is_empty(&announcer.told));
+            is_new_round.then(|| lister.begin_round(to, &announcer.told, &ahead.reach.read(), uptime));
+            fetcher.tick(to, !announcer.told.is_empty());
         }
         let published = replica.published().knowledge;
-        let links = Vec::from_iter(ahead.reach.read().sources.keys().copied());
+        let (links, known) =
+            (Vec::from_iter(ahead.reach.read().sources.keys().copied()), self.rounds.known().unwrap_or(&published));
         for link in links {
-            let known = self.rounds.known().unwrap_or(&published);
             ahead.reach.write().sources.get_mut(&link).into_iter().for_each(|source| source.list.tidy(known));
         }
         let is_behind = !ahead.watch.read().behind.is_empty();
@@ -257,25 +239,23 @@ impl Worker {
     fn fetch_in_background(&mut self, ahead: &ReadAhead, key: &Blob, reads: u16, now: Duration) -> bool {
         let (name, reach) = (name_of(key), ahead.reach.read());
         let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name, &reach));
-        let lacking = shown.lacks(&most(reach.goal(Mode::Strict), &span));
+        let lacking = shown.lacks(&reach.goal(Mode::Strict).most(&span));
         // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
         let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
         if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {
             return true;
         }
+        let reads = reads.saturating_add(self.channels.values().any(|channel| channel.fetcher.has_asked(key)).into());
         let offers = reach.behind(None).filter(|(_, source)| source.can_be_asked(&span.start));
-        let offers = offers.filter(|(_, source)| !shown.lacks(&lacking.meet(&source.offers(&span))).is_empty());
-        let refused =
-            offers.filter(|(link, _)| !self.ask(ahead, *link, key, &lacking, Claim::Background(reads), false));
-        refused.count() == 0
+        let offers = offers.filter(|(_, source)| !shown.lacks(&lacking.meet(&source.offer.most(&span))).is_empty());
+        let ask = || Ask { need: lacking.clone(), claim: Claim::Background(reads), as_frames: false };
+        offers.filter(|(link, _)| !self.ask(ahead, *link, key, ask())).count() == 0
     }
 
-    fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, need: &Vector, claim: Claim, as_frames: bool) -> bool {
+    fn ask(&mut self, ahead: &ReadAhead, link: u64, key: &Blob, ask: Ask) -> bool {
         let has_room =
-            || ahead.overlay.has_room(matches!(claim, Claim::Alone(_))) || !ahead.overlay.upto(key).is_empty();
-        self.channels
-            .get_mut(&link)
-            .is_some_and(|channel| has_room() && channel.fetcher.ask(key, need, claim, as_frames))
+            ahead.overlay.has_room(matches!(ask.claim, Claim::Alone(_))) || !ahead.overlay.upto(key).is_empty();
+        has_room && self.channels.get_mut(&link).is_some_and(|channel| channel.fetcher.ask(key, ask))
     }
 
     fn review_wants(&mut self, ahead: &ReadAhead, now: Now) {
@@ -283,17 +263,16 @@ impl Worker {
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
         let names = ahead.wants.lock().next_keys(with_others);
         for name in names {
-            let Progress { asks, as_frames, ready, wakers, strict_until } = {
+            let Progress { asks, ready, wakers, strict_until } = {
                 let reach = ahead.reach.read();
                 let shown = ahead.shown(&name, &reach);
-                ahead.wants.lock().review(&name, &reach, |writes| shown.lacks(writes), &ahead.config, now.uptime)
+                ahead.wants.lock().review(&name, &reach, &shown, now.uptime)
             };
             if strict_until.is_some() {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
             }
             wakers.into_iter().for_each(std::task::Waker::wake);
-            asks.into_iter()
-                .for_each(|(link, need, claim)| _ = self.ask(ahead, link, &name.1, &need, claim, as_frames));
+            asks.into_iter().for_each(|(link, ask)| _ = self.ask(ahead, link, &name.1, ask));
             for (link, request) in ready {
                 self.channels.get_mut(&link).into_iter().for_each(|channel| channel.fetcher.answer(request.clone()));
             }
@@ -304,6 +283,7 @@ impl Worker {
         let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
         channel.send_synced_keys(ahead);
         if channel.unsynced.is_none() {
+            step.awaited.extend(channel.fetcher.is_awaited().then_some(to.id));
             let (keys, is_hurried) = channel.fetcher.take(channel.room_bytes(to), to, ahead, now);
             step.hurried.extend(is_hurried.then_some(to.id));
             // The knowledge that came with a key may be ahead of the key's own last change.
@@ -314,7 +294,7 @@ impl Worker {
             && let Some(page) = channel.lister.next_page(to, &self.rounds, &ahead.reach, now.uptime)
         {
             let bytes = channel.send(&Message::Page(page), Vec::new(), ahead);
-            channel.lister.note_sent(bytes, to, now.uptime);
+            channel.lister.share.pay(bytes, to.path, now.uptime);
         }
         step.messages.extend(channel.unsent.drain(..).map(|(lane, message)| (to.id, lane, message)));
         step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
@@ -339,7 +319,7 @@ impl Worker {
         } else if is_idle() {
             step.on_history = !neighbors.is_empty();
         } else {
-            step.again = Some(reach.next_silence(config).map_or(self.tick_at, |at| at.min(self.tick_at)));
+            step.again = Some(reach.next_silence().map_or(self.tick_at, |at| at.min(self.tick_at)));
         }
     }
 }

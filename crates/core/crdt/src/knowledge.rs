@@ -35,6 +35,21 @@ impl Knowledge {
         self.0.len()
     }
 
+    /// Whether nothing is known.
+    pub fn is_empty(&self) -> bool {
+        self.stretch_count() == 0
+    }
+
+    /// Where something is known.
+    pub fn spans(&self) -> Spans {
+        self.iter().map(|(span, _)| span.clone()).collect()
+    }
+
+    /// What is known anywhere in the span.
+    pub fn most(&self, span: &Span) -> Vector {
+        self.overlapping(span).fold(Vector::default(), |most, (_, vector)| most.join(vector))
+    }
+
     /// What is known of the unit just after this border.
     pub fn at(&self, border: &Border) -> Vector {
         let stretch = self.0.after(border).next().filter(|(stretch, _)| stretch.start <= *border);
@@ -148,7 +163,7 @@ impl Knowledge {
 
     /// Joins in all that the other knows.
     pub fn join(&mut self, other: &Self) {
-        if self.stretch_count() == 0 {
+        if self.is_empty() {
             return self.clone_from(other);
         }
         let mut joins = Joins::default();
@@ -156,6 +171,42 @@ impl Knowledge {
         for run in joined.chunk_by(|(left, _), (right, _)| left.end == right.start) {
             self.0.replace(run[0].0.start.clone()..run[run.len() - 1].0.end.clone(), run.iter().cloned());
         }
+    }
+
+    /// What any of these knows.
+    pub fn joined<'a>(all: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut joined = Self::default();
+        all.into_iter().for_each(|knowledge| joined.join(knowledge));
+        joined
+    }
+
+    /// What both know. The cost follows this one's spans.
+    #[must_use]
+    pub fn meet(&self, other: &Self) -> Self {
+        let pieces = self.iter().flat_map(|(span, vector)| {
+            other.pieces(span).into_iter().map(move |(piece, other)| (piece, vector.meet(&other)))
+        });
+        Vec::from_iter(pieces).into()
+    }
+
+    /// The entries that the other does not cover, place by place.
+    #[must_use]
+    pub fn beyond(&self, other: &Self) -> Self {
+        Vec::from_iter(other.gains(self).map(|(span, theirs, mine)| (span, mine.beyond(theirs).collect()))).into()
+    }
+
+    /// The same, but each stretch stays whole, so that single keys in the other cut no holes in it.
+    #[must_use]
+    pub fn lacked_by(&self, other: &Self) -> Self {
+        let (mut lacked, mut gains) = (Self::default(), other.gains(self).peekable());
+        for (stretch, _) in self.iter() {
+            let mut entries = Vector::default();
+            while let Some((_, theirs, mine)) = gains.next_if(|(span, ..)| span.end <= stretch.end) {
+                entries = mine.beyond(theirs).fold(entries, |entries, dot| entries.with(dot));
+            }
+            (!entries.is_empty()).then(|| lacked.set(stretch.clone(), entries));
+        }
+        lacked
     }
 
     /// Replaces what is known over the span, also by less.

@@ -31,7 +31,7 @@ pub use key::{Key, Memo, NAME_BYTES};
 pub use knowledge::Knowledge;
 pub use packed::Packed;
 pub use removal::{Removal, Removals};
-pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap};
+pub use ring::{Border, HASH_SLOTS, Position, RING, Span, Spans, hash_tag, overlap, without};
 pub use tier::Tier;
 pub use time::Now;
 pub use vector::{Actor, Dot, Vector};

@@ -188,3 +188,8 @@ pub fn overlap(left: &Span, right: &Span) -> Option<Span> {
     let (start, end) = ((&left.start).max(&right.start), (&left.end).min(&right.end));
     (start < end).then(|| start.clone()..end.clone())
 }
+
+/// What the first set has and the second lacks.
+pub fn without(spans: &Spans, unwanted: &Spans) -> Spans {
+    spans.iter().flat_map(|span| unwanted.gaps(span)).collect()
+}

@@ -255,7 +255,14 @@ async fn main() -> Result<()> {
         .iter()
         .map(|(cell, kind)| read(&cluster, cell, keys, *kind, (options.duration, options.round_trip), true));
     let watches = READERS.map(|cell| watch_key(&cluster, cell, keys));
-    let (tallies, _) = tokio::try_join!(try_join_all(reads), try_join_all(watches))?;
+    let sent_bytes = async || anyhow::Ok(cluster.connect(SHIP).await?.status().await?.link_bytes_sent);
+    let sent_in_time = async {
+        sleep(BOUND).await;
+        sent_bytes().await
+    };
+    let (tallies, _, sent_in_time) = tokio::try_join!(try_join_all(reads), try_join_all(watches), sent_in_time)?;
+    let rate = (sent_bytes().await? - sent_in_time) as f64 / options.duration.saturating_sub(BOUND).as_secs_f64();
+    println!("after {BOUND:?}, the ship used {:.0}% of its link", 100.0 * rate / link_bytes);
     for ((cell, (is_pending, _)), tally) in kinds.iter().zip(tallies) {
         let ([first, later], kind) = (&tally.latencies, if *is_pending { "pending" } else { "unchanged" });
         let [early, late] = tally.stale;
@@ -266,11 +273,9 @@ async fn main() -> Result<()> {
     }
     for cell in ["core-1", CAMP, SHIP] {
         let status = cluster.connect(cell).await?.status().await?;
-        let (fetched, stale, traffic) = (status.fetched_reads, status.stale_reads, cluster.relay.traffic(cell));
+        let (fetched, stale) = (status.fetched_reads, status.stale_reads);
         let (sent, received) = (status.fetch_bytes_sent, status.fetch_bytes_received);
-        println!(
-            "{cell}: {fetched} reads waited, {stale} stale; fetch lanes sent {sent} B and received {received} B; {traffic:?}"
-        );
+        println!("{cell}: {fetched} reads waited, {stale} stale; fetch lanes sent {sent} B and received {received} B");
     }
     if options.lose_ship {
         cluster.relay.isolate(SHIP, Cut::Reset);

@@ -82,8 +82,7 @@ async fn read_in_bulk(cluster: &Cluster, cell: &str) -> Result<()> {
     expect(&mut cluster.connect(cell).await?, reads.collect()).await
 }
 
-async fn read_and_rewrite(cluster: &Cluster, cell: &str) -> Result<()> {
-    let mut client = cluster.connect(cell).await?;
+async fn read_and_rewrite(cluster: &Cluster, cell: &str, mut client: Client) -> Result<()> {
     for first in (0..STATES).step_by(1000) {
         let keys = Vec::from_iter((first..first + 1000).map(state));
         expect(&mut client, keys.iter().map(|key| (command!["GET", key], "packed".into())).collect()).await?;
@@ -129,7 +128,37 @@ async fn default_reads_wait_only_after_a_minute_and_are_then_never_stale() -> Re
     read_counters_beside(&cluster, 1..5000, read_in_bulk(&cluster, &homes[0])).await?;
     read_counters_beside(&cluster, 5000..10_000, move_twice(&cluster, slot)).await?;
     let (_, homes, _) = placement(&cluster, &counter(0)).await?;
-    read_counters_beside(&cluster, 10_000..COUNTERS, read_and_rewrite(&cluster, &homes[0])).await?;
+    let job = read_and_rewrite(&cluster, &homes[0], cluster.connect(&homes[0]).await?);
+    read_counters_beside(&cluster, 10_000..COUNTERS, job).await?;
+    ensure!(!cluster.connect(SHIP).await?.status().await?.caught_up, "the backlog ended too soon");
+
+    cluster.relay.shape(SHIP, Shape::default());
+    cluster.wait_until_caught_up().await?;
+    let states = (0..STATES).map(|index| (command!["GET", state(index)], "sent".into()));
+    expect(&mut cluster.connect_local(SHIP).await?, states.collect()).await
+}
+
+/// Every key that the job rewrites is merged by itself, and no order of the backlog can mend that soon.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_rewrites_many_keys_that_lie_among_the_bulk_of_a_backlog() -> Result<()> {
+    let cluster = start_unbalanced(4, 2, 2).await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    let bulk = (0..5000).map(|index| command!["SET", format!("{{crates}}:bulk:{index}"), noise(index, 20_000)]);
+    run_all(&cluster, SHIP, bulk).await?;
+    run_all(&cluster, SHIP, (0..STATES).map(|index| command!["SET", state(index), "packed"])).await?;
+    cluster.relay.shape(SHIP, LINK);
+    cluster.relay.heal();
+
+    let (_, homes, _) = placement(&cluster, &state(0)).await?;
+    let mut client = cluster.connect(&homes[0]).await?;
+    client.pipeline(&[command!["MESH", "READS", "STRICT"]]).await?;
+    let is_back = || async {
+        ensure!(cluster.run(&homes[0], command!["GET", state(0)]).await? == "packed", "the ship is not back");
+        Ok(())
+    };
+    cluster.wait_for("the ship to be back", is_back).await?;
+    read_and_rewrite(&cluster, &homes[0], client).await?;
     ensure!(!cluster.connect(SHIP).await?.status().await?.caught_up, "the backlog ended too soon");
 
     cluster.relay.shape(SHIP, Shape::default());

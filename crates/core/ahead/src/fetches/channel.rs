@@ -2,6 +2,7 @@
 //!
 //! What reads wait for goes first, shared fairly among their connections. The rest has a small part of the link.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
@@ -16,16 +17,19 @@ use crate::overlay::{Fetched, bare, versions};
 use crate::share::Share;
 use crate::{Neighbor, ReadAhead, name_of};
 
-/// The most fetches under way on one link, and the most of them that nobody waits for.
+/// The most fetches under way on one link, and of those that nobody waits for. Hot keys get as many again.
 const FETCHES_MAX: usize = 1 << 14;
 const BACKGROUND_MAX: usize = 256;
 
-struct Asked {
-    need: Vector,
-    claim: Claim,
+pub(crate) struct Ask {
+    pub need: Vector,
+    pub claim: Claim,
     /// Whether the key must come as frames, since an answer will not do.
-    as_frames: bool,
+    pub as_frames: bool,
 }
+
+/// The order of answers that nobody waits for: by rank, then by bytes for each read.
+type Turn = (Reverse<u8>, usize, Blob);
 
 enum Item {
     Ask(Blob),
@@ -34,7 +38,7 @@ enum Item {
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
-    asked: BTreeMap<Blob, Asked>,
+    asked: BTreeMap<Blob, Ask>,
     background_count: usize,
     /// What was asked for in the fetches that ended since the last tick. It would be in vain to ask for it again so soon.
     answered: BTreeMap<Blob, Vector>,
@@ -42,8 +46,8 @@ pub(crate) struct Fetcher {
     owed: BTreeSet<Blob>,
     waited_for: FairQueue<Item>,
     background_asks: Vec<Blob>,
-    /// By bytes for each read, then in order, with the bytes once they are known.
-    background_answers: BTreeMap<(usize, Blob), (Request, Option<usize>)>,
+    /// With the bytes once they are known.
+    background_answers: BTreeMap<Turn, (Request, Option<usize>)>,
     background_share: Share<20>,
     responder: Responder,
 }
@@ -54,6 +58,14 @@ impl Fetcher {
         !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
     }
 
+    pub fn has_asked(&self, key: &Blob) -> bool {
+        self.asked.contains_key(key)
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        !self.waited_for.is_empty()
+    }
+
     pub fn tick(&mut self, to: &Neighbor, is_behind: bool) {
         let cut_up = is_behind.then(|| crate::knowledge::cut_up_spans(&to.link.confirmed()));
         self.responder.set_cut_up(cut_up.unwrap_or_default());
@@ -61,20 +73,21 @@ impl Fetcher {
     }
 
     /// Returns whether the key is asked for now, or was already.
-    pub fn ask(&mut self, key: &Blob, need: &Vector, claim: Claim, as_frames: bool) -> bool {
+    pub fn ask(&mut self, key: &Blob, Ask { need, claim, as_frames }: Ask) -> bool {
         let is_background = matches!(claim, Claim::Background(_));
-        let is_full = self.asked.len() >= FETCHES_MAX || (is_background && self.background_count >= BACKGROUND_MAX);
+        let is_full = self.asked.len() >= FETCHES_MAX
+            || (is_background && self.background_count >= BACKGROUND_MAX << claim.rank());
         match self.asked.get(key) {
-            Some(asked) if !claim.outranks(asked.claim) => return true,
-            None if self.answered.get(key).is_some_and(|asked| asked.covers(need)) => return true,
+            Some(asked) if claim.rank() <= asked.claim.rank() => return true,
+            None if self.answered.get(key).is_some_and(|asked| asked.covers(&need)) => return true,
             None if is_full => return false,
             _ => (),
         }
         let earlier = self.end(key);
         let as_frames = as_frames || earlier.as_ref().is_some_and(|earlier| earlier.as_frames);
-        let need = earlier.map_or(need.clone(), |earlier| earlier.need.join(need));
+        let need = earlier.map_or(need.clone(), |earlier| earlier.need.join(&need));
         self.background_count += usize::from(is_background);
-        self.asked.insert(key.clone(), Asked { need, claim, as_frames });
+        self.asked.insert(key.clone(), Ask { need, claim, as_frames });
         self.queue_ask(key, claim);
         true
     }
@@ -96,7 +109,7 @@ impl Fetcher {
         }
     }
 
-    fn end(&mut self, key: &Blob) -> Option<Asked> {
+    fn end(&mut self, key: &Blob) -> Option<Ask> {
         let asked = self.asked.remove(key)?;
         self.background_count -= usize::from(matches!(asked.claim, Claim::Background(_)));
         Some(asked)
@@ -115,13 +128,13 @@ impl Fetcher {
     fn queue_background(&mut self, request: Request, bytes: Option<usize>) {
         let reads = if let Claim::Background(reads) = request.claim { usize::from(reads.max(1)) } else { 1 };
         let bytes_per_read = 256 * bytes.unwrap_or(KEY_WIRE_BYTES) / reads;
-        self.background_answers.insert((bytes_per_read, request.key.clone()), (request, bytes));
+        self.background_answers
+            .insert((Reverse(request.claim.rank()), bytes_per_read, request.key.clone()), (request, bytes));
     }
 
     pub fn receive(
         &mut self,
-        note: Note,
-        carried: Carried,
+        (note, carried): (Note, Carried),
         from: &Neighbor,
         ahead: &ReadAhead,
         now: Now,
@@ -137,10 +150,8 @@ impl Fetcher {
                 digest.is_none().then(|| ahead.evidence.lock().forget(&name));
                 let request = Request { key, base, digest: digest.map(u64::from_le_bytes), claim };
                 ahead.wants.lock().add_peer(&name, from.id, request, news, now.uptime);
-                let is_within_limit = self.owed.len() <= 2 * FETCHES_MAX;
-                return is_within_limit
-                    .then_some(())
-                    .ok_or(Malformed::new("the peer has too many fetches under way").into());
+                let fault = || Malformed::new("the peer has too many fetches under way").into();
+                return (self.owed.len() <= 2 * FETCHES_MAX).then_some(()).ok_or_else(fault);
             }
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
@@ -181,13 +192,7 @@ impl Fetcher {
     }
 
     /// What is to be said now, within about this many bytes, and whether the link's sending half must be polled.
-    pub fn take(
-        &mut self,
-        mut room_bytes: usize,
-        to: &Neighbor,
-        ahead: &ReadAhead,
-        now: Now,
-    ) -> (Vec<(Note, Frame)>, bool) {
+    pub fn take(&mut self, mut room_bytes: usize, to: &Neighbor, ahead: &ReadAhead, now: Now) -> (Vec<Said>, bool) {
         let (mut keys, mut waited_for) = (Vec::new(), std::mem::take(&mut self.waited_for));
         while room_bytes > 0
             && let Some(bytes) = waited_for.serve(|item| {
@@ -225,12 +230,12 @@ impl Fetcher {
         for Said { frame, .. } in keys.iter().filter(|said| !matches!(said.note, Note::Ask { .. })) {
             self.owed.remove(&frame.keys[0].key);
         }
-        (keys.into_iter().map(|Said { note, frame }| (note, frame)).collect(), is_hurried)
+        (keys, is_hurried)
     }
 
     /// None if the fetch has ended while it was queued.
     fn make_ask(&mut self, key: Blob, ahead: &ReadAhead, now: Now) -> Option<Said> {
-        let Asked { need, claim, as_frames } = self.asked.get(&key)?;
+        let Ask { need, claim, as_frames } = self.asked.get(&key)?;
         let (digest, base) = match (!as_frames).then(|| ahead.overlay.look(&key, now)).flatten() {
             Some(mine) => (Some(mine.digest().to_le_bytes()), mine.frame.upto),
             None => {

@@ -11,13 +11,14 @@ use cellmesh_crdt::Vector;
 use cellmesh_replica::Receipt;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::channel::Fetcher;
+pub(crate) use self::channel::{Ask, Fetcher};
 pub(crate) use self::evidence::{Checked, Evidence};
+pub(crate) use self::responder::Said;
 pub(crate) use self::wants::{Need, Progress, Wants};
 pub(crate) use self::wishes::Wishes;
 
 /// Who waits for a fetch. A later one is more pressing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
     /// Nobody, but the key was read this often.
     Background(u16),
@@ -28,8 +29,13 @@ pub(crate) enum Claim {
 }
 
 impl Claim {
-    fn outranks(self, other: Self) -> bool {
-        self > other && std::mem::discriminant(&self) != std::mem::discriminant(&other)
+    /// Keys that are read again and again go before others that nobody waits for, however large they are.
+    fn rank(self) -> u8 {
+        match self {
+            Self::Background(reads) => u8::from(reads > 1),
+            Self::Pipelined(_) => 2,
+            Self::Alone(_) => 3,
+        }
     }
 }
 

@@ -32,7 +32,7 @@ pub(crate) struct Request {
 }
 
 /// An answer, or a fetch.
-pub(super) struct Said {
+pub(crate) struct Said {
     pub note: Note,
     pub frame: Frame,
 }

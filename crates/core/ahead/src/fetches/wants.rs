@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use cellmesh_crdt::{Border, Vector};
 
-use super::Claim;
 use super::responder::Request;
+use super::{Ask, Claim};
 use crate::goals::Reach;
-use crate::knowledge::most;
-use crate::{Config, Mode, Name};
+use crate::reads::Shown;
+use crate::{Mode, Name};
 
 /// The most keys that one connection has fetched at once.
 const KEYS_PER_READER_MAX: usize = 4096;
@@ -48,9 +48,7 @@ struct Want {
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The links to ask, and for what.
-    pub asks: Vec<(u64, Vector, Claim)>,
-    /// Whether a peer can take the key only as frames.
-    pub as_frames: bool,
+    pub asks: Vec<(u64, Ask)>,
     /// The peers' fetches that can be answered.
     pub ready: Vec<(u64, Request)>,
     /// The reads to wake, and when the last `STRICT` one among them came.
@@ -66,6 +64,7 @@ pub(crate) struct Wants {
     cursor: Name,
     /// How many keys each connection waits for.
     readers: BTreeMap<u64, usize>,
+    pub worker: Option<Waker>,
 }
 
 impl Wants {
@@ -96,6 +95,7 @@ impl Wants {
         *count += 1;
         let claim = if *count == 1 { Claim::Alone(short_name) } else { Claim::Pipelined(short_name) };
         self.add(name, Want { waiter, need, claim, since: now, answered: Vec::new() });
+        self.worker.take().into_iter().for_each(Waker::wake);
         true
     }
 
@@ -130,22 +130,16 @@ impl Wants {
         names
     }
 
-    /// Looks at all who wait for a key. `lacks` gives the part of some writes that it does not show.
-    pub fn review(
-        &mut self,
-        name: &Name,
-        reach: &Reach,
-        lacks: impl Fn(&Vector) -> Vector,
-        config: &Config,
-        now: Duration,
-    ) -> Progress {
+    /// Looks at all who wait for a key.
+    pub fn review(&mut self, name: &Name, reach: &Reach, shown: &Shown, now: Duration) -> Progress {
+        let (config, lacks) = (&reach.config, |writes: &Vector| shown.lacks(writes));
         let (span, mut progress) = (Border::around_key(name.0, &name.1), Progress::default());
         for mut want in self.keys.remove(name).into_iter().flatten() {
             // The reads of a pipeline are polled only once before their turn, so their fetches must start from here.
             if let Need::Word(mode) = want.need
                 && !reach.is_unheard(mode, &span)
             {
-                want.need = Need::Goal(mode, most(reach.goal(mode), &span));
+                want.need = Need::Goal(mode, reach.goal(mode).most(&span));
             }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
@@ -168,9 +162,11 @@ impl Wants {
                 !lacking.is_empty()
                     && source.can_be_asked(&span.start)
                     && !want.answered.contains(link)
-                    && ((is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offers(&span))).is_empty())
+                    && ((is_astray && !source.is_holder) || !lacks(&lacking.meet(&source.offer.most(&span))).is_empty())
             });
-            let asks = Vec::from_iter(links.map(|(link, _)| (link, lacking.clone(), want.claim)));
+            let as_frames = matches!(&want.waiter, Waiter::Peer(_, request) if request.digest.is_none());
+            let ask = || Ask { need: lacking.clone(), claim: want.claim, as_frames };
+            let asks = Vec::from_iter(links.map(|(link, _)| (link, ask())));
             // Goals are out of date for a while after a move, so two cells that each waited for all could wait for each other.
             let is_over = if from.is_some() { asks.is_empty() } else { lacking.is_empty() };
             if is_gone || (is_over && !matches!(want.need, Need::Word(_))) {
@@ -178,7 +174,6 @@ impl Wants {
                 continue;
             }
             progress.asks.extend(asks);
-            progress.as_frames |= matches!(&want.waiter, Waiter::Peer(_, request) if request.digest.is_none());
             self.keys.entry(name.clone()).or_default().push(want);
         }
         progress

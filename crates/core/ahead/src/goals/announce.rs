@@ -4,15 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, RING, Spans};
+use cellmesh_crdt::{Knowledge, RING, Spans, without};
 use cellmesh_replica::Replica;
-use parking_lot::RwLock;
 
 use super::source::Source;
 use super::{Announcement, Goal, Reach};
-use crate::knowledge::{self, Packed, beyond, is_empty, joined, lacked, meet, outline, without, without_single_keys};
+use crate::knowledge::{Packed, outline};
 use crate::share::Share;
-use crate::{Config, Mode, Neighbor};
+use crate::{Config, Neighbor};
 
 /// Beyond this, knowledge is cut up by keys that were merged ahead of a backlog.
 const STRETCHES_MAX: usize = 1024;
@@ -38,14 +37,13 @@ impl Own {
     }
 
     /// Takes a look.
-    pub fn sample(&mut self, replica: &Replica, reach: &RwLock<Reach>, config: &Config, now: Duration) {
+    pub fn sample(&mut self, replica: &Replica, in_reach: &Knowledge, config: &Config, now: Duration) {
         (self.published, self.accepted) = (replica.published().knowledge, replica.accepted());
         // The end of the log has all that this cell has confirmed to anybody. But a disk that has failed will never send it.
         let mut known = if replica.health().is_ok() { replica.latest(&RING).0 } else { (*self.published).clone() };
         if self.is_cut_up() {
             // Those keys' writes are in a peer's goal, which is passed on.
-            let in_reach = reach.read().goal(Mode::Strict).clone();
-            known = beyond(&known, &in_reach);
+            known = known.beyond(in_reach);
         }
         if self.samples.back().is_none_or(|(_, last)| **last != known) {
             if !self.is_growing(config, now) {
@@ -66,7 +64,7 @@ impl Own {
     pub fn date(&mut self, reach: &mut Reach, config: &Config, now: Duration) {
         if self.dated.as_ref().is_none_or(|(at, _)| now >= *at + config.round()) {
             let dated = self.dated.replace((now, self.latest())).map(|(_, dated)| dated).unwrap_or_default();
-            reach.timeline.add(now + config.own_due(), &lacked(&self.latest(), &dated), config);
+            reach.timeline.add(now + config.own_due(), &self.latest().lacked_by(&dated), config);
         }
     }
 
@@ -105,7 +103,7 @@ pub(crate) struct Announcer {
     goes_on: bool,
     /// When the peer was last told again what is due.
     retold_at: Duration,
-    share: Share<10>,
+    pub share: Share<10>,
 }
 
 impl Announcer {
@@ -120,19 +118,21 @@ impl Announcer {
 
     /// The writes of this cell's own that the peer is to hear of.
     fn own_writes(&self, spans: &Spans, own: &Own, confirmed: &Knowledge) -> Knowledge {
-        let unconfirmed = lacked(&own.latest().over(spans.iter()), confirmed);
+        let unconfirmed = own.latest().over(spans.iter()).lacked_by(confirmed);
         // A write stays in the goal when it arrives here. And nothing says how old the writes in a new span are.
         let mut writes =
-            joined([&meet(&unconfirmed, &self.told), &unconfirmed.over(without(spans, &self.spans).iter())]);
-        own.samples.front().into_iter().for_each(|(_, waiting)| writes.join(&meet(&unconfirmed, waiting)));
+            Knowledge::joined([&unconfirmed.meet(&self.told), &unconfirmed.over(without(spans, &self.spans).iter())]);
+        own.samples.front().into_iter().for_each(|(_, waiting)| writes.join(&unconfirmed.meet(waiting)));
         writes
     }
 
     fn goal(&self, to: &Neighbor, spans: &Spans, own: &Own, confirmed: &Knowledge, reach: &Reach) -> Goal {
         let mut named = spans.clone();
         if to.link.is_uplink() {
-            let kept = &knowledge::spans(&self.told) & &own.accepted;
-            named.extend(without(&kept, &reach.spoken_beside(to.id)));
+            let homes =
+                reach.sources.iter().filter(|(id, source)| **id != to.id && !source.is_down && !source.has_ended);
+            let taken_over = homes.flat_map(|(_, source)| &source.spoken & &source.synced).collect();
+            named.extend(without(&(&self.told.spans() & &own.accepted), &taken_over));
         }
         let others = || reach.behind(Some(to.id)).map(|(_, source)| source);
         let heard = others().flat_map(Source::goals).map(|goal| (goal, &named, usize::MAX));
@@ -151,20 +151,23 @@ impl Announcer {
         &mut self,
         to: &Neighbor,
         own: &Own,
-        reach: &RwLock<Reach>,
-        config: &Config,
+        reach: &Reach,
+        has_news: bool,
         now: Duration,
     ) -> Option<Announcement> {
-        if !self.share.has_room(now) {
+        let (config, is_time) = (&reach.config, now >= self.told_at + 2 * reach.config.tick());
+        if !self.share.has_room(now) || (self.goes_on && !is_time && !has_news) {
             return None;
         }
-        let (shared, mut confirmed, reach) = (to.link.shared(), to.link.confirmed(), reach.read());
-        if confirmed.stretch_count() > STRETCHES_MAX && own.published.stretch_count() > own.latest().stretch_count() {
-            confirmed = without_single_keys(&confirmed);
-        }
-        let spans = without(&shared, &without(&reach.awaited_beside(to.id), &self.spans));
-        let goal = self.goal(to, &spans, own, &confirmed, &reach);
-        let (told, doubts) = (goal.all(), reach.doubts_for(to.id, &spans));
+        let (shared, confirmed, others) = (to.link.shared(), to.link.confirmed(), || reach.working(Some(to.id)));
+        // A cell cannot speak for a span that it has yet to hear of on another link.
+        let awaited = others().flat_map(|source| source.awaited.clone()).collect();
+        let spans = without(&shared, &without(&awaited, &self.spans));
+        let goal = self.goal(to, &spans, own, &confirmed, reach);
+        let lateness = Knowledge::joined(others().map(|source| &source.lateness)).over(spans.iter());
+        let doubts =
+            Goal::gather(lateness, others().map(|source| (&source.doubts, &spans, usize::MAX)), &Knowledge::default());
+        let told = goal.all();
 
         // A peer must hear at once of a cell that has come or gone, but not of each write.
         let is_news = (&shared, &spans) != (&self.shared, &self.spans)
@@ -172,30 +175,26 @@ impl Announcer {
             || doubts.all() != self.doubts;
         // While writes go on, so do announcements. A peer can then tell a cell that has no backlog from one that is held up.
         // They also go on while this cell depends on the peer's: its network confirms them, so a link that works is never silent.
-        let depends = |source: &Source| !is_empty(&source.goal.all()) || !source.unspoken.is_empty();
-        let goes_on = !is_empty(&told)
+        let depends = |source: &Source| !source.goal.all().is_empty() || !source.unspoken.is_empty();
+        let goes_on = !told.is_empty()
             || !doubts.0.is_empty()
             || spans != shared
             || own.has_changed(&spans)
             || reach.sources.get(&to.id).is_some_and(depends);
-        if !is_news && !((goes_on || self.goes_on) && now >= self.told_at + 2 * config.tick()) {
+        if !is_news && !((goes_on || self.goes_on) && is_time) {
             return None;
         }
-        let (dated, timeline) = (joined([&self.told, &confirmed]), &reach.timeline);
+        let (dated, timeline) = (Knowledge::joined([&self.told, &confirmed]), &reach.timeline);
         let mut dates = timeline.dates(&told, dated, config, now);
         // A new home passes on what it has been filled with, and a peer may have forgotten an age that this cell has not.
         let mut due = timeline.due.over(without(&spans, &self.spans).iter().filter(|_| to.link.is_in_core()));
         if now >= self.retold_at + config.round() {
-            due.join(&meet(&told, &timeline.due));
+            due.join(&told.meet(&timeline.due));
             self.retold_at = now;
         }
-        dates.extend((!is_empty(&due)).then_some((Duration::ZERO, Packed(due))));
+        dates.extend((!due.is_empty()).then_some((Duration::ZERO, Packed(due))));
         (self.shared, self.spans, self.told, self.doubts) = (shared, spans, told, doubts.all());
         (self.goes_on, self.told_at) = (goes_on, now);
         Some(Announcement { at: now, spans: self.spans.iter().cloned().collect(), goal, doubts, dates, goes_on })
-    }
-
-    pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {
-        self.share.pay(bytes, to.path, now);
     }
 }

@@ -25,9 +25,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announce::{Announcer, Own};
 pub(crate) use self::reach::{Reach, Watch};
+pub(crate) use self::source::Source;
 pub(crate) use self::tenure::{Tenure, Tenures};
 use crate::Mode;
-use crate::knowledge::{Packed, is_empty, joined, lacked};
+use crate::knowledge::Packed;
 
 /// Links form a tree, but may hold a cycle. A goal whose writes have gone out of reach dies after this many links.
 const HOPS_MAX: usize = 10;
@@ -49,15 +50,15 @@ impl Goal {
         for (goal, spans, hops_max) in heard {
             let layers = by_hops[1..].iter_mut().zip(goal.by_hops().take(hops_max));
             layers
-                .filter(|(_, writes)| !is_empty(writes))
+                .filter(|(_, writes)| !writes.is_empty())
                 .for_each(|(all, writes)| all.0.join(&writes.over(spans.iter())));
         }
         let mut nearer = Knowledge::default();
-        for Packed(writes) in by_hops.iter_mut().filter(|writes| !is_empty(&writes.0)) {
-            *writes = lacked(&lacked(writes, &nearer), confirmed);
+        for Packed(writes) in by_hops.iter_mut().filter(|writes| !writes.0.is_empty()) {
+            *writes = writes.lacked_by(&nearer).lacked_by(confirmed);
             nearer.join(writes);
         }
-        while by_hops.pop_if(|writes| is_empty(&writes.0)).is_some() {}
+        while by_hops.pop_if(|writes| writes.0.is_empty()).is_some() {}
         Self(by_hops)
     }
 
@@ -70,7 +71,7 @@ impl Goal {
     }
 
     fn all(&self) -> Knowledge {
-        joined(self.by_hops())
+        Knowledge::joined(self.by_hops())
     }
 }
 
@@ -102,7 +103,7 @@ pub(crate) struct Announcement {
     goal: Goal,
     doubts: Goal,
     /// Some of its writes, with the time until they are due: at least those that the last one did not name.
-    dates: Vec<(Duration, Packed)>,
+    dates: Vec<timeline::Dated>,
     /// Whether another follows within two ticks.
     goes_on: bool,
 }

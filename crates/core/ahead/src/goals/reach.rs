@@ -3,29 +3,27 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cellmesh_crdt::{Knowledge, Span, Spans, Vector};
+use cellmesh_crdt::{Knowledge, Span, Spans, Vector, without};
 use cellmesh_replica::Replica;
 
+use super::doubted;
 use super::source::Source;
 use super::timeline::Timeline;
-use super::{Announcement, Goal, Greeting, Tenure, doubted};
-use crate::knowledge::{is_empty, joined, lacked, meet, most, outline, spans, without};
+use crate::knowledge::outline;
 use crate::{Config, Mode, Neighbor};
 
 #[derive(Default)]
 pub(crate) struct Reach {
+    pub config: Config,
     /// By link. One outlasts its link, since its list stays true.
     pub sources: BTreeMap<u64, Source>,
-    pub(super) timeline: Timeline,
+    pub timeline: Timeline,
     /// What the replica lacked of the writes in reach, and of those that are due.
     in_reach: Knowledge,
     due: Knowledge,
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
-    /// By link: the doubts that its lateness raises, and the spans that are new to this cell and wait for its word.
-    lateness: BTreeMap<u64, Knowledge>,
-    awaited: BTreeMap<u64, Spans>,
     /// The spans of the replica for which some peer has spoken, or none needs to.
     heard: Spans,
     /// A cell that has been held up has not read its links, so their silence says nothing.
@@ -47,53 +45,34 @@ pub(crate) struct Watch {
 }
 
 impl Reach {
-    pub fn add_link(&mut self, neighbor: &Neighbor, tenure: Tenure, config: &Config, now: Duration) {
-        self.sources.insert(neighbor.id, Source::new(neighbor, tenure, config, now));
-    }
-
-    pub fn handle_greeting(&mut self, link: u64, greeting: Greeting, config: &Config) {
-        if let Some(source) = self.sources.get_mut(&link) {
-            source.handle_greeting(greeting, config);
-        }
-    }
-
-    /// Returns whether other peers should hear of it at once.
-    pub fn handle_announcement(
-        &mut self,
-        from: &Neighbor,
-        announcement: Announcement,
-        config: &Config,
-        now: Duration,
-    ) -> bool {
-        let source = self.sources.get_mut(&from.id);
-        source.is_some_and(|source| source.handle_announcement(announcement, from, &mut self.timeline, config, now))
+    pub fn new(config: Config) -> Self {
+        Self { config, ..Self::default() }
     }
 
     /// Works out what follows from all that was heard.
-    pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, config: &Config, now: Duration) -> Watch {
-        let (known, accepted, can_ask) =
-            (&*replica.published().knowledge, &replica.accepted(), replica.health().is_ok());
+    pub fn update(&mut self, neighbors: &[Neighbor], replica: &Replica, now: Duration) -> Watch {
+        let (config, known, accepted) = (self.config, &*replica.published().knowledge, &replica.accepted());
         if now > std::mem::replace(&mut self.updated_at, now) + 2 * config.tick() {
             self.listening_since = now;
         }
         let links = BTreeMap::from_iter(neighbors.iter().map(|neighbor| (neighbor.id, neighbor)));
+        let (lost, can_ask) = (self.timeline.lost_due_spans(known), replica.health().is_ok());
         for (id, source) in &mut self.sources {
-            source.follow(links.get(id).copied(), (accepted, can_ask), self.listening_since, config, now);
+            source.follow(links.get(id).copied(), accepted, self.listening_since, now);
+            source.judge_lateness(&lost, can_ask, now);
         }
-        let mut kept = self.find_unheard(known, accepted, config, now);
-        let is_stuck = |source: &Source| source.announced_at.is_some_and(|at| now >= at + config.patience());
-        kept.extend(
-            self.working().filter(|(_, it)| !it.is_holder && is_stuck(it)).flat_map(|(_, it)| it.spoken.clone()),
-        );
+        let mut kept = self.find_unheard(accepted, now);
+        let is_stuck = |it: &&Source| !it.is_holder && it.announced_at.is_some_and(|at| now >= at + config.patience());
+        kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
         self.sources.values_mut().for_each(|source| source.unpark(&kept, now));
-        self.sources.retain(|_, source| !source.is_spent(config, now));
+        self.sources.retain(|_, source| !source.is_spent(now));
 
-        let in_reach = lacked(&joined(self.sources.values().map(|source| &source.writes)), known);
-        self.timeline.advance(&self.in_reach, &in_reach, known, config, now);
-        (self.due, self.in_reach) = (lacked(&meet(&in_reach, &self.timeline.due), known), in_reach);
-        let announced_at = self.working().filter_map(|(_, source)| source.announced_at);
+        let in_reach = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
+        self.timeline.advance(&self.in_reach, &in_reach, known, config.gap(), now);
+        (self.due, self.in_reach) = (in_reach.meet(&self.timeline.due).lacked_by(known), in_reach);
+        let announced_at = self.working(None).filter_map(|source| source.announced_at);
         Watch {
-            behind: &(&spans(&self.in_reach) | &self.unheard_strict) | &self.unheard_merged,
+            behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
             merged_until: self.timeline.first_due(&self.in_reach).map(|at| at + config.margin() / 2),
@@ -101,68 +80,47 @@ impl Reach {
         }
     }
 
-    fn working(&self) -> impl Iterator<Item = (u64, &Source)> {
-        self.behind(None).filter(|(_, source)| source.is_working())
+    /// Those of the sources [behind](Self::behind) a link whose own links work.
+    pub(super) fn working(&self, link: Option<u64>) -> impl Iterator<Item = &Source> {
+        self.behind(link).map(|(_, source)| source).filter(|source| !source.is_down && !source.has_ended)
+    }
+
+    fn doubts(&self) -> Knowledge {
+        Knowledge::joined(self.working(None).flat_map(|source| source.doubts.by_hops().chain([&source.lateness])))
     }
 
     /// Returns all the spans that are in doubt for `MERGED` reads, also those that this cell only passes on.
-    fn find_unheard(&mut self, known: &Knowledge, accepted: &Spans, config: &Config, now: Duration) -> Spans {
-        let towards_core = || self.working().filter(|(_, source)| !source.is_holder);
-        let by_homes = Spans::from_iter(towards_core().flat_map(|(_, source)| source.spoken.clone()));
+    fn find_unheard(&mut self, accepted: &Spans, now: Duration) -> Spans {
+        let towards_core = || self.working(None).filter(|source| !source.is_holder);
+        let by_homes = Spans::from_iter(towards_core().flat_map(|source| source.spoken.clone()));
         // The first to speak may be as new here as this cell is.
-        let unspoken = Spans::from_iter(towards_core().flat_map(|(_, source)| source.unspoken.clone()));
-        let heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
-        // A span that is new to this cell may have a backlog that is due elsewhere.
-        let past_grace = towards_core().filter(|(_, source)| now >= source.grace_until);
-        let awaited = BTreeMap::from_iter(past_grace.map(|(id, source)| (id, without(&source.unspoken, &heard))));
-        let lost = self.timeline.lost_due_spans(known);
-        let lateness =
-            BTreeMap::from_iter(self.working().map(|(id, source)| (id, source.lateness(&lost, config, now))));
-        let doubts = joined(lateness.values().chain(self.working().flat_map(|(_, source)| source.doubts.by_hops())));
+        let unspoken = Spans::from_iter(towards_core().flat_map(|source| source.unspoken.clone()));
+        self.heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
+        for source in self.sources.values_mut() {
+            // A span that is new to this cell may have a backlog that is due elsewhere.
+            let is_awaited = !source.is_holder && now >= source.grace_until;
+            source.awaited = if is_awaited { without(&source.unspoken, &self.heard) } else { Spans::new() };
+        }
+        let doubts = self.doubts();
         let (mut merged, mut strict) = (doubted(&doubts, Mode::Merged), doubted(&doubts, Mode::Strict));
-        merged.extend(awaited.values().flat_map(Spans::clone));
-        for (_, source) in self.working() {
-            strict.extend(source.unspoken.clone());
-            strict.extend(if source.is_holder {
-                source.expected.clone()
-            } else {
-                without(&source.expected, &by_homes)
-            });
+        for Source { is_holder, expected, awaited, unspoken, .. } in self.working(None) {
+            merged.extend(awaited.clone());
+            strict.extend(unspoken | &if *is_holder { expected.clone() } else { without(expected, &by_homes) });
         }
         (self.unheard_merged, self.unheard_strict) = (&merged & accepted, &strict & accepted);
-        (self.heard, self.awaited, self.lateness) = (heard, awaited, lateness);
         merged
-    }
-
-    /// The doubts that a link's peer is to hear of.
-    pub(super) fn doubts_for(&self, link: u64, spans: &Spans) -> Goal {
-        let others = || self.behind(Some(link)).filter(|(_, source)| source.is_working());
-        let own = joined(others().filter_map(|(id, _)| self.lateness.get(&id))).over(spans.iter());
-        Goal::gather(own, others().map(|(_, source)| (&source.doubts, spans, usize::MAX)), &Knowledge::default())
-    }
-
-    /// The spans that this cell cannot speak for on a link, since it has yet to hear of them on another.
-    pub(super) fn awaited_beside(&self, link: u64) -> Spans {
-        self.behind(Some(link)).filter_map(|(id, _)| self.awaited.get(&id)).flat_map(Spans::clone).collect()
-    }
-
-    /// The spans that another link towards the core has taken over.
-    pub(super) fn spoken_beside(&self, link: u64) -> Spans {
-        let others = self.working().filter(|(id, source)| *id != link && !source.is_holder);
-        others.flat_map(|(_, source)| &source.spoken & &source.synced).collect()
     }
 
     /// What peers must hear of at once when it changes.
     pub fn outline(&self) -> impl PartialEq + use<> {
         let strays = Spans::from_iter(self.sources.values().flat_map(|source| source.stray.clone()));
-        let doubts = self.lateness.values().chain(self.working().flat_map(|(_, source)| source.doubts.by_hops()));
-        (outline(&self.in_reach), strays, joined(doubts), self.unheard_merged.clone())
+        (outline(&self.in_reach), strays, self.doubts(), self.unheard_merged.clone())
     }
 
     /// When a link that offers something will have been silent for too long.
-    pub fn next_silence(&self, config: &Config) -> Option<Duration> {
-        let offering = self.sources.values().filter(|source| !source.is_down && !is_empty(&source.offer));
-        offering.map(|source| source.heard_at + config.silence).min()
+    pub fn next_silence(&self) -> Option<Duration> {
+        let offering = self.sources.values().filter(|source| !source.is_down && !source.offer.is_empty());
+        offering.map(|source| source.heard_at + self.config.silence).min()
     }
 
     /// The writes that a read of this mode must show.
@@ -183,19 +141,7 @@ impl Reach {
 
     /// What is in reach in the span, for this cell or through it for a link's peer.
     pub fn within(&self, span: &Span, link: Option<u64>) -> Vector {
-        self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&most(&source.writes, span)))
-    }
-
-    /// Whether the link's peer has spoken for all that the link syncs.
-    pub fn has_heard(&self, link: u64) -> bool {
-        self.sources
-            .get(&link)
-            .is_some_and(|source| !source.is_down && without(&source.synced, &source.spoken).is_empty())
-    }
-
-    /// Whether the replica has all that is in reach over the link.
-    pub fn has_brought_all(&self, link: u64, known: &Knowledge) -> bool {
-        self.sources.get(&link).is_none_or(|source| known.covers_all(&source.offer))
+        self.behind(link).fold(Vector::default(), |all, (_, source)| all.join(&source.writes.most(span)))
     }
 
     /// Whether time alone changes nothing.

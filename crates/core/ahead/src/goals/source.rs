@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Knowledge, RING, Span, Spans, Vector};
+use cellmesh_crdt::{Border, Knowledge, RING, Spans, without};
 
 use super::timeline::Timeline;
 use super::{Announcement, Goal, Greeting, Tenure, doubt};
-use crate::knowledge::{Packed, is_empty, joined, most, outline, spans, without};
+use crate::knowledge::{Packed, outline};
 use crate::lists::List;
 use crate::{Config, Mode, Neighbor};
 
@@ -15,6 +15,7 @@ const DRIFT_MAX: f64 = 0.001;
 
 #[derive(Default)]
 pub(crate) struct Source {
+    config: Config,
     pub is_uplink: bool,
     pub is_holder: bool,
     /// When its link came up, and last brought bytes.
@@ -42,10 +43,16 @@ pub(crate) struct Source {
     clock_lead: Option<(f64, Duration)>,
     pub(super) goal: Goal,
     /// The part of that goal which it can be asked for.
-    pub(super) offer: Knowledge,
+    pub offer: Knowledge,
     /// Where the goal is stray.
     pub(super) stray: Spans,
+    /// The doubts that it has told of, and those that its own lateness raises.
     pub(super) doubts: Goal,
+    pub(super) lateness: Knowledge,
+    /// The spans that are new to this cell, and wait for its word.
+    pub(super) awaited: Spans,
+    /// When this end last had nothing to announce, though writes went on without a pause.
+    pub trailing_at: Option<Duration>,
     /// Its goals for spans that have left the link, and until when they count at least.
     pub(super) parked: Vec<(Duration, Goal)>,
     /// All the writes that count now.
@@ -55,31 +62,23 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    pub(super) fn new(neighbor: &Neighbor, tenure: Tenure, config: &Config, now: Duration) -> Self {
-        let (is_uplink, is_holder) = (neighbor.link.is_uplink(), neighbor.link.is_to_holder());
-        let expected = Spans::from_iter((is_uplink || is_holder).then(|| RING.clone()));
+    pub fn new(Neighbor { link, .. }: &Neighbor, tenure: Tenure, config: Config, now: Duration) -> Self {
+        let (is_uplink, is_holder, all_if) =
+            (link.is_uplink(), link.is_to_holder(), |it: bool| it.then(|| RING.clone()));
+        let mut new = Self { config, is_uplink, is_holder, linked_at: now, heard_at: now, ..Self::default() };
+        new.expected.extend(all_if(is_uplink || is_holder));
+        new.ever_synced.extend(all_if(link.is_in_core()));
         // A core cell answers for cells that have been joined for longer, so only the peer's own absence counts.
-        let tenure = if neighbor.link.is_in_core() { tenure.long_in_core(config) } else { tenure };
+        let tenure = Tenure { with_core: if link.is_in_core() { config.merged } else { tenure.with_core }, ..tenure };
         // Until the peer has said otherwise, it has been joined for long.
-        let grace_until = now + config.due().saturating_sub(tenure.with_core);
-        let tenure = Some(tenure);
-        let ever_synced = Spans::from_iter(neighbor.link.is_in_core().then(|| RING.clone()));
-        let (linked_at, heard_at) = (now, now);
-        Self {
-            is_uplink,
-            is_holder,
-            linked_at,
-            heard_at,
-            tenure,
-            grace_until,
-            expected,
-            ever_synced,
-            ..Self::default()
-        }
+        (new.tenure, new.grace_until) = (Some(tenure), now + config.due().saturating_sub(tenure.with_core));
+        new
     }
 
-    pub(super) fn handle_greeting(&mut self, Greeting { tenure, holds }: Greeting, config: &Config) {
-        let Some(tenure) = self.tenure.take().map(|own| own.agreed_with(tenure)) else { return };
+    pub fn handle_greeting(&mut self, Greeting { tenure, holds }: Greeting) {
+        let (Some(tenure), config) = (self.tenure.take().map(|own| own.agreed_with(tenure)), self.config) else {
+            return;
+        };
         self.grace_until = self.linked_at + config.due().saturating_sub(tenure);
         if tenure >= config.silence {
             self.expected.clear();
@@ -89,27 +88,27 @@ impl Source {
     }
 
     /// Returns whether other peers should hear of it at once.
-    pub(super) fn handle_announcement(
+    pub fn handle_announcement(
         &mut self,
-        Announcement { at, spans: spoken, goal, doubts, dates, goes_on }: Announcement,
-        neighbor: &Neighbor,
+        said: Announcement,
+        from: &Neighbor,
         timeline: &mut Timeline,
-        config: &Config,
         now: Duration,
     ) -> bool {
+        let (Announcement { at, spans: spoken, goal, doubts, dates, goes_on }, config) = (said, &{ self.config });
         // A field cell may speak only of what it was given.
-        self.ever_synced.extend(neighbor.link.spans());
+        self.ever_synced.extend(from.link.spans());
         self.spoken = &Spans::from_iter(spoken.into_iter().filter(|span| !span.is_empty())) & &self.ever_synced;
         let (goal, made_at) = (goal.over(&self.ever_synced), self.time_of(at, now));
         for (time_left, Packed(writes)) in dates {
-            let due_at = made_at + time_left.min(config.due()).saturating_sub(neighbor.path.round_trip / 2);
+            let due_at = made_at + time_left.min(config.due()).saturating_sub(from.path.round_trip / 2);
             timeline.add(due_at.max(self.grace_until), &writes.over(self.ever_synced.iter()), config);
         }
         if self.is_holder && !self.spoken.is_empty() {
             self.expected.clear();
         }
         let (before, all) = (self.goal.all(), goal.all());
-        let left = without(&without(&spans(&before), &self.spoken), &spans(&all));
+        let left = without(&without(&before.spans(), &self.spoken), &all.spans());
         self.parked.extend((!left.is_empty()).then(|| (now + config.gap(), self.goal.over(&left))));
         (self.goal, self.offer, self.doubts) = (goal, all.over(self.spoken.iter()), doubts.over(&self.spoken));
         (self.announced_at, self.has_changed) = (goes_on.then_some(made_at), true);
@@ -119,8 +118,8 @@ impl Source {
     /// When the peer's uptime was `at`, if the quickest of its announcements took no time.
     fn time_of(&mut self, at: Duration, now: Duration) -> Duration {
         let lead = now.as_secs_f64() - at.as_secs_f64();
-        let least =
-            self.clock_lead.map_or(lead, |(least, then)| lead.min(least + (now - then).as_secs_f64() * DRIFT_MAX));
+        let drifted = |(least, then): (f64, Duration)| least + now.saturating_sub(then).as_secs_f64() * DRIFT_MAX;
+        let least = self.clock_lead.map_or(lead, drifted).min(lead);
         self.clock_lead = Some((least, now));
         now.saturating_sub(Duration::try_from_secs_f64(lead - least).unwrap_or(now))
     }
@@ -129,9 +128,8 @@ impl Source {
     pub(super) fn follow(
         &mut self,
         link: Option<&Neighbor>,
-        (accepted, can_ask): (&Spans, bool),
+        accepted: &Spans,
         listening_since: Duration,
-        config: &Config,
         now: Duration,
     ) {
         if let Some(neighbor) = link {
@@ -140,13 +138,12 @@ impl Source {
             self.heard_at = now.saturating_sub(neighbor.silence);
             self.heard_at = if self.is_down { self.heard_at } else { self.heard_at.max(listening_since) };
         }
-        let is_down = now >= self.heard_at + config.silence;
+        let is_down = now >= self.heard_at + self.config.silence;
         self.has_changed |= std::mem::replace(&mut self.is_down, is_down) != is_down;
         self.has_ended = link.is_none();
         self.unspoken = without(&(&self.synced & accepted), &self.spoken);
-        // A cell whose disk has failed asks for no more spans, so the silence is not the peer's.
-        self.unspoken_since = (can_ask && !self.unspoken.is_empty()).then(|| self.unspoken_since.unwrap_or(now));
-        if now >= self.linked_at + config.silence {
+        self.unspoken_since = (!self.unspoken.is_empty()).then(|| self.unspoken_since.unwrap_or(now));
+        if now >= self.linked_at + self.config.silence {
             self.expected.clear();
         }
     }
@@ -157,37 +154,38 @@ impl Source {
             if now >= *until {
                 (*goal, self.has_changed) = (goal.over(doubted), true);
             }
-            !goal.by_hops().all(is_empty)
+            !goal.by_hops().all(Knowledge::is_empty)
         });
         if std::mem::take(&mut self.has_changed) {
-            self.writes = joined(self.goals().flat_map(Goal::by_hops));
+            self.writes = Knowledge::joined(self.goals().flat_map(Goal::by_hops));
         }
         // A field cell may not have heard yet that its span has left the link.
         let heeded = if self.is_holder { &self.spoken & &self.synced } else { self.spoken.clone() };
-        let named = Spans::from_iter(self.goal.by_hops().flat_map(spans));
+        let named = Spans::from_iter(self.goal.by_hops().flat_map(Knowledge::spans));
         self.stray = if self.is_down { Spans::new() } else { without(&named, &heeded) };
     }
 
-    pub(super) fn is_working(&self) -> bool {
-        !self.is_down && !self.has_ended
+    /// Congestion is not darkness, so a word that is late may name any write. `lost` are the spans where writes that were
+    /// due have just gone out of reach: this link may be bringing them back. A cell whose disk has failed cannot ask for spans.
+    pub(super) fn judge_lateness(&mut self, lost: &Spans, can_ask: bool, now: Duration) {
+        let (config, mut doubts) = (&self.config, Knowledge::default());
+        let spoken = (&self.spoken, self.announced_at, config.own_due().saturating_sub(config.lag()));
+        let unspoken = (&self.unspoken, self.unspoken_since.filter(|_| can_ask), config.patience());
+        for (spans, since, merged_after) in [spoken, unspoken] {
+            let Some(late) = since.map(|at| now.saturating_sub(at)).filter(|late| *late >= config.lag()) else {
+                continue;
+            };
+            let mode = if late >= merged_after && now >= self.grace_until { Mode::Merged } else { Mode::Strict };
+            spans.iter().for_each(|span| doubts.raise(span, &doubt(mode)));
+        }
+        (&self.unspoken & lost).iter().for_each(|span| doubts.raise(span, &doubt(Mode::Merged)));
+        self.lateness = doubts;
     }
 
-    /// The doubts that its own lateness raises. Congestion is not darkness, so a word that is late may name any write.
-    ///
-    /// `lost` are the spans where writes that were due have just gone out of reach: this link may be bringing them back.
-    pub(super) fn lateness(&self, lost: &Spans, config: &Config, now: Duration) -> Knowledge {
-        let mut doubts = Knowledge::default();
-        let mut raise = |spans: &Spans, since: Option<Duration>, merged_after: Duration| {
-            let late = now.saturating_sub(since.unwrap_or(now));
-            if late >= config.lag() {
-                let mode = if late >= merged_after && now >= self.grace_until { Mode::Merged } else { Mode::Strict };
-                spans.iter().for_each(|span| doubts.raise(span, &doubt(mode)));
-            }
-        };
-        raise(&self.spoken, self.announced_at, config.own_due() - config.lag().min(config.own_due()));
-        raise(&self.unspoken, self.unspoken_since, config.patience());
-        (&self.unspoken & lost).iter().for_each(|span| doubts.raise(span, &doubt(Mode::Merged)));
-        doubts
+    /// Whether it has spoken for all that the link syncs, and has needed no goal for steady writes.
+    pub fn only_trails(&self, now: Duration) -> bool {
+        let is_heard = !self.is_down && without(&self.synced, &self.spoken).is_empty();
+        is_heard && self.trailing_at.is_some_and(|at| now < at + self.config.lag())
     }
 
     /// The goals that count now.
@@ -195,18 +193,13 @@ impl Source {
         (!self.is_down).then_some(&self.goal).into_iter().chain(self.parked.iter().map(|(_, goal)| goal))
     }
 
-    /// What it can be asked for in the span.
-    pub fn offers(&self, span: &Span) -> Vector {
-        most(&self.offer, span)
-    }
-
     pub fn can_be_asked(&self, border: &Border) -> bool {
         !self.has_ended && self.spoken.contains(border)
     }
 
     /// Whether its link has ended, and nothing that it said is of any more use.
-    pub(super) fn is_spent(&self, config: &Config, now: Duration) -> bool {
-        let has_list = !self.list.is_empty() && now < self.heard_at + config.merged;
+    pub(super) fn is_spent(&self, now: Duration) -> bool {
+        let has_list = !self.list.is_empty() && now < self.heard_at + self.config.merged;
         self.has_ended && self.goals().next().is_none() && !has_list
     }
 

@@ -17,14 +17,10 @@ pub(crate) struct Tenure {
     /// A cell that changes homes stays joined to the core, which counts as one.
     pub with_core: Duration,
     /// Across short gaps, for a peer that has lost its timeline in a restart. None if they have not met.
-    with_peer: Option<Duration>,
+    pub with_peer: Option<Duration>,
 }
 
 impl Tenure {
-    pub fn long_in_core(self, config: &Config) -> Self {
-        Self { with_core: config.merged, ..self }
-    }
-
     pub fn agreed_with(self, other: Self) -> Duration {
         self.with_core.min(other.with_core).max(self.with_peer.xor(other.with_peer).unwrap_or_default())
     }

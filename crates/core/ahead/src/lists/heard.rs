@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cellmesh_crdt::{Border, Dot, Knowledge, Position, Span, Spans, Vector};
+use cellmesh_crdt::{Border, Dot, Knowledge, Position, Span, Spans, Vector, without};
 
 use super::Page;
 use super::mark::Mark;
-use crate::knowledge::{is_empty, lacked, most, without};
 
 /// The memory of a mark in a list.
 pub(crate) const MARK_BYTES: usize = 48;
@@ -39,7 +38,7 @@ pub(crate) struct List {
 
 impl List {
     pub fn is_empty(&self) -> bool {
-        is_empty(&self.listed) && self.marks.is_empty()
+        self.listed.is_empty() && self.marks.is_empty()
     }
 
     pub fn mark_count(&self) -> usize {
@@ -47,7 +46,7 @@ impl List {
     }
 
     pub fn forget(&mut self, spans: &Spans) {
-        self.void.extend(spans & &crate::knowledge::spans(&self.listed));
+        self.void.extend(spans & &self.listed.spans());
     }
 
     pub fn add(&mut self, Page { span, marks, listed, .. }: Page, round: u64, has_room: bool) {
@@ -72,14 +71,14 @@ impl List {
 
     /// The writes of which a key lacks none, given that it `shows` some.
     pub fn clears(&self, position: Position, key: &[u8], shows: impl Fn(Dot) -> bool) -> Vector {
-        if is_empty(&self.listed) {
+        if self.listed.is_empty() {
             return Vector::default();
         }
         // A sweep may have stopped inside the key.
         let span = Border::around_key(position, key);
         match self.marks.get(&Mark::of(position, key)) {
             _ if self.void.overlaps(&span) => Vector::default(),
-            Some(Marked(first, last)) if !most(&last.after, &span).dots().all(shows) => first.before.least(&span),
+            Some(Marked(first, last)) if !last.after.most(&span).dots().all(shows) => first.before.least(&span),
             _ => self.listed.least(&span),
         }
     }
@@ -104,13 +103,13 @@ impl List {
 
     /// Drops some of the marks whose writes have arrived.
     pub fn tidy(&mut self, known: &Knowledge) {
-        if is_empty(&lacked(&self.listed, known)) {
+        if self.listed.lacked_by(known).is_empty() {
             *self = Self::default();
         }
         let mut marks = self.marks.range(self.cursor.unwrap_or(Mark::any_at(Position(0)))..);
         let has_arrived = |(mark, Marked(_, last)): &(&Mark, &Marked)| {
             let span = mark.span();
-            known.covers(&span, &most(&last.after, &span))
+            known.covers(&span, &last.after.most(&span))
         };
         let arrived =
             Vec::from_iter(marks.by_ref().take(MARKS_PER_STEP / 8).filter(has_arrived).map(|(mark, _)| *mark));

@@ -8,14 +8,14 @@ mod heard;
 mod mark;
 mod pages;
 
-use cellmesh_crdt::{Span, Spans};
+use cellmesh_crdt::{Knowledge, Span, Spans, without};
 use cellmesh_replica::Replica;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::heard::{List, MARK_BYTES};
 use self::mark::PackedMarks;
 pub(crate) use self::pages::{Lister, Rounds};
-use crate::knowledge::{Packed, joined, without};
+use crate::knowledge::Packed;
 
 /// A part of a list on the wire.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ impl Page {
         if self.span.is_empty() {
             return self;
         }
-        let had = joined([&replica.latest(&self.span).0, &list.listed.within(&self.span)]);
+        let had = Knowledge::joined([&replica.latest(&self.span).0, &list.listed.within(&self.span)]);
         let joins_on = without(allowed, &had.lacks(&self.base.0));
         Self { listed: Packed(self.listed.0.within(&self.span).over(joins_on.iter())), ..self }
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap};
-use cellmesh_replica::{ChangedKeys, Replica, Snapshot};
+use cellmesh_crdt::{Border, Knowledge, Position, RING, Span, Spans, overlap, without};
+use cellmesh_replica::{ChangedKeys, Snapshot};
 use parking_lot::RwLock;
 use rangemap::RangeMap;
 
@@ -13,9 +13,9 @@ use super::Page;
 use super::heard::MARKS_PER_STEP;
 use super::mark::{Mark, PackedMarks};
 use crate::goals::Reach;
-use crate::knowledge::{Packed, joined, lacked, meet, spans, without};
+use crate::knowledge::Packed;
 use crate::share::Share;
-use crate::{Config, Neighbor};
+use crate::{Neighbor, ReadAhead};
 
 /// Fetches wait behind a page, so it has about this many marks, at 3 bytes each.
 const PAGE_MARKS: usize = 1024;
@@ -34,14 +34,8 @@ pub(crate) struct Rounds {
 
 impl Rounds {
     /// Returns whether one has begun.
-    pub fn advance(
-        &mut self,
-        is_needed: bool,
-        replica: &Replica,
-        reach: &RwLock<Reach>,
-        config: &Config,
-        now: Duration,
-    ) -> bool {
+    pub fn advance(&mut self, is_needed: bool, ahead: &ReadAhead, now: Duration) -> bool {
+        let (replica, reach, config) = (&ahead.overlay.replica, &ahead.reach, &ahead.config);
         if let Some(known) = self.next.take_if(|_| now >= self.began_at + config.lag()) {
             // By now the store mostly has it, and nothing needs to be written.
             let stored =
@@ -82,7 +76,7 @@ pub(crate) struct Lister {
     all_listed: Knowledge,
     /// The round in which each span was last listed.
     rounds: RangeMap<Border, u64>,
-    share: Share<4>,
+    pub share: Share<4>,
 }
 
 impl Lister {
@@ -90,24 +84,18 @@ impl Lister {
         self.is_listing || self.told.stretch_count() > 0
     }
 
-    pub fn begin_round(
-        &mut self,
-        to: &Neighbor,
-        told: &Knowledge,
-        reach: &RwLock<Reach>,
-        config: &Config,
-        now: Duration,
-    ) {
+    pub fn begin_round(&mut self, to: &Neighbor, told: &Knowledge, reach: &Reach, now: Duration) {
+        let config = &reach.config;
         if self.behind.is_empty() {
             (self.behind_since, self.is_listing) = (now.saturating_sub(config.round()), false);
         }
         let earlier = std::mem::replace(&mut self.told, told.clone());
-        let behind = spans(&lacked(&meet(told, &earlier), &to.link.confirmed()));
+        let behind = told.meet(&earlier).lacked_by(&to.link.confirmed()).spans();
         self.behind = behind.iter().map(whole_positions).collect();
         self.forgotten = &self.forgotten & &self.behind;
         // A backlog that ends before it is due needs no list.
         let is_long = now + to.link.backlog_time() + 2 * config.round() >= self.behind_since + config.due();
-        let passes_on = || reach.read().behind(Some(to.id)).any(|(_, source)| !source.list.is_empty());
+        let passes_on = || reach.behind(Some(to.id)).any(|(_, source)| !source.list.is_empty());
         self.is_listing = !self.behind.is_empty() && (self.is_listing || is_long || passes_on());
     }
 
@@ -150,7 +138,7 @@ impl Lister {
                 count += usize::from(is_new && marks.insert(mark));
             }
         }
-        let theirs = joined([&confirmed, &self.listed.within(&span)]);
+        let theirs = Knowledge::joined([&confirmed, &self.listed.within(&span)]);
         let Ok(ChangedKeys { keys, end, forgotten }) = snapshot.changed_keys(&span, &theirs, PAGE_MARKS) else {
             self.behind.clear();
             return None;
@@ -171,14 +159,10 @@ impl Lister {
             listed.join(&source.list.listed_before((rounds.number - round) as usize, &span).over(&complete));
         }
         self.rounds.extend(complete.into_iter().map(|span| (span, *round)));
-        let listed = lacked(&listed, &confirmed);
-        let base = meet(&listed, &joined([&confirmed, &self.all_listed.within(&span)]));
+        let listed = listed.lacked_by(&confirmed);
+        let base = listed.meet(&Knowledge::joined([&confirmed, &self.all_listed.within(&span)]));
         self.all_listed.join(&listed);
         Some(Page { span, marks: PackedMarks::of(&marks), base: Packed(base), listed: Packed(listed) })
-    }
-
-    pub fn note_sent(&mut self, bytes: usize, to: &Neighbor, now: Duration) {
-        self.share.pay(bytes, to.path, now);
     }
 }
 

@@ -15,10 +15,10 @@ use crate::{Config, Name};
 /// The keys that are tidied in one go, since reads wait for the index meanwhile.
 const KEYS_PER_STEP: usize = 256;
 
-/// A key that was merged by itself has a stretch of knowledge, and so has the gap after it. Each takes this much memory at
-/// the cell and its links, and some time at every write-back.
+/// A key that was merged by itself has a stretch of knowledge, and so has the gap after it. One is allowed for so many
+/// bytes of the overlay's memory. It takes about 4 kB at every replica, and some time at every write-back.
 const STRETCH_BYTES: usize = 512;
-const STRETCHES_MAX: usize = 32_768;
+const STRETCHES_MAX: usize = 1 << 17;
 
 struct Entry {
     kept: Option<Kept>,
@@ -70,10 +70,10 @@ impl Overlay {
     /// Whether a key that is not here yet may be fetched. The last quarter is for reads that wait alone, so that a bulk
     /// reader cannot take it all.
     pub fn has_room(&self, is_alone: bool) -> bool {
-        let (index, bytes_max) = (self.index.read(), if is_alone { self.bytes_max } else { self.bytes_max / 4 * 3 });
-        let stretches_max = (self.bytes_max / STRETCH_BYTES).clamp(4096, STRETCHES_MAX) / if is_alone { 1 } else { 2 };
-        index.entry_bytes + index.state_bytes <= bytes_max
-            && self.replica.published().knowledge.stretch_count() <= stretches_max
+        let (index, share) = (self.index.read(), |most: usize| if is_alone { most } else { most / 4 * 3 });
+        let stretches_max = (self.bytes_max / STRETCH_BYTES).clamp(4096, STRETCHES_MAX);
+        index.entry_bytes + index.state_bytes <= share(self.bytes_max)
+            && self.replica.published().knowledge.stretch_count() <= share(stretches_max)
     }
 
     /// Whether states should go to the disk without waiting for the next tick.

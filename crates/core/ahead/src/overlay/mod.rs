@@ -3,11 +3,10 @@
 //! They are not merged, because a key that is merged by itself gets knowledge of its own, which every later window of its
 //! range must carry. They wait here until the backlog brings them. Only a write that replaces something fetched merges its key.
 
-mod draft;
 mod fetched;
 mod index;
 mod kept;
-mod merged;
+mod view;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,8 +20,8 @@ use parking_lot::RwLock;
 pub(crate) use self::fetched::{Fetched, bare, versions};
 use self::index::Index;
 use self::kept::Kept;
-use self::merged::MergedKey;
-use crate::name_of;
+use self::view::{Merger, View};
+use crate::{ReadAhead, name_of};
 
 /// No link's source, so that what a write merges is passed on to every peer.
 const SOURCE: Source = Source(0);
@@ -55,29 +54,14 @@ impl Overlay {
         Ok(kept.load(key, &self.replica)?.map(|fetched| (kept, fetched)))
     }
 
+    /// Call it with the key locked.
+    fn merger<'a>(&self, fetched: &'a Fetched) -> Merger<'a> {
+        Merger { fetched, known: self.replica.latest(&fetched.frame.span).0 }
+    }
+
     /// What the fetched state of a key amounts to.
     pub fn upto(&self, key: &[u8]) -> Vector {
         self.kept(key).map(|kept| kept.upto().clone()).unwrap_or_default()
-    }
-
-    pub fn knowledge(&self, span: &Span) -> Knowledge {
-        let (Some(first), true) = (span.start.position(), self.has_keys()) else { return Knowledge::default() };
-        let (last, index) = (span.end.position().unwrap_or(Position(u64::MAX)), self.index.read());
-        let piece = |((position, key), kept): (&(Position, Blob), &Kept)| {
-            (Border::around_key(*position, key), kept.upto().clone())
-        };
-        Knowledge::from(index.within(first..=last).map(piece).collect_vec()).within(span)
-    }
-
-    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
-        let mut keys = Vec::<(Position, Blob)>::new();
-        for (name, _) in self.index.read().within(positions) {
-            if keys.len() >= count && keys.last().is_none_or(|(last, _)| *last != name.0) {
-                break;
-            }
-            keys.push(name.clone());
-        }
-        keys
     }
 
     #[inline]
@@ -98,7 +82,7 @@ impl Overlay {
         self.replica.execute(keys, access, now, |locked, notes| {
             let pairs = locked.iter_mut().zip(&fetched);
             let views = pairs.map(|(local, fetched)| match fetched {
-                Some((_, fetched)) => Either::Left(MergedKey::new(*local, &self.replica, fetched)),
+                Some((_, fetched)) => Either::Left(View::new(*local, Some(self.merger(fetched)))),
                 None => Either::Right(local),
             });
             let mut views = views.collect_vec();
@@ -108,28 +92,6 @@ impl Overlay {
             });
             command(&mut keys.collect_vec(), notes)
         })
-    }
-
-    #[inline]
-    pub fn execute_plain<R>(
-        &self,
-        keys: &[&[u8]],
-        access: Access,
-        now: Now,
-        command: impl Fn(&mut [&mut dyn Key]) -> R,
-    ) -> Result<Executed<R>, Refusal> {
-        if let ([key], Access::Write) = (keys, access)
-            && let Some((_, fetched)) = self.fetched(key)?
-        {
-            let beside =
-                |local: &mut dyn Key| draft::write_beside(local, &self.replica, &fetched, |key| command(&mut [key]));
-            let tried = self.replica.execute(keys, access, now, |locked, _| beside(locked[0]))?;
-            if let Executed { value: Some(value), lsn, dot } = tried {
-                probe!("ahead: a fetched key was written without a merge");
-                return Ok(Executed { value, lsn, dot });
-            }
-        }
-        self.execute(keys, access, now, |locked, _| command(locked))
     }
 
     /// Moves a key into the replica, if it is here.
@@ -164,7 +126,12 @@ impl Overlay {
         let join = |keys: &mut [&mut dyn Key], _: &mut Notes| {
             let mine = Fetched::of(name, keys[0], &self.replica, bytes_max)?;
             let known = Knowledge::from(vec![mine.knowledge()]);
-            let joined = Fetched::of(name, &mut MergedKey::over(keys[0], known, theirs), &self.replica, bytes_max)?;
+            let joined = Fetched::of(
+                name,
+                &mut View::new(keys[0], Some(Merger { fetched: theirs, known })),
+                &self.replica,
+                bytes_max,
+            )?;
             let is_news = was_kept || joined.digest() != mine.digest();
             mine.frame.upto.covers(&theirs.frame.base).then_some(is_news.then_some(joined))
         };
@@ -180,5 +147,59 @@ impl Overlay {
 
     fn key_bytes_max(&self) -> usize {
         self.bytes_max / 16
+    }
+}
+
+impl ReadAhead {
+    /// What reads of a key may have shown beyond the replica's own knowledge.
+    pub fn knowledge_of(&self, key: &[u8]) -> Knowledge {
+        let kept = self.overlay.kept(key);
+        Vec::from_iter(kept.map(|kept| (Border::around_key(Position::of(key), key), kept.upto().clone()))).into()
+    }
+
+    /// The same for a span.
+    pub fn knowledge(&self, span: &Span) -> Knowledge {
+        let (Some(first), true) = (span.start.position(), self.overlay.has_keys()) else { return Knowledge::default() };
+        let (last, index) = (span.end.position().unwrap_or(Position(u64::MAX)), self.overlay.index.read());
+        let piece = |((position, key), kept): (&(Position, Blob), &Kept)| {
+            (Border::around_key(*position, key), kept.upto().clone())
+        };
+        Knowledge::from(index.within(first..=last).map(piece).collect_vec()).within(span)
+    }
+
+    /// The first fetched keys in a range, in order. Keys at one position come together.
+    pub fn keys(&self, positions: RangeInclusive<Position>, count: usize) -> Vec<(Position, Blob)> {
+        let mut keys = Vec::<(Position, Blob)>::new();
+        for (name, _) in self.overlay.index.read().within(positions) {
+            if keys.len() >= count && keys.last().is_none_or(|(last, _)| *last != name.0) {
+                break;
+            }
+            keys.push(name.clone());
+        }
+        keys
+    }
+
+    /// [`Self::execute`] for a command that changes nothing but its keys. It may be tried several times, to spare a merge.
+    #[inline]
+    pub fn execute_plain<R>(
+        &self,
+        keys: &[&[u8]],
+        access: Access,
+        now: Now,
+        command: impl Fn(&mut [&mut dyn Key]) -> R,
+    ) -> Result<Executed<R>, Refusal> {
+        if let ([key], Access::Write) = (keys, access)
+            && let Some((_, fetched)) = self.overlay.fetched(key)?
+        {
+            let beside = |local: &mut dyn Key| {
+                view::write_beside(local, self.overlay.merger(&fetched), |key| command(&mut [key]))
+            };
+            let tried = self.overlay.replica.execute(keys, access, now, |locked, _| beside(locked[0]))?;
+            if let Executed { value: Some(value), lsn, dot } = tried {
+                probe!("ahead: a fetched key was written without a merge");
+                return Ok(Executed { value, lsn, dot });
+            }
+        }
+        self.overlay.execute(keys, access, now, |locked, _| command(locked))
     }
 }
