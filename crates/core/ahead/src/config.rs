@@ -27,15 +27,10 @@ impl Default for Config {
 }
 
 impl Config {
-    /// A write is due a little early, since a path works for some seconds before a dial finds it.
+    /// A write is due a little early. A path works for some seconds before a dial finds it, and a write that a cell finds in
+    /// its own knowledge may have crossed some links unannounced.
     pub(crate) fn due(&self) -> Duration {
         self.merged - self.margin()
-    }
-
-    /// The same for a write that this cell has just noticed in its own knowledge. That may be a round after it came, and
-    /// it may have crossed several links unannounced.
-    pub(crate) fn own_due(&self) -> Duration {
-        self.due().saturating_sub(2 * self.round())
     }
 
     pub(crate) fn margin(&self) -> Duration {

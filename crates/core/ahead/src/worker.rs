@@ -193,7 +193,7 @@ impl Worker {
         self.own.sample(replica, &in_reach, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
-            self.own.date(&mut ahead.reach.write(), config, now);
+            self.own.date(&mut ahead.reach.write(), now);
         }
         let (is_steady, has_news) = (self.own.is_steady(config, now), std::mem::take(&mut self.has_news));
         for to in neighbors {

@@ -26,8 +26,9 @@ pub(crate) struct Own {
     accepted: Spans,
     /// What the timeline has of it, and since when.
     dated: Option<(Duration, Arc<Knowledge>)>,
-    /// Since when it has grown without a pause.
+    /// Since when it has grown without a pause, as far as its looks have shown, and when the last was.
     growing_since: Duration,
+    looked_at: Duration,
 }
 
 impl Own {
@@ -46,11 +47,12 @@ impl Own {
             known = known.beyond(in_reach);
         }
         if self.samples.back().is_none_or(|(_, last)| **last != known) {
-            if !self.is_growing(config, now) {
+            if !self.is_growing(config, self.looked_at) {
                 self.growing_since = now;
             }
             self.samples.push_back((now, known.into()));
         }
+        self.looked_at = now;
         while self.samples.get(1).is_some_and(|(at, _)| *at + config.lag() <= now) {
             self.samples.pop_front();
         }
@@ -60,11 +62,15 @@ impl Own {
         self.samples.back().map(|(_, known)| known.clone()).unwrap_or_default()
     }
 
-    /// Adds it to the timeline, once a round. After a restart, the peers remember how old the writes are that they lack.
-    pub fn date(&mut self, reach: &mut Reach, config: &Config, now: Duration) {
-        if self.dated.as_ref().is_none_or(|(at, _)| now >= *at + config.round()) {
-            let dated = self.dated.replace((now, self.latest())).map(|(_, dated)| dated).unwrap_or_default();
-            reach.timeline.add(now + config.own_due(), &self.latest().lacked_by(&dated), config);
+    /// Adds it to the timeline, every other tick. After a restart, the peers remember how old the writes are that they lack.
+    pub fn date(&mut self, reach: &mut Reach, now: Duration) {
+        let (config, (at, dated)) = (reach.config, self.dated.clone().unwrap_or_default());
+        if self.dated.is_none() || now >= at + 2 * config.tick() {
+            // If writes were going on and this look comes late, they may be that much older.
+            let late = if self.growing_since <= at { (now - at).min(config.patience()) } else { Duration::ZERO };
+            let due_at = now + config.due() - late.saturating_sub(3 * config.tick());
+            reach.timeline.add(due_at, &self.latest().lacked_by(&dated), &config);
+            self.dated = Some((now, self.latest()));
         }
     }
 

@@ -169,7 +169,7 @@ impl Source {
     /// due have just gone out of reach: this link may be bringing them back. A cell whose disk has failed cannot ask for spans.
     pub(super) fn judge_lateness(&mut self, lost: &Spans, can_ask: bool, now: Duration) {
         let (config, mut doubts) = (&self.config, Knowledge::default());
-        let spoken = (&self.spoken, self.announced_at, config.own_due().saturating_sub(config.lag()));
+        let spoken = (&self.spoken, self.announced_at, config.due().saturating_sub(config.strict));
         let unspoken = (&self.unspoken, self.unspoken_since.filter(|_| can_ask), config.patience());
         for (spans, since, merged_after) in [spoken, unspoken] {
             let Some(late) = since.map(|at| now.saturating_sub(at)).filter(|late| *late >= config.lag()) else {

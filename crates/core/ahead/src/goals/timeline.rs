@@ -63,7 +63,7 @@ impl Timeline {
     pub fn dates(&self, writes: &Knowledge, mut dated: Knowledge, config: &Config, now: Duration) -> Vec<Dated> {
         let (mut dates, undated) = (Vec::new(), writes.lacked_by(&dated));
         let upcoming = self.upcoming.iter().map(|(at, writes)| (at.saturating_sub(now), writes));
-        let rest = (config.own_due(), &undated);
+        let rest = (config.due(), &undated);
         for (time_left, writes) in [(Duration::ZERO, &self.due)].into_iter().chain(upcoming).chain([rest]) {
             let news = undated.meet(writes).lacked_by(&dated);
             dated.join(&news);
