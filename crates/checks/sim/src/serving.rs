@@ -10,7 +10,7 @@ use cellmesh_map::{CellSpec, Change};
 use cellmesh_mesh::ProposalError;
 use cellmesh_replica::Replica;
 use cellmesh_session::{Config, Direction, Host, Pending, Service, Setup, Users};
-use cellmesh_sync::{Half, Link};
+use cellmesh_sync::{Half, LinkSync};
 use parking_lot::Mutex;
 
 use crate::driver::Task;
@@ -19,7 +19,7 @@ use crate::world::World;
 
 /// What sessions see of the rest of their cell.
 pub struct Surroundings {
-    pub links: Mutex<BTreeMap<usize, (CellId, Arc<Link>)>>,
+    pub links: Mutex<BTreeMap<usize, (CellId, Arc<LinkSync>)>>,
     woken: mpsc::Sender<Task>,
     has_mesh: bool,
 }

@@ -29,7 +29,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Key, Now, Position, Spans, without};
 use cellmesh_replica::{Access, Executed, Lsn, Notes, Refusal, Replica};
-use cellmesh_sync::{Error, Link, Path};
+use cellmesh_sync::{Error, LinkSync, Path};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::config::Config;
@@ -51,7 +51,7 @@ pub struct Neighbor<'a> {
     /// A number that no other link of this cell ever has.
     pub id: u64,
     /// Its data protocol.
-    pub link: &'a Link,
+    pub link: &'a LinkSync,
     /// Its state, with the queue of the fetch lane.
     pub path: Path,
     /// The time since it last brought any bytes.

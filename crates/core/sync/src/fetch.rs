@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use crate::fingerprint::Fingerprinter;
 use crate::wire::{self, Compressor, Decompressor, Effort, FrameCodec, Parcel};
-use crate::{Error, Link, Malformed};
+use crate::{Error, LinkSync, Malformed};
 
 /// One key of a message.
 pub struct Carried {
@@ -91,12 +91,12 @@ pub fn digest(unit: &Unit) -> u64 {
 }
 
 /// The receipts that must go with a key, since the peer may merge it. None if they cannot be read or do not fit.
-pub fn receipts(frame: &Frame, link: &Link, room_bytes: usize, replica: &Replica) -> Option<Vec<Receipt>> {
+pub fn receipts(frame: &Frame, link: &LinkSync, room_bytes: usize, replica: &Replica) -> Option<Vec<Receipt>> {
     crate::receipts::of_fetch(frame, link.is_to_holder(), room_bytes, replica)
 }
 
 /// Logs the receipts that came with a key. Returns whether that worked.
-pub fn save_receipts(mut receipts: Vec<Receipt>, link: &Link, replica: &Replica, now: Now) -> bool {
+pub fn save_receipts(mut receipts: Vec<Receipt>, link: &LinkSync, replica: &Replica, now: Now) -> bool {
     receipts.is_empty() || {
         let spans = link.spans();
         receipts.retain(|receipt| spans.contains(&Border::before(receipt.position)));

@@ -1,6 +1,6 @@
 //! The data protocol of one link: what to send to a peer, and how to merge what it sends.
 //!
-//! A [`Link`] has two halves that run side by side. The receiving half says which spans it wants and what it knows
+//! A [`LinkSync`] has two halves that run side by side. The receiving half says which spans it wants and what it knows
 //! of them. The sending half then tails the replica's history where that reaches back far enough, and sweeps a
 //! snapshot elsewhere. Nothing here does IO or reads a clock, and nothing is stored: the replicas' knowledge is the
 //! only record of progress, so a new link carries on where any other left off.
@@ -29,7 +29,7 @@ pub use background::{Background, MIND_EVERY};
 pub use budget::Budget;
 pub use config::{Config, Pace};
 pub use estimate::backlog_bytes;
-pub use link::{Half, Link, Path, Step, SyncLane, source_of};
+pub use link::{Half, LinkSync, Path, Step, SyncLane, source_of};
 pub use spool::{Scratch, Spool};
 pub use status::{Backlog, Counters, Status};
 pub use wire::Malformed;

@@ -30,9 +30,9 @@ pub enum SyncLane {
 /// A half of a link, and so one of its two poll methods.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Half {
-    /// [`Link::poll_send`].
+    /// [`LinkSync::poll_send`].
     Send,
-    /// [`Link::poll_receive`].
+    /// [`LinkSync::poll_receive`].
     Receive,
 }
 
@@ -78,7 +78,7 @@ impl Step {
 ///
 /// The two full `poll` methods read the replica and may take tens of milliseconds. They can run at the same time. All
 /// other methods return at once; after one that changes something, poll both halves. Extra polls do no harm.
-pub struct Link {
+pub struct LinkSync {
     source: Source,
     config: Arc<Config>,
     budget: Arc<Budget>,
@@ -132,7 +132,7 @@ impl Inbox {
     }
 }
 
-impl Link {
+impl LinkSync {
     /// A link to this peer that syncs nothing yet.
     pub fn new(peer: &CellId, config: Config, budget: &Arc<Budget>) -> Self {
         let (source, receipts) = (source_of(peer), Mutex::new(ReceiptSender::new(peer, &config)));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{CellId, Span};
 use cellmesh_map::Map;
-use cellmesh_sync::{Link, Pace};
+use cellmesh_sync::{LinkSync, Pace};
 
 #[derive(Default, PartialEq)]
 pub(crate) struct LinkPolicy {
@@ -35,7 +35,7 @@ impl LinkPolicy {
     }
 
     /// Sets up a link. New priorities make it plan its backlog again, so it gets them only if it had others.
-    pub fn apply(&self, link: &Link, peer: &CellId, earlier: Option<&Self>) {
+    pub fn apply(&self, link: &LinkSync, peer: &CellId, earlier: Option<&Self>) {
         if earlier.is_none_or(|earlier| earlier.priorities != self.priorities) {
             link.set_priorities(&self.priorities);
         }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{CellId, Knowledge, Span, Spans, Tier, Vector};
 use cellmesh_map::Map;
 use cellmesh_net::{Handler, Lane, Network};
-use cellmesh_sync::{Budget, Config, Error, Half, Link, MIND_EVERY, Path, Spool, Status, Step};
+use cellmesh_sync::{Budget, Config, Error, Half, LinkSync, MIND_EVERY, Path, Spool, Status, Step};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
@@ -60,7 +60,7 @@ enum Effort {
 /// The data protocol over one of the network's links.
 pub(crate) struct Connection {
     pub socket: cellmesh_net::Link,
-    pub link: Link,
+    pub link: LinkSync,
     send_due: Notify,
     receive_due: Notify,
 }
@@ -224,7 +224,7 @@ impl Shared {
             return Some(connection.clone());
         }
         let link =
-            Link::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
+            LinkSync::new(peer, Config::between(self.tier, socket.peer_tier(), state.policy.core_pace()), &self.budget);
         state.policy.apply(&link, peer, None);
         let connection =
             Arc::new(Connection { socket: socket.clone(), link, send_due: Notify::new(), receive_due: Notify::new() });

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Spans};
 use cellmesh_session::{Home, LinkFacts};
-use cellmesh_sync::{Link, Pace, Step};
+use cellmesh_sync::{LinkSync, Pace, Step};
 use strum::EnumCount;
 
 pub use self::messages::SimLane;
@@ -37,7 +37,7 @@ pub struct End {
     /// Names the connection at both ends.
     pub connection: u64,
     /// Its data link.
-    pub link: Arc<Link>,
+    pub link: Arc<LinkSync>,
     /// What the mesh has told that link to sync.
     pub spans: Spans,
     /// Runs the peer's forwarded requests.
@@ -201,7 +201,7 @@ impl World {
         let heard_at = self.now;
         let facts = LinkFacts { id: connection, peer: name.clone(), tier, round_trip: plan.handshake };
         let process = self.process(cell);
-        let link = Arc::new(Link::new(&name, plan.sync, &process.budget));
+        let link = Arc::new(LinkSync::new(&name, plan.sync, &process.budget));
         process.surroundings.links.lock().insert(peer, (name.clone(), link.clone()));
         let home = Home::new(process.service.clone(), name.clone(), tier);
         process.service.handle_link_up(facts, now);

@@ -5,20 +5,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Now, Spans};
 use cellmesh_replica::Replica;
-use cellmesh_sync::{Budget, Config, Link, Path};
+use cellmesh_sync::{Budget, Config, LinkSync, Path};
 
 /// Enough polls for a half to do all that it can with a few small keys.
 const POLLS: usize = 3;
 
 #[derive(Clone)]
 pub struct End {
-    pub link: Arc<Link>,
+    pub link: Arc<LinkSync>,
     replica: Arc<Replica>,
 }
 
 impl End {
     pub fn new(replica: &Arc<Replica>, peer: &CellId, spans: &Spans) -> Self {
-        let link = Arc::new(Link::new(peer, Config::default(), &Budget::new(64 << 20)));
+        let link = Arc::new(LinkSync::new(peer, Config::default(), &Budget::new(64 << 20)));
         link.set_spans(spans.clone());
         Self { link, replica: replica.clone() }
     }

@@ -6,13 +6,13 @@ use std::time::Duration;
 use cellmesh_ahead::Neighbor;
 use cellmesh_crdt::{Now, RING, Spans};
 use cellmesh_map::Change;
-use cellmesh_sync::{Budget, Config, Link, Path};
+use cellmesh_sync::{Budget, Config, LinkSync, Path};
 
 use crate::world::{FIELD, STEP, World, core_besides};
 
 /// Gives a cell a link that for a minute has not said what is in reach through it, so that all its reads wait.
 fn await_backlog(world: &World, cell: &str) {
-    let link = Link::new(&"silent".into(), Config::default(), &Budget::new(1 << 20));
+    let link = LinkSync::new(&"silent".into(), Config::default(), &Budget::new(1 << 20));
     link.set_spans(Spans::from_iter([RING.clone()]));
     for uptime in [world.clock(cell).uptime, world.clock(cell).uptime + Duration::from_secs(60)] {
         let neighbor = Neighbor { id: 1, link: &link, path: Path::default(), silence: Duration::ZERO };

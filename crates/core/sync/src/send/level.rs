@@ -183,7 +183,7 @@ mod tests {
     /// What holds a backlog back.
     #[derive(Clone, Copy, PartialEq)]
     enum Limit {
-        Link,
+        LinkSync,
         Sender,
         Receiver,
     }
@@ -197,7 +197,7 @@ mod tests {
                 let bytes = bytes_per_second / 100;
                 level.note_batch(bytes, Some(means), now);
                 (limit != Limit::Sender).then(|| level.note_rest(now));
-                level.note_path(if limit == Limit::Link { 2 * bytes } else { bytes }, Duration::ZERO, now + STEP);
+                level.note_path(if limit == Limit::LinkSync { 2 * bytes } else { bytes }, Duration::ZERO, now + STEP);
             }
             level.get()
         })
@@ -205,10 +205,10 @@ mod tests {
 
     #[test]
     fn the_slower_a_full_link_the_harder_it_is_compressed() {
-        let phases = [40_000_000, 6_000_000, 1_750_000, 250_000, 1_750_000].map(|rate| (1, rate, Limit::Link));
+        let phases = [40_000_000, 6_000_000, 1_750_000, 250_000, 1_750_000].map(|rate| (1, rate, Limit::LinkSync));
         let expected = [Effort::Light, Effort::Firm, Effort::Strong, Effort::Strongest, Effort::Strong];
         assert_eq!(efforts(AMPLE, phases), expected);
-        assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, Limit::Link)]), [Effort::Strong]);
+        assert_eq!(efforts(Means { bytes: 1 << 20, ..AMPLE }, [(1, 250_000, Limit::LinkSync)]), [Effort::Strong]);
     }
 
     #[test]
@@ -225,7 +225,7 @@ mod tests {
 
     #[test]
     fn a_sender_that_leaves_its_link_room_spares_the_processor_and_tries_again_later() {
-        let full = |seconds| (seconds, 250_000, Limit::Link);
+        let full = |seconds| (seconds, 250_000, Limit::LinkSync);
         let phases = [full(1), (2, 100_000, Limit::Sender), full(1), full(9)];
         assert_eq!(efforts(AMPLE, phases), [Effort::Strongest, Effort::Light, Effort::Light, Effort::Strongest]);
         assert_eq!(efforts(AMPLE, [(1, 40_000_000, Limit::Sender)]), [Effort::Lightest]);
@@ -233,12 +233,15 @@ mod tests {
 
     #[test]
     fn a_sender_that_waits_for_its_peer_keeps_its_effort() {
-        assert_eq!(efforts(AMPLE, [(1, 1_750_000, Limit::Link), (2, 90_000, Limit::Receiver)]), [Effort::Strong; 2]);
+        assert_eq!(
+            efforts(AMPLE, [(1, 1_750_000, Limit::LinkSync), (2, 90_000, Limit::Receiver)]),
+            [Effort::Strong; 2]
+        );
     }
 
     #[test]
     fn the_busier_a_cell_the_lighter_it_compresses() {
-        let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::Link)])[0];
+        let effort = |slowdown, rate| efforts(Means { slowdown, ..AMPLE }, [(1, rate, Limit::LinkSync)])[0];
         let at_14_mbit = [1.8, 4.0, 12.0].map(|slowdown| effort(slowdown, 1_750_000));
         assert_eq!(at_14_mbit, [Effort::Strong, Effort::Firm, Effort::Light]);
         assert_eq!(effort(12.0, 250_000), Effort::Strong);

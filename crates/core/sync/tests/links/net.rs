@@ -10,7 +10,7 @@ use cellmesh_crdt::{Border, Position, RING, Span, Spans, Tier};
 use cellmesh_map::CellSpec;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_sim::{Cell, Limits, SimLane, TaskKind, Timing, World};
-use cellmesh_sync::{Budget, Config, Counters, Link};
+use cellmesh_sync::{Budget, Config, Counters, LinkSync};
 
 use crate::versions::Change;
 
@@ -143,7 +143,7 @@ impl Net {
     }
 
     /// One end of a link, to change it.
-    pub fn link(&mut self, from: usize, to: usize) -> &Link {
+    pub fn link(&mut self, from: usize, to: usize) -> &LinkSync {
         self.wake_link(from, to);
         &self.cells[from].ends[&to].link
     }
