@@ -110,8 +110,9 @@ impl ReadAhead {
         if in_reach.is_empty() || (mode == Mode::Strict && shown.checked.strict_until >= Some(since)) {
             return Poll::Ready(Freshness::Current);
         }
-        let lacking = shown.lacks(&in_reach.meet(&reach.goal(mode).most(&span)));
-        if lacking.is_empty() {
+        // A read waits for all of this, since an answer that shows a part of it now may be taken back.
+        let goal = reach.goal(mode).most(&span);
+        if shown.lacks(&goal).is_empty() {
             self.wishes.note_read(key);
             self.totals.lock().stale_reads += 1;
             return Poll::Ready(Freshness::Current);
@@ -119,7 +120,7 @@ impl ReadAhead {
         if !self.overlay.has_room(true) && self.overlay.upto(key).is_empty() {
             return Poll::Ready(Freshness::Stale);
         }
-        self.wait(&name, reader, Need::Goal(mode, lacking), waker, now)
+        self.wait(&name, reader, Need::Goal(mode, goal), waker, now)
     }
 
     /// Waits until a key shows these writes, which a session has seen elsewhere.

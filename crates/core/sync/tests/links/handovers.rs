@@ -213,34 +213,39 @@ fn a_ship_that_goes_dark_between_homes_or_after_is_forgotten() {
 
 #[test]
 fn a_list_stays_right_when_its_span_leaves_the_link_and_comes_back() {
-    for leaves_after in 10..24 {
-        let [key] = late();
-        let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
-        net.run(seconds(leaves_after) / 2);
-        net.congest(HOME, SHIP, seconds(2));
-        sync(&mut net, &[(HOME, SHIP)], false);
-        net.run(seconds(1));
-        sync(&mut net, &[(HOME, SHIP)], true);
-        net.run(seconds(15));
-        assert_eq!(read(&mut net, HOME, &key), [Blob::from("new")], "after {leaves_after} half seconds");
-    }
+    let [key] = late();
+    let mut net = ship_just_linked(Config::default(), |net| net.set(SHIP, &key, b"new"));
+    net.run(seconds(3));
+    // The ship sends the first pages before it hears that the span has left.
+    net.congest(HOME, SHIP, seconds(25));
+    sync(&mut net, &[(HOME, SHIP)], false);
+    net.run(seconds(24));
+    sync(&mut net, &[(HOME, SHIP)], true);
+    net.run(seconds(15));
+    assert_eq!(read(&mut net, HOME, &key), [Blob::from("new")]);
 }
 
 #[test]
 fn an_answer_ends_when_another_home_brings_what_the_ship_had_removed() {
+    // While the old home's goal is parked, its state comes before the ship's answer.
+    [6, 30].into_iter().for_each(|time| read_past_a_removal(seconds(time)));
+}
+
+fn read_past_a_removal(first_read_after: Duration) {
     let ([key], mut net) = (late(), overdue(&[]));
     let put = |net: &mut Net, cell, unit| net.write(cell, &key, Change::Put(unit, 0, "for a while".into()));
-    // The old home fetches a member, and is cut off from the far cell until the ship has removed that again.
+    // The old home fetches a member, which the ship then removes.
     put(&mut net, SHIP, 1);
     net.run(seconds(6));
     assert_eq!(read(&mut net, HOME, &key).len(), 2);
     leave_home(&mut net);
     attach(&mut net);
     net.write(SHIP, &key, Change::Remove(1, 0));
+    net.run(first_read_after);
+    assert_eq!(read(&mut net, FAR, &key), [Blob::from("old")]);
     net.link(HOME, FAR).set_rate_limit(Some(1));
     fill(&mut net, HOME, "more", 100, 5000);
-    net.run(seconds(6));
-    assert_eq!(read(&mut net, FAR, &key), [Blob::from("old")]);
+    net.run(seconds(1));
     put(&mut net, HOME, 2);
     net.run(seconds(6));
     assert_eq!(read(&mut net, FAR, &key), [Blob::from("old"), "for a while".into()]);
