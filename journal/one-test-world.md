@@ -43,7 +43,8 @@ outrun the sync of that write, and on loopback the sync nearly always wins. The 
 of it. On 2 cores, six runs of six then showed 611 to 1,215 lost writes in the first round, in 45 to 92 s. Without the bug the round passed.
 
 An hour of changes later the same round stalled on 2 cores, with the bug or without it: the sweep to a joining home never ended. So the
-test now also fails when a drain does not finish. We left its load as it is, since that fault is the product's.
+test now also fails when a drain does not finish. We left its load as it is, since that fault was the product's.
+Once sweeps kept their journal leaves open and sampled a backlog only once, three runs of three passed on 2 cores, in 38 to 50 s.
 
 **`reads_ahead_show_just_what_was_fetched`** took 11.5 CPU-minutes. Its STRICT bound is 50 ms, so a cell works out its goals 200 times a
 second instead of twice. Every fetched key cuts knowledge into more stretches. In the seeds with one frame in flight that lasts for 6
