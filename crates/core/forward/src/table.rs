@@ -30,6 +30,11 @@ impl Table {
         self.local[self.index_of(position)]
     }
 
+    /// Whether a connection may run commands anywhere in the stretch.
+    pub(crate) fn has_local(&self, stretch: Stretch) -> bool {
+        self.local[self.index_of(stretch.start)..=self.index_of(stretch.end)].contains(&true)
+    }
+
     /// The positions of a range.
     pub fn stretch(&self, index: usize) -> Stretch {
         let end = self.starts.get(index + 1).map_or(u64::MAX, |next| next.0 - 1);

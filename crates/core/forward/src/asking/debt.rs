@@ -43,6 +43,14 @@ impl Debt {
         part
     }
 
+    /// Adds the debt of the next range.
+    pub fn absorb(&mut self, next: Self, edition: u64) {
+        self.raise(&next.owed, edition);
+        self.dormant.join(&next.dormant);
+        self.sources.extend(next.sources);
+        self.absent.extend(next.absent);
+    }
+
     /// Owes this too.
     pub fn raise(&mut self, shown: &Knowledge, edition: u64) {
         if !planted::on(Bug::StaleSessionRead) {

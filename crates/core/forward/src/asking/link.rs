@@ -114,11 +114,13 @@ impl<W: Work> LinkForwarder<W> {
         self.sent.insert(Sent::Request(request));
     }
 
-    /// The edition of the need that a stream was last told for the position, or 0 if it has none.
+    /// The edition of the need that a stream was last told for the stretch, or 0 if it has none. None if its parts differ.
     #[inline]
-    pub fn need_edition(&self, stream: usize, position: Position) -> u64 {
+    pub fn need_edition(&self, stream: usize, stretch: Stretch) -> Option<u64> {
         let needs = &self.streams[stream].needs;
-        if needs.is_empty() { 0 } else { needs.get(&Border::before(position)).copied().unwrap_or(0) }
+        let span = if needs.is_empty() { return Some(0) } else { stretch.span() };
+        let Some((told, edition)) = needs.overlapping(&span).next() else { return Some(0) };
+        (told.start <= span.start && span.end <= told.end).then_some(*edition)
     }
 
     /// Tells a stream what its requests in the stretch need.

@@ -37,6 +37,9 @@ pub(super) struct Route {
     /// Best first.
     pub holders: Vec<Holder>,
     pub server: Option<PeerIndex>,
+    /// Whether it has only a part of a tag that transactions use. It then keeps a server that will do. With two, each
+    /// transaction would wait for one of them to get what the other has just shown.
+    pub is_torn: bool,
     /// A number drawn when it last left a server.
     pub left_at: u64,
     pub debt: Debt,
@@ -61,6 +64,7 @@ impl Route {
             own: Own::Loading,
             holders,
             server: None,
+            is_torn: false,
             left_at: 0,
             debt,
             check,
@@ -72,9 +76,19 @@ impl Route {
     }
 
     /// The route of this range or a part of it, under a new map.
-    pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>) -> Self {
+    pub fn heir(&self, stretch: Stretch, own: Own, holders: Vec<Holder>, is_torn: bool) -> Self {
         let (debt, (check, words)) = (self.debt.within(&stretch.span()), Default::default());
-        Self { stretch, own, holders, debt, check, words, ..*self }
+        Self { stretch, own, holders, debt, check, words, is_torn, ..*self }
+    }
+
+    /// Takes in the next route, which the map has joined to this one. Both must have one server.
+    pub fn absorb(&mut self, next: Self, edition: u64) {
+        (self.stretch.end, self.check) = (next.stretch.end, RouteCheck::default());
+        self.debt.absorb(next.debt, edition);
+        self.spares_writes &= next.spares_writes;
+        self.left_at = self.left_at.max(next.left_at);
+        self.last_witness = self.last_witness.max(next.last_witness);
+        self.last_local_session = self.last_local_session.max(next.last_local_session);
     }
 
     /// A replica that the range comes back to is filled anew. If disks were lost meanwhile, it gets less than it once showed.
@@ -103,8 +117,16 @@ impl Route {
     #[inline]
     pub fn is_settled<W>(&self, peers: &Destinations<W>) -> bool {
         let best = if self.own == Own::Serves { Some(HERE) } else { self.holders.first().map(|holder| holder.peer) };
-        let is_best = |server| Some(server) == best || (peers.is_field && self.rank(server, peers) == 1);
+        let is_best = |server| {
+            Some(server) == best || self.stays_with(server, peers) || (peers.is_field && self.rank(server, peers) == 1)
+        };
         self.debt.is_paid() && self.server.is_some_and(is_best)
+    }
+
+    /// Whether it prefers its present server to a better one. A field cell is only ever the last resort.
+    fn stays_with<W>(&self, peer: PeerIndex, peers: &Destinations<W>) -> bool {
+        let is_home = |holder: &Holder| holder.peer == peer && holder.is_home && holder.is_active;
+        self.is_torn && !peers.is_field && self.server == Some(peer) && self.holders.iter().any(is_home)
     }
 
     /// The lower the better. Core cells share the homes evenly. A field cell takes any, so as to need few links.
@@ -273,7 +295,8 @@ impl Route {
                 let lacks_keys = known.is_none_or(|known| !known.covers_all(&wanted));
                 // Going from one that is behind to another would only add to the debt.
                 let is_other = self.server != Some(*peer);
-                (lacks_range, lacks_keys, lacks_keys && is_other, self.rank(*peer, peers), is_other)
+                let rank = (!self.stays_with(*peer, peers)).then(|| self.rank(*peer, peers));
+                (lacks_range, lacks_keys, lacks_keys && is_other, rank, is_other)
             };
             let best = candidates.into_iter().min_by_key(flaws);
             self.set_server(best, peers, now);

@@ -258,9 +258,11 @@ impl<W: Work> Router<W> {
         let route = &self.routes.list[index];
         // Their withdrawals go before the lower need on their streams.
         self.sessions.end_witnesses(route, loss, &mut self.peers);
-        let start = route.stretch.start;
+        let stretch = route.stretch;
         let told = self.peers.links().flat_map(|(peer, link)| {
-            Vec::from_iter((0..STREAMS).filter(|it| link.need_edition(*it, start) != 0).map(|stream| (peer, stream)))
+            Vec::from_iter(
+                (0..STREAMS).filter(|it| link.need_edition(*it, stretch) != Some(0)).map(|stream| (peer, stream)),
+            )
         });
         for to in Vec::from_iter(told) {
             self.routes.tell_need(index, to, &mut self.peers, now);

@@ -83,20 +83,20 @@ impl Routes {
         now: Duration,
     ) {
         for old in std::mem::take(&mut self.list) {
-            // A route's borders stay, also if restored voters have forgotten them. So each route has one forerunner.
+            // A route's borders stay, also if restored voters have forgotten them, unless they cut a tag that is whole again.
             let mut heirs = Vec::from_iter(map.ranges_in(old.stretch).map(|range| heir(&old, range, view, map, peers)));
             heirs.iter().for_each(|heir| heir.forget_earlier_copies(&old, peers));
             for heir in heirs.iter_mut().filter(|heir| heir.own == Own::Serves && old.own != Own::Serves) {
                 // A cell that begins to serve need ask nobody, if it has all that its clients were shown.
                 let known = (self.own_knowledge)(&heir.stretch.span());
-                if known.covers_all(&heir.shown(peers)) {
+                if known.covers_all(&heir.shown(peers)) && (peers.is_field || !heir.is_torn) {
                     heir.set_server(Some(HERE), peers, now);
                     heir.credit(&known, peers);
                 }
             }
             match (heirs[0].stretch, heirs[0].own, &heirs[0].holders) == (old.stretch, old.own, &old.holders) {
-                true => self.list.push(old),
-                false => self.list.extend(heirs),
+                true => self.add(Route { is_torn: heirs[0].is_torn, ..old }, map, peers, now),
+                false => heirs.into_iter().for_each(|heir| self.add(heir, map, peers, now)),
             }
         }
         for (writer, stretch, last) in std::mem::take(&mut self.earlier_writes) {
@@ -121,6 +121,28 @@ impl Routes {
         }
         self.is_table_stale = true;
         self.publish(peers, now);
+    }
+
+    /// Adds the next route, or joins it to the last if they are parts of one tag in one range.
+    fn add<W: Work>(&mut self, route: Route, map: &Map, peers: &mut Destinations<W>, now: Duration) {
+        let start = route.stretch.start;
+        let is_joined = start != *start.tag_range().start() && map.range_at(start).stretch.start < start;
+        self.list.push(route);
+        if !is_joined {
+            return;
+        }
+        let last = self.list.len() - 1;
+        let servers = self.list[last - 1..].iter().filter_map(|route| route.server);
+        let server = servers.min_by_key(|server| *server != HERE);
+        for index in [last - 1, last] {
+            if self.list[index].is_local() {
+                self.note_shown_here(index, peers, now);
+            }
+            self.list[index].set_server(server, peers, now);
+        }
+        let (next, joined) = (self.list.remove(last), &mut self.list[last - 1]);
+        joined.absorb(next, peers.next_number());
+        joined.is_torn = is_torn(joined.stretch, map);
     }
 
     /// Has the route's replicas asked what they know.
@@ -159,7 +181,7 @@ impl Routes {
     /// Notes what connections may have been shown in the ranges that were local by an old table, and are not now.
     pub fn note_left<W: Work>(&mut self, old: &Table, peers: &mut Destinations<W>, now: Duration) {
         for index in 0..self.list.len() {
-            if old.is_local(self.list[index].stretch.start) && !self.list[index].is_local() {
+            if old.has_local(self.list[index].stretch) && !self.list[index].is_local() {
                 self.note_shown_here(index, peers, now);
             }
         }
@@ -286,7 +308,7 @@ impl Routes {
         let route = &self.list[index];
         if route.server == Some(peer) {
             let link = peers[peer].link.as_mut().expect("a server's link is in use");
-            if link.need_edition(stream, route.stretch.start) != route.debt.edition() {
+            if link.need_edition(stream, route.stretch) != Some(route.debt.edition()) {
                 link.tell_need(stream, route.stretch, route.debt.owed(), route.debt.edition());
             }
             return;
@@ -302,6 +324,12 @@ impl Routes {
 
 fn is_one_tag(positions: &[Position]) -> bool {
     positions.iter().map(|position| position.tag_range()).all_equal()
+}
+
+/// Whether the stretch begins or ends inside a tag on which `MULTI` has run.
+fn is_torn(stretch: Stretch, map: &Map) -> bool {
+    let cuts = |border: &Position| border != border.tag_range().start() && map.is_pinned(border.hash_slot());
+    [Some(stretch.start), stretch.next()].iter().flatten().any(cuts)
 }
 
 /// The span of a position.
@@ -328,5 +356,5 @@ fn heir<W: Work>(old: &Route, range: &Range, view: &View, map: &Map, peers: &mut
         _ => Own::Nothing,
     };
     let (start, end) = (range.stretch.start.max(old.stretch.start), range.stretch.end.min(old.stretch.end));
-    old.heir(Stretch { start, end }, own, holders.collect())
+    old.heir(Stretch { start, end }, own, holders.collect(), is_torn(Stretch { start, end }, map))
 }
