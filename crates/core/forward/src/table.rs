@@ -1,4 +1,4 @@
-//! What connections read without a lock: the borders of the map ranges, and which ranges they may run here.
+//! What connections read without a lock: the borders of the map ranges, but for those inside a tag that is whole again, and which ranges they may run here.
 
 use cellmesh_crdt::Position;
 use cellmesh_map::Stretch;

@@ -8,9 +8,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cellmesh_replica::Source;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::Inline;
+use crate::send::Respite;
 use crate::{Background, Config, Spool};
 
 /// The memory for frames that wait to be sent, confirmed or merged, over all the links of one cell.
@@ -23,6 +24,7 @@ pub struct Budget {
     pressing: Mutex<Vec<i64>>,
     /// The links to other homes that writers outrun.
     outruns: Mutex<Vec<Outrun>>,
+    respite: Mutex<Respite>,
     /// How many halves know of a link between homes that backlogs are to wait for.
     lagging_halves: AtomicUsize,
     /// The peers that send no backlog.
@@ -55,6 +57,7 @@ impl Budget {
             busy_halves: AtomicUsize::new(0),
             pressing: Mutex::default(),
             outruns: Mutex::default(),
+            respite: Mutex::default(),
             lagging_halves: AtomicUsize::new(0),
             live_sources: Mutex::default(),
             merges_backlog_until: Mutex::default(),
@@ -116,6 +119,10 @@ impl Share {
 
     pub fn set_outrun(&mut self, outrun: Option<Outrun>) {
         replace_entry(&self.budget.outruns, &mut self.outrun, outrun);
+    }
+
+    pub fn respite(&self) -> MutexGuard<'_, Respite> {
+        self.budget.respite.lock()
     }
 
     pub fn set_lagging(&mut self, is_lagging: bool) {

@@ -123,10 +123,12 @@ impl Routes {
         self.publish(peers, now);
     }
 
-    /// Adds the next route, or joins it to the last if they are parts of one tag in one range.
+    /// Adds the next route, or joins it to the last if they are parts of one tag with the same slot and replicas.
     fn add<W: Work>(&mut self, route: Route, map: &Map, peers: &mut Destinations<W>, now: Duration) {
         let start = route.stretch.start;
-        let is_joined = start != *start.tag_range().start() && map.range_at(start).stretch.start < start;
+        let is_joined = start != *start.tag_range().start()
+            && map.slot_at(start).stretch.start < start
+            && self.list.last().is_some_and(|last| (last.own, &last.holders) == (route.own, &route.holders));
         self.list.push(route);
         if !is_joined {
             return;

@@ -187,3 +187,37 @@ fn a_home_that_serves_again_writes_to_its_own_disk_at_once() {
     assert_eq!(world.run_at(home, "INCR k"), "1");
     assert_eq!(world.run_at(other, "GET k"), "nil");
 }
+
+#[test]
+fn a_new_home_takes_over_the_parts_of_a_split_tag_together() {
+    let mut world = World::new();
+    let (keys, homes) = (["{t}j", "{t}k"], world.homes("{t}j"));
+    let newcomer = crate::world::core_besides(homes);
+    let at = keys.map(|key| Position::of(key.as_bytes())).into_iter().max().unwrap();
+    world.map.apply(&Change::Pin(vec![at.hash_slot()])).unwrap();
+    split_between(&mut world, keys);
+    let tell_all = |world: &mut World| {
+        world.activate_all();
+        crate::world::CORES.into_iter().for_each(|core| world.tell_map(core));
+    };
+    tell_all(&mut world);
+    let client = world.connect(newcomer);
+    assert_eq!(world.run(client, "MULTI; INCR {t}j; GET {t}k; EXEC"), "OK; QUEUED; QUEUED; [1 nil]");
+    let server = homes.into_iter().find(|home| world.run_at(home, "GET {t}j") == "1").unwrap();
+    let leaver = homes.into_iter().find(|home| *home != server).unwrap();
+    for key in keys {
+        world.map.apply(&Change::Move { slot: world.slot_of(key), from: leaver.into(), to: newcomer.into() }).unwrap();
+    }
+    tell_all(&mut world);
+    // No replica hears from another, as when they lag.
+    assert_eq!(world.run(client, "INCR {t}k"), "1");
+    world.pass(STEP * 100);
+    assert_eq!(world.run(client, "MULTI; INCR {t}j; INCR {t}k; EXEC"), "OK; QUEUED; QUEUED; [2 2]");
+
+    world.map.apply(&Change::Join(at)).unwrap();
+    tell_all(&mut world);
+    world.replicate(server, newcomer);
+    world.pass(STEP * 100);
+    world.muted.extend(homes);
+    assert_eq!(world.run(client, "MULTI; INCR {t}j; INCR {t}k; EXEC"), "OK; QUEUED; QUEUED; [3 3]");
+}

@@ -12,6 +12,7 @@ mod oversize;
 mod proven;
 mod queue;
 mod report;
+mod respite;
 mod resume;
 mod sweep;
 mod tail;
@@ -34,6 +35,7 @@ use self::outlet::{Load, Outlet};
 use self::oversize::Oversize;
 use self::proven::Proven;
 use self::report::Reports;
+pub(crate) use self::respite::Respite;
 use self::sweep::Sweep;
 use self::tail::Tail;
 pub(crate) use self::throttle::MEMORY;
@@ -300,7 +302,7 @@ impl Sender {
             }
             Event::Response(id, response) => self.oversize.handle_response(id, response),
             Event::Answer(batch, answer) => self.unpacked.handle_answer(batch, answer),
-            Event::HoldWriters(time, rate) => self.throttle.handle_request(time, rate, replica, now),
+            Event::HoldWriters(time, rate) => self.throttle.handle_request(time, rate, now),
             Event::Need(id, need) => self.supply(id, need, step)?,
         }
         Ok(())

@@ -66,8 +66,8 @@ pub(super) struct Throttle {
     cargo: Cargo,
     outrun: Option<Outrun>,
     hold: Option<WriteHold>,
-    /// That which the peer asked for, with when it ends.
-    asked_hold: Option<(WriteHold, Duration)>,
+    /// Until when the peer has asked for one.
+    asked_until: Option<Duration>,
 }
 
 /// A time in which something always waits.
@@ -95,15 +95,15 @@ impl Throttle {
     }
 
     pub fn let_go(&mut self, share: &mut Share) {
-        (self.hold, self.asked_hold, self.outrun) = Default::default();
+        (self.hold, self.asked_until, self.outrun) = Default::default();
         share.set_outrun(None);
         share.set_lagging(false);
     }
 
     /// The peer asks for a hold, for a link of its own that carries this much weight in a second.
-    pub fn handle_request(&mut self, time: Duration, rate: u64, replica: &Replica, now: Duration) {
+    pub fn handle_request(&mut self, time: Duration, rate: u64, now: Duration) {
         if !self.is_bystander(rate) {
-            self.asked_hold = Some((replica.hold_writes(), now + time.min(PROGRESS_GAP_MAX)));
+            self.asked_until = Some(now + time.min(PROGRESS_GAP_MAX));
         }
     }
 
@@ -113,8 +113,8 @@ impl Throttle {
 
     /// Holds backlogs and writers or lets them go, until the next call.
     pub fn review(&mut self, mut facts: Facts, share: &mut Share, replica: &Replica, now: Duration, step: &mut Step) {
-        self.asked_hold.take_if(|(_, until)| *until <= now);
-        self.asked_hold.iter().for_each(|(_, until)| step.again_at(*until));
+        self.asked_until.take_if(|until| *until <= now);
+        self.asked_until.inspect(|until| step.again_at(*until));
         self.traffic.advance(std::mem::take(&mut facts.taken), |source| share.is_live(source), facts.is_sweeping, now);
         let is_level = !facts.has_backlog && !facts.is_full;
         let has_backlog = !is_level && (self.traffic.sweeps_backlog() || self.traffic.live_share() < LIVE_SHARE_ALONE);
@@ -134,7 +134,12 @@ impl Throttle {
         share.set_lagging(cargo.is_lagging);
         self.outrun = outrun_rate.map(|rate| Outrun { since: self.outrun.map_or(now, |outrun| outrun.since), rate });
         share.set_outrun(self.outrun);
-        if outrun_rate.is_some_and(|rate| !self.is_bystander(rate)) {
+        let wants_hold = self.asked_until.is_some() || outrun_rate.is_some_and(|rate| !self.is_bystander(rate));
+        let (may_hold, until) = share.respite().advance(replica.holds_writes(), wants_hold, now);
+        if wants_hold {
+            step.again_at(until);
+        }
+        if wants_hold && may_hold {
             probe!("sync: writers were held for another home");
             self.hold.get_or_insert_with(|| replica.hold_writes());
         } else {

@@ -158,3 +158,23 @@ fn writers_that_outrun_a_home_by_themselves_are_slowed_while_a_ship_returns_too(
         assert!(held_share > 0.3 && lag < Duration::from_secs(10), "{is_remembered}: {held_share} {lag:?}");
     }
 }
+
+#[test]
+fn writers_are_slowed_but_never_stopped_when_a_ships_new_writes_fill_the_link() {
+    let mut net = homes(64 << 20);
+    let ship = net.add_cell();
+    net.ships.push(ship);
+    net.connect(0, ship);
+    net.merges_every.insert(1, Duration::from_millis(100));
+    let (mut free_at, mut longest_hold) = (net.now, Duration::ZERO);
+    for tick in 0..4000 {
+        net.set(ship, &format!("cargo:{tick}"), &noise(tick, 2500));
+        if !net.cells[0].replica.holds_writes() {
+            net.set(0, &format!("order:{tick}"), &noise(tick, 4000));
+            free_at = net.now;
+        }
+        net.tick();
+        longest_hold = longest_hold.max(net.now - free_at);
+    }
+    assert!((Duration::from_millis(500)..Duration::from_millis(1200)).contains(&longest_hold), "{longest_hold:?}");
+}
