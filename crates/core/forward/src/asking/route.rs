@@ -278,7 +278,8 @@ impl Route {
         }
         let candidates = self.candidates(peers, now);
         // What is owed from before this cell's start is not under way any more, so the first round may judge it.
-        let goal = findings.goal.take().or_else(|| (self.left_at == 0).then(|| self.debt.owed().clone()));
+        let is_from_before = self.left_at == 0 && !self.debt.is_paid();
+        let goal = findings.goal.take().or_else(|| is_from_before.then(|| self.shown(peers)));
         let goal = goal.or_else(|| self.server.is_none().then(Knowledge::default));
         let mut loss = None;
         if let (Some(goal), false) = (goal, candidates.is_empty()) {

@@ -145,6 +145,7 @@ impl Routes {
         let (next, joined) = (self.list.remove(last), &mut self.list[last - 1]);
         joined.absorb(next, peers.next_number());
         joined.is_torn = is_torn(joined.stretch, map);
+        joined.check.note_change(now);
     }
 
     /// Has the route's replicas asked what they know.
