@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier, probe};
-use cellmesh_map::{Change, Map, Observations, Reason, Report, Stretch, Version};
+use cellmesh_map::{Change, Map, Observations, Report, Stretch, Version};
 use cellmesh_replica::Replica;
 
+use crate::fleet::Fleet;
 use crate::local::Local;
 use crate::message::Message;
 use crate::proposals::{Origin, Proposals};
@@ -22,8 +23,8 @@ pub(crate) struct Balancing {
     reports: BTreeMap<CellId, Report>,
     /// Since when each core cell has been out of reach.
     missing: BTreeMap<CellId, Duration>,
-    /// For how many looks in a row some cell has been too busy.
-    hot_looks: u32,
+    /// For how many looks in a row each cell has been too busy.
+    hot_looks: BTreeMap<CellId, u32>,
     /// The map's version one to two rests ago, and its version at a later time.
     rested: Version,
     resting: (Version, Duration),
@@ -52,7 +53,7 @@ impl Balancing {
         };
     }
 
-    pub fn poll(&mut self, proposals: &mut Proposals, local: &mut Local) {
+    pub fn poll(&mut self, fleet: &Fleet, proposals: &mut Proposals, local: &mut Local) {
         let Some(map) = local.own_map().filter(|map| local.is_core() && map.is_balancing()) else { return };
         let Some(since) = self.take_turn(local) else { return };
         let report = measure(&map, since, local);
@@ -64,7 +65,7 @@ impl Balancing {
         }
         if balancer == *local.name() {
             self.reports.insert(balancer, report);
-            return self.run_balancer(&map, proposals, local);
+            return self.run_balancer(&map, fleet, proposals, local);
         }
         self.missing.clear();
         if self.sent.as_ref().is_none_or(|(_, sent)| !says_the_same(sent, &report)) {
@@ -82,7 +83,7 @@ impl Balancing {
         })
     }
 
-    fn run_balancer(&mut self, map: &Map, proposals: &mut Proposals, local: &Local) {
+    fn run_balancer(&mut self, map: &Map, fleet: &Fleet, proposals: &mut Proposals, local: &Local) {
         let now = local.now.uptime;
         if now >= self.resting.1 + local.config.rest_after_move {
             self.rested = std::mem::replace(&mut self.resting, (map.version(), now)).0;
@@ -92,13 +93,20 @@ impl Balancing {
         self.missing = absent.map(|cell| (cell.clone(), self.missing.get(cell).copied().unwrap_or(now))).collect();
         let lost = self.missing.iter().filter(|(_, since)| now >= **since + local.config.lost_after);
         let lost = lost.map(|(cell, _)| cell.clone()).collect();
-        let observations = Observations { reports: self.reports.clone(), lost, rested: self.rested };
+        let merging = fleet.cells.iter().filter(|(_, contact)| contact.is_merging);
+        let merging = merging.map(|(cell, _)| cell.clone()).collect();
+        let (reports, briefly_busy) = (self.reports.clone(), Default::default());
+        let mut observations = Observations { reports, lost, merging, briefly_busy, rested: self.rested };
+        let busy = map.busy_cells(&observations, &local.config.balance).into_iter();
+        self.hot_looks =
+            busy.map(|cell| (cell.clone(), self.hot_looks.get(&cell).map_or(1, |looks| looks + 1))).collect();
+        let briefly_busy = self.hot_looks.iter().filter(|(_, looks)| **looks < local.config.hot_looks_min);
+        observations.briefly_busy = briefly_busy.map(|(cell, _)| cell.clone()).collect();
         let step = map.plan(&observations, &local.config.balance);
-        let is_for_heat = step.as_ref().is_some_and(|step| matches!(step.reason, Reason::Hot(..)));
-        self.hot_looks = if is_for_heat { self.hot_looks + 1 } else { 0 };
-        let is_due = !is_for_heat || self.hot_looks >= local.config.hot_looks_min;
-        if let Some(step) = step.filter(|_| is_due && !proposals.has_open(&Origin::Balancer)) {
+        if let Some(step) = step.filter(|_| !proposals.has_open(&Origin::Balancer)) {
             probe!("mesh: the balancer took a step");
+            // Moves hold requests up, so the next reports say little of the load.
+            self.hot_looks.clear();
             proposals.open(Change::Rebalance(step), Origin::Balancer, local);
         }
     }

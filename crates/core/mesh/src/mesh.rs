@@ -299,7 +299,7 @@ impl Mesh {
             self.marks.send(&mut self.local);
             self.propose_own_change();
         }
-        self.balancing.poll(&mut self.proposals, &mut self.local);
+        self.balancing.poll(&self.roster.fleet, &mut self.proposals, &mut self.local);
         self.collection.poll(&self.catch_up, &mut self.proposals, &self.roster, &mut self.local);
         self.stock.poll(&self.catch_up, &mut self.proposals, &mut self.local);
         self.proposals.poll(&mut self.lineage, &mut self.local);

@@ -11,16 +11,20 @@ use crate::{Change, Slot, Stretch};
 /// left alone.
 const RELIEF_MIN: f64 = 0.03;
 
+/// The cells over the limit, the busiest last. Each move holds up some requests at every cell, so those between the goal
+/// and the limit are left as they are.
+pub(super) fn busy_cells(planner: &Planner) -> Vec<CellId> {
+    let limit = (planner.mean(|burden| burden.heat) * planner.config.heat_ratio_max).max(planner.config.heat_min);
+    planner.ranked(|burden| burden.heat).into_iter().filter(|(_, heat)| *heat > limit).map(|(cell, _)| cell).collect()
+}
+
 pub(super) fn cool(planner: &mut Planner) -> Option<Reason> {
-    let mean = planner.mean(|burden| burden.heat);
-    let (busiest, heat) = planner.ranked(|burden| burden.heat).pop()?;
-    let limit = (mean * planner.config.heat_ratio_max).max(planner.config.heat_min);
-    let goal = mean * planner.config.heat_ratio_goal;
-    // Each move holds up some requests at every cell, so cells between the goal and the limit are left as they are.
-    let too_busy = planner.burdens.iter().filter(|(_, burden)| burden.heat > limit);
-    let too_busy = too_busy.map(|(cell, _)| cell.clone()).collect_vec();
-    while relieve_any(planner, &too_busy, goal) {}
-    Some(Reason::Hot(busiest, (heat / mean * 100.0) as u32))
+    let mut too_busy = busy_cells(planner);
+    too_busy.retain(|cell| !planner.observations.briefly_busy.contains(cell));
+    let (busiest, mean) = (too_busy.last()?, planner.mean(|burden| burden.heat));
+    let reason = Reason::Hot(busiest.clone(), (planner.burdens[busiest].heat / mean * 100.0) as u32);
+    while relieve_any(planner, &too_busy, mean * planner.config.heat_ratio_goal) {}
+    Some(reason)
 }
 
 /// Makes one move from the busiest of these cells that is above the goal and has one.

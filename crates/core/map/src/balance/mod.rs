@@ -81,6 +81,10 @@ pub struct Observations {
     pub lost: BTreeSet<CellId>,
     /// A slot that an operator moved after this version stays where it was put.
     pub rested: Version,
+    /// The cells whose links have a backlog.
+    pub merging: BTreeSet<CellId>,
+    /// The cells that have been too busy for only a moment, as during a scan. They are not cooled yet.
+    pub briefly_busy: BTreeSet<CellId>,
 }
 
 /// Why the balancer took a step.
@@ -128,7 +132,7 @@ pub struct Step {
 }
 
 impl Map {
-    /// The balancer's next step, if it has one. Copies come first, then a new cell, then load, then bytes.
+    /// The balancer's next step, if it has one. Copies come first, then a new cell, then widely held tags, load and bytes.
     pub fn plan(&self, observations: &Observations, config: &BalanceConfig) -> Option<Step> {
         let mut planner = Planner::new(self, observations, config);
         // A cell that hears only a minority may be the one that is cut off.
@@ -139,14 +143,19 @@ impl Map {
         let duties = [
             repair::replace_lost,
             size::fill_new,
+            crowds::share_out,
             heat::cool,
             repair::spread_zones,
-            crowds::share_out,
             size::split_large,
             size::level,
         ];
         let reason = duties.into_iter().find_map(|duty| duty(&mut planner).filter(|_| !planner.changes.is_empty()))?;
         Some(Step { reason, version: self.version, changes: planner.changes })
+    }
+
+    /// The cells that have well over the mean load.
+    pub fn busy_cells(&self, observations: &Observations, config: &BalanceConfig) -> Vec<CellId> {
+        heat::busy_cells(&Planner::new(self, observations, config))
     }
 
     /// The balancer's latest step: the version that it made, and its reason.

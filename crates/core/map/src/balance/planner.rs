@@ -135,9 +135,12 @@ impl<'a> Planner<'a> {
     }
 
     /// A slot moves one copy at a time, so that its other homes stay current and take the requests meanwhile. One that
-    /// an operator has just placed stays.
+    /// an operator has just placed stays. So does one that a field cell is merging with, or its backlog would cross to one
+    /// more home while the homes are at their busiest.
     pub fn may_move(&self, slot: &Slot) -> bool {
-        !self.map.is_filling(slot) && slot.moved_by_hand <= self.observations.rested
+        let mut members = self.map.ranges_in(slot.stretch).flat_map(|range| range.members());
+        let is_merging = members.any(|member| !member.home && self.observations.merging.contains(&member.cell));
+        !self.map.is_filling(slot) && slot.moved_by_hand <= self.observations.rested && !is_merging
     }
 
     /// How many of the slot's other homes would share a zone with this cell, were it to replace `from`.

@@ -103,6 +103,34 @@ fn a_tag_on_which_multi_has_run_stays_whole() {
 }
 
 #[test]
+fn a_cell_that_is_busy_for_only_a_moment_is_left_alone() {
+    let load = Load { heat: [keys("key", 10_000, 10), keys("{hot}", 3000, 50)].concat(), bytes: GIB };
+    let (map, config) = (formed(3, (0..10).map(core)), BalanceConfig::default());
+    let mut observations = load.observations(&map);
+    let busy = map.busy_cells(&observations, &config);
+    assert_eq!(busy.len(), 3);
+    observations.briefly_busy = busy.into_iter().collect();
+    assert_eq!(map.plan(&observations, &config), None);
+}
+
+#[test]
+fn a_slot_stays_while_a_field_cell_merges_with_it() {
+    let load = Load { heat: keys("{east}", 3000, 50), bytes: GIB };
+    let mut map = formed(3, (0..10).map(core).chain([crate::ship()]));
+    let merging = |map: &Map| Observations { merging: [crate::ship().name].into(), ..load.observations(map) };
+    assert_eq!(balance(&mut map, merging), []);
+    assert!(move_count(&load.balance(&mut map)) > 0);
+}
+
+#[test]
+fn a_hot_tag_that_many_hold_gets_more_homes_before_it_is_cut_up() {
+    let holder = |index| CellSpec { name: format!("f{index}").as_str().into(), ..crate::ship() };
+    let mut map = formed(3, (0..12).map(core).chain((0..200).map(holder)));
+    let steps = Load { heat: keys("{east}", 100, 500), bytes: GIB }.balance(&mut map);
+    assert!(steps[..2].iter().all(|step| matches!(step.reason, Reason::Crowd(_))), "{steps:?}");
+}
+
+#[test]
 fn a_single_hot_key_is_left_alone() {
     let load = Load { heat: [keys("key", 1000, 10), keys("hot", 1, 20_000)].concat(), bytes: GIB };
     assert_eq!(load.balance(&mut formed(3, (0..10).map(core))), []);
