@@ -137,12 +137,12 @@ impl Sender {
             compared_items: self.config.compared_items_max,
             unit_weight: self.oversize_bytes(),
         };
-        let priority_min = self.tail.queue.priority();
+        let (priority_min, began_at) = (self.tail.queue.priority(), replica.published().history.end);
         while !room.is_used_up()
             && let Some((span, _)) = self.sweep.next().filter(|(_, priority)| Some(*priority) >= priority_min)
         {
             let expected = self.expected(&span);
-            let snapshot = chunk::snapshot(replica, &span, &expected)?;
+            let snapshot = chunk::snapshot(replica, &span, &expected, began_at)?;
             for (mut rest, upto, base) in overlay(snapshot.knowledge(), &expected, &span) {
                 while !rest.is_empty() && !room.is_used_up() {
                     let mut piece = rest.clone();

@@ -32,11 +32,13 @@ impl Room {
 /// The snapshot to sweep a span from, for a peer that knows `theirs`.
 ///
 /// A fresh one makes the replica write back, which takes every key lock. So the store's last one is used while it has
-/// news for the peer, and history reaches well past it.
-pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge) -> Result<Snapshot, Refusal> {
+/// news for the peer, and history reaches well past it. So is one that has reached `fresh_at` in history: a batch may have
+/// hundreds of spans, and must not cost a write-back for each.
+pub(super) fn snapshot(replica: &Replica, span: &Span, theirs: &Knowledge, fresh_at: u64) -> Result<Snapshot, Refusal> {
     let (stored, history) = (replica.stored_snapshot(span)?, replica.published().history);
     let is_in_reach = stored.history_position() >= history.start + (history.end - history.start) / 3;
-    if is_in_reach && !theirs.covers_all(&stored.knowledge().within(span)) {
+    let is_fresh = stored.history_position() >= fresh_at;
+    if is_in_reach && (is_fresh || !theirs.covers_all(&stored.knowledge().within(span))) {
         Ok(stored)
     } else {
         replica.snapshot(span)

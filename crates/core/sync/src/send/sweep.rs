@@ -153,7 +153,7 @@ impl Sweep {
         if let Some((first, last)) = unsampled.first().zip(unsampled.last()).filter(|_| !is_rationed) {
             // There may be hundreds of spans, so one sample is taken of all. The peer counts as level between them.
             let around = first.start.clone()..last.end.clone();
-            let snapshot = chunk::snapshot(replica, &around, &theirs(&around))?;
+            let snapshot = chunk::snapshot(replica, &around, &theirs(&around), u64::MAX)?;
             let mut known = theirs(&around);
             known.join(&snapshot.knowledge().over(&Vec::from_iter(unsampled.gaps(&around))));
             self.sizes.retain(|(border, _)| !unsampled.contains(border));
