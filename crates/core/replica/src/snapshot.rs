@@ -162,7 +162,7 @@ impl Replica {
             return Ok(Snapshot { history_position: published.history.end, ..stored });
         }
         // A failure is in the replica's health, and what the store has can still be sent.
-        let _ = self.write_back();
+        let _ = self.write_back_to(published.lsn);
         self.stored_snapshot(span)
     }
 

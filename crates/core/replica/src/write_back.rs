@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use cellmesh_crdt::{Actor, Border, Knowledge};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::journal::{Audit, BackfillStep, Before, Journals};
 use crate::log::entry::Head;
@@ -47,7 +47,14 @@ impl Replica {
     ///
     /// It syncs and publishes the log as far as it needs to, since the store takes only synced changes.
     pub fn write_back(&self) -> Result<bool, Refusal> {
-        self.write_back_with(|| Ok(None))
+        self.write_back_with(self.write_backs.unstored_cut.lock(), || Ok(None))
+    }
+
+    /// Brings the store up to this place at least. Callers that wait at the same time share one write-back.
+    pub(crate) fn write_back_to(&self, lsn: Lsn) -> Result<bool, Refusal> {
+        let unstored = self.write_backs.unstored_cut.lock();
+        let is_there = self.stored.lock().lsn >= lsn;
+        if is_there { Ok(false) } else { self.write_back_with(unstored, || Ok(None)) }
     }
 
     /// Reads some more of a store from before the journals, and gives it [what a return needs](crate::Block).
@@ -61,7 +68,7 @@ impl Replica {
         };
         if is_lacking() {
             self.health()?;
-            self.write_back_with(|| {
+            self.write_back_with(self.write_backs.unstored_cut.lock(), || {
                 self.log.append_nothing(0);
                 // The log that was replayed may have forgotten removals too, so the blocks must come after it.
                 let Some(stored) = Some(self.stored.lock().clone()).filter(|it| it.history_position > 0) else {
@@ -78,9 +85,9 @@ impl Replica {
 
     fn write_back_with(
         &self,
+        mut unstored: MutexGuard<Option<Cut>>,
         read_step: impl FnOnce() -> Result<Option<BackfillStep>, Refusal>,
     ) -> Result<bool, Refusal> {
-        let mut unstored = self.write_backs.unstored_cut.lock();
         // Stretches that differ only in the own entry coalesce once it is raised.
         drop(self.lock_knowledge());
         let retried = self.store_synced(&mut unstored)?;
