@@ -1,13 +1,9 @@
 //! Small sums over sets and maps of spans.
 
+pub(crate) use cellmesh_crdt::without;
 use cellmesh_crdt::{Border, KeyDelta, Knowledge, Position, Span, Spans, Unit, Vector, overlap};
 use itertools::Itertools;
 use rangemap::RangeMap;
-
-/// What the first set has and the second lacks.
-pub(crate) fn without(spans: &Spans, unwanted: &Spans) -> Spans {
-    spans.iter().flat_map(|span| unwanted.gaps(span)).collect()
-}
 
 /// The parts of a set that lie in the span.
 pub(crate) fn within(spans: &Spans, span: &Span) -> Vec<Span> {

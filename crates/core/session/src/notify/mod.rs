@@ -19,7 +19,7 @@ use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use announcer::{Announcer, Feed, FeedId, own_spans};
-use cellmesh_crdt::{CellId, Now, Spans, Tier};
+use cellmesh_crdt::{CellId, Now, Tier, without};
 use cellmesh_mesh::View;
 use cellmesh_resp::Protocol;
 use interest::Interest;
@@ -333,8 +333,4 @@ impl Notifier {
         }
         Some(self.wanted.values().flatten().cloned().collect())
     }
-}
-
-fn without(spans: &Spans, unwanted: &Spans) -> Spans {
-    spans.iter().flat_map(|span| unwanted.gaps(span)).collect()
 }
