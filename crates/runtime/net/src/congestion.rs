@@ -32,6 +32,10 @@ const GROWTH_MIN: f64 = 1.03;
 const QUEUE_MIN: Duration = Duration::from_millis(15);
 const OVERRUN_SHARE_MIN: f64 = 0.05;
 const OVERRUN_BYTES_MIN: f64 = 4500.0;
+/// While it makes [`Room`]: the least gain, its change in each period, and the part that this connection always keeps.
+const ROOM_GAIN_MIN: f64 = 1.0;
+const ROOM_STEP: f64 = 1.01;
+const SHARE_MIN: f64 = 0.25;
 
 mod option {
     use nix::{libc, setsockopt_impl, sockopt_impl};
@@ -56,6 +60,24 @@ pub(crate) struct Bbr {
     is_capped: bool,
     /// The kernel's count when this period began.
     resent_bytes: u32,
+    room: Option<Room>,
+}
+
+/// While a client waits on the link's other connection, both together stay just below what fills the line's queue.
+struct Room {
+    /// That connection's bytes when this period began, and now.
+    other_bytes: (u64, u64),
+    /// Their rate, over the best that this one had alone.
+    gain: f64,
+}
+
+impl Room {
+    fn cap(&mut self, best: f64, is_line_full: bool, seconds: f64) -> f64 {
+        let (before, sent) = &mut self.other_bytes;
+        let other_rate = (*sent - std::mem::replace(before, *sent)) as f64 / seconds;
+        self.gain = (if is_line_full { self.gain / ROOM_STEP } else { self.gain * ROOM_STEP }).max(ROOM_GAIN_MIN);
+        (best * self.gain - other_rate).max(best * SHARE_MIN)
+    }
 }
 
 impl Bbr {
@@ -71,7 +93,13 @@ impl Bbr {
 
     fn new(now: Instant, info: &TcpInfo) -> Self {
         let (period, resent_bytes) = ((now, info.delivered_bytes), info.resent_bytes);
-        Self { started_at: now, full_at: now, period, best_rates: [0.0; 2], is_capped: false, resent_bytes }
+        Self { started_at: now, full_at: now, period, best_rates: [0.0; 2], is_capped: false, resent_bytes, room: None }
+    }
+
+    /// Leaves room on the line for another connection, which has sent so many bytes by now, or no longer does.
+    pub(crate) fn make_room(&mut self, other_bytes: Option<u64>) {
+        let Some(bytes) = other_bytes.filter(|_| self.is_capped) else { return self.room = None };
+        self.room.get_or_insert(Room { other_bytes: (bytes, bytes), gain: ROOM_GAIN_MIN }).other_bytes.1 = bytes;
     }
 
     /// The socket has no room for a write, so the link is what holds the cell back.
@@ -101,11 +129,18 @@ impl Bbr {
         let resent_bytes = info.resent_bytes.wrapping_sub(std::mem::replace(&mut self.resent_bytes, info.resent_bytes));
         let is_line_full = info.smoothed_round_trip >= info.least_round_trip + QUEUE_MIN
             || f64::from(resent_bytes) > OVERRUN_SHARE_MIN * bytes + OVERRUN_BYTES_MIN;
+        let is_restart_due = now - self.started_at + period >= RESTART_EVERY;
+        if let Some(room) = &mut self.room {
+            // The best rate does not age meanwhile, or it would sink with the cap.
+            let cap = room.cap(best, is_line_full, (now - began_at).as_secs_f64());
+            self.started_at = if is_restart_due { now } else { self.started_at };
+            return Some(Order { cap_bytes_per_second: Some(cap as u32), restart: is_restart_due });
+        }
         // One lost packet can stop a new connection's growth for a period.
         let is_growing = rate >= best * GROWTH_MIN || !(is_line_full || self.is_capped);
         let was_capped = std::mem::replace(&mut self.is_capped, !is_growing);
         self.best_rates[1] = self.best_rates[1].max(rate);
-        let restart = (is_growing && was_capped) || now - self.started_at + period >= RESTART_EVERY;
+        let restart = (is_growing && was_capped) || is_restart_due;
         if restart {
             (self.started_at, self.best_rates) = (now, [self.best_rates[1], 0.0]);
         }
@@ -160,6 +195,24 @@ mod tests {
             orders[1].cap_bytes_per_second.is_some()
         };
         assert_eq!([1500, 15_000].map(is_capped), [false, true]);
+    }
+
+    #[test]
+    fn a_capped_link_leaves_room_for_another_connection() {
+        let (start, least_round_trip) = (Instant::now(), Duration::from_millis(600));
+        let mut bbr = Bbr::new(start, &TcpInfo::default());
+        let mut cap = |second: u64, kilobytes: u64, other_kilobytes: Option<u64>, queue: Duration| {
+            let (smoothed_round_trip, delivered_bytes) = (least_round_trip + queue, kilobytes * 1000);
+            let info = TcpInfo { least_round_trip, smoothed_round_trip, delivered_bytes, ..TcpInfo::default() };
+            bbr.make_room(other_kilobytes.map(|kilobytes| kilobytes * 1000));
+            bbr.decide(start + Duration::from_secs(second), &info)?.cap_bytes_per_second.map(|cap| cap / 1000)
+        };
+        assert_eq!([cap(1, 100, Some(0), QUEUE_MIN), cap(2, 200, Some(0), QUEUE_MIN)], [None, Some(112)]);
+        let full =
+            [cap(3, 290, Some(0), QUEUE_MIN), cap(4, 360, Some(20), QUEUE_MIN), cap(5, 385, Some(120), QUEUE_MIN)];
+        assert_eq!(full, [100, 80, 25].map(Some));
+        let freed = (6..36).map(|second| cap(second, second * 100, Some(120), Duration::ZERO));
+        assert_eq!(freed.last(), Some(Some(134)));
     }
 
     #[test]

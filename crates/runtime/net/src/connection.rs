@@ -25,6 +25,8 @@ use crate::{Lane, Link, NetError};
 const READ_BYTES_PER_TURN: usize = 256 * 1024;
 /// The kernel counts time in steps up to this long.
 const KERNEL_TICK_MAX: Duration = Duration::from_millis(10);
+/// A fetch that a client waits for is mostly followed by another within this time.
+const ROOM_TIME: Duration = Duration::from_secs(5);
 /// A timer that fires this late shows that the process itself was not running.
 const OWN_PAUSE_MIN: Duration = Duration::from_millis(250);
 
@@ -277,6 +279,10 @@ impl Connection {
         if self.carrier == Carrier::First {
             (state.round_trip, state.rate_bytes_per_second) =
                 (self.flow.pacer.round_trip, self.flow.pacer.rate_bytes_per_second());
+            let makes_room = state.fetch_awaited_at.is_some_and(|at| now < at + ROOM_TIME);
+            self.stream.get_mut().0.make_room(makes_room.then_some(state.second_sent_bytes));
+        } else {
+            state.second_sent_bytes = self.flow.pacer.sent_bytes;
         }
         if self.look_for_loss_at.take_if(|_| state.is_lossy).is_some() {
             wire::put_lossy(&mut self.output);

@@ -115,6 +115,9 @@ pub(crate) struct LinkState {
     pub(crate) is_in_core: bool,
     pub(crate) heard_at: Instant,
     pub(crate) is_lossy: bool,
+    /// When a client last waited for a fetch, and all the bytes that the second connection has sent.
+    pub(crate) fetch_awaited_at: Option<Instant>,
+    pub(crate) second_sent_bytes: u64,
     pub(crate) orders: [Order; Lane::ALL.len()],
     pub(crate) round_trip: Duration,
     pub(crate) rate_bytes_per_second: u64,
@@ -139,6 +142,8 @@ impl Link {
             is_in_core: false,
             heard_at: Instant::now(),
             is_lossy: false,
+            fetch_awaited_at: None,
+            second_sent_bytes: 0,
             orders: Default::default(),
             round_trip,
             rate_bytes_per_second: 0,
@@ -218,6 +223,11 @@ impl Link {
         self.state().is_lossy = true;
         self.0.second_wanted.notify_one();
         self.wake(Carrier::First);
+    }
+
+    /// A client waits for a fetch. For some seconds frames then stay below the line's rate, so that no queue overflows.
+    pub fn make_room_for_fetches(&self) {
+        self.state().fetch_awaited_at = Some(Instant::now());
     }
 
     /// Whether the urgent lanes have a connection of their own.

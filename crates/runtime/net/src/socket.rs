@@ -77,6 +77,11 @@ impl Socket {
         Ok(bytes / 2)
     }
 
+    /// See [`Bbr::make_room`].
+    pub(crate) fn make_room(&mut self, other_bytes: Option<u64>) {
+        self.bbr.iter_mut().for_each(|bbr| bbr.make_room(other_bytes));
+    }
+
     pub(crate) fn info(&self) -> io::Result<TcpInfo> {
         TcpInfo::of(&self.stream)
     }

@@ -107,6 +107,10 @@ impl Driver {
             with_id(id).map(|connection| connection.socket.send(lane, message));
         }
         step.hurried.iter().filter_map(|id| with_id(*id)).for_each(|connection| connection.wake(Half::Send));
+        step.awaited
+            .iter()
+            .filter_map(|id| with_id(*id))
+            .for_each(|connection| connection.socket.make_room_for_fetches());
         for (id, error) in &step.failures {
             with_id(*id).inspect(|connection| connection.fail(error));
         }
