@@ -35,6 +35,6 @@ With 64 connections a cell, each less busy, the old wait gave 12 ms and looked n
 
 ## Size
 
-Forwarding was to become smaller than the 2,976 lines of 0.2.0, and has about 3,200. The deadline moved to the connection, the wait for a stalled link to the
+Forwarding was to become smaller than the 2,976 lines of 0.2.0, and has about 3,300. The deadline moved to the connection, the wait for a stalled link to the
 link, and writes from before a restart became an ordinary debt. That leaves six durations of seven. The next candidate was the list of recent
 writes, about 70 lines. Without it a home that returns over a slow link would hold up every key of a range, and not only those that were written.

@@ -60,3 +60,9 @@ ran free for 3 s, and history ran out: the lag reached 13.4 s. Now, once the lag
 
 The disk's queues had the same fault. A merge checks for room once a frame, and overshoots, and writes to held keys then waited.
 Clients now have a reserve of their own, a quarter of the limit.
+
+## A hold that never ended
+
+A fault run with only changes of the map refused 61 writes. A debugging build that printed each request held for 2 s found a hold that had lasted all that time.
+The ceiling falls whatever the link carries, and a link can stay above it on writes that no hold reaches. So after a second of holds, all of a cell's links
+let go for 50 ms. That leaves writers a twentieth of the time, and a home that is slower than that falls further behind.

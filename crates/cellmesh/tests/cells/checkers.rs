@@ -10,8 +10,7 @@ use crate::{cellmesh, plan, start};
 const DRILL: &str = "drill --core 4 --copies 2 --field 2 --data 2MB --keys 200 --rate 1000 --calm 500ms";
 const STORM: &str = "storm --core 4 --regions 1 --keys 10000 --rate 800 --hot 50 --heavy 300ms --period 500ms \
     --password test --threads 1 --memory 256MiB --field-memory 128MiB";
-/// Tests share the processors, so replies get the 20 s after which the suite calls a cell silent.
-const FAULTS: &str = "faults --core 3 --copies 2 --field 2 --slack 16s";
+const FAULTS: &str = "faults --core 3 --copies 2 --field 2";
 
 /// Runs a subcommand with a planted bug, or with none, and returns its report.
 async fn report(arguments: &str, bug: &str) -> Result<Value> {
