@@ -62,9 +62,35 @@ was sent since the last flush.
 
 ## A store of 0.2.0
 
-Written marks could be built by a scan, but past removals cannot. A peer that last synced before the upgrade must be compared
-anyway, and one that synced after it needs no older mark. So the journals start at the upgrade, with the knowledge as their floor,
-and nothing is built.
+Written marks can be built by a scan, but past removals cannot, and without those the marks alone save nothing. So at first nothing was built,
+and a ship that was dark across the upgrade compared all that it held.
+
+The losing design suits this one case. Each store now reads its rows once, and sums them up in blocks that start at units with a rare hash.
+So two cells cut alike, inside one large set too. The digests are never kept up, which was their cost. Two cells with one digest had the same
+versions there, and any later removal is in the journal. That needs two checks, and a test fails without either: the sender's forgotten removals
+must be older than its blocks, and the receiver must have gained nothing since its own that the sender knew at that time.
+
+With 4 million keys and 1,000 changed at each end under 0.2.0, the return took 8.7 s at 2 Mbit/s, 600 ms and 1% loss, against 33 s with no loss before.
+A home that is filled after the upgrade makes no blocks, and neither do they help once a second ship's old removals have come in.
+
+## Past the budget
+
+With 400,000 of 4 million keys changed at each end, a return took 84 s and 13 MB each way. The link bound it, not the scan: a sketch costs 21 bytes for each
+difference, and two in three of those were the receiver's own changes.
+
+| option | verdict |
+| --- | --- |
+| A larger budget | Moves the cliff. |
+| Shorter symbols | Two differences could cancel, and hide a removal. |
+| Coarse marks in place of dropped ones | No scan, but frames would need removals by range, and members of a set have no position of their own. |
+| A sieve before the sketch | Chosen. About 5 bits for each item held leave a sixteenth of the differences, for one more round trip. |
+
+That return now takes 39 s and 7 MB each way, of which 3.4 MB is data.
+
+## Shattered knowledge
+
+Keys that are read ahead cut knowledge into hundreds of stretches. Each stretch read and decoded its leaf again, was sampled by itself, and could
+force a write-back. A snapshot now keeps its last leaves open, a backlog is sampled once, and a batch writes back once at most, which waiting links share.
 
 ## The comparison was bound by its credit
 
@@ -84,10 +110,13 @@ how many fingerprints it stands for.
 - A leaf was thinned as a whole, and its floors were joined by count. Short-lived keys on both sides of a large tag then gave it their
   floor. Each piece now has the budget of its own data, and floors are joined by the rows that they cover.
 - Marks of a large set's members were sorted as boxed names: 30% of the cell's CPU under `SADD`. Sorting the rows first, and finding
-  leaves without making borders, brought that to 12%, which still misses the aim of 10%.
+  leaves without making borders, brought that to 12%. Most of a batch's marks were then dropped at once, for want of budget. Not making
+  those brought it to about 10%: 1.25 µs of write-back in 12.7, against a build with no journals, where one run differs from the next by a fifth.
 
 ## Not done
 
+- A home with 100 million keys that missed 1.35 million changes took 23 s to catch up, for an aim of about 5. Both ends spend 25 to 30 µs of CPU on each
+  scattered row, one after the other.
 - A cold disk serves the marked rows one seek at a time. A home with more data than page cache would gain from reading them in parallel.
 - The check of the journal against the rows sees 512 units a batch. It finds a systematic bug soon, and a rare one late. Nothing checks
   the removed marks at run time, since the rows cannot.
