@@ -54,7 +54,12 @@ impl Held {
 
     /// Reads the keys at each of `replicas`. Returns how many each stores, and what was wrong.
     pub async fn check(&self, cells: &Arc<Cells>, replicas: impl Iterator<Item = u16>) -> Result<(Vec<u64>, Findings)> {
-        let check = |cell| tokio::spawn(self.clone().check_at(Arc::clone(cells), cell));
+        let check = |cell| {
+            let (held, cells) = (self.clone(), Arc::clone(cells));
+            tokio::spawn(
+                async move { cells.cluster.wait_for("a replica to answer", || held.check_at(&cells, cell)).await },
+            )
+        };
         let (mut counts, mut wrong) = (Vec::new(), Findings::default());
         for checked in try_join_all(replicas.map(check)).await? {
             let (count, findings) = checked?;
@@ -65,7 +70,7 @@ impl Held {
     }
 
     /// Reads the keys that the cell stores, in the order of its disk.
-    async fn check_at(self, cells: Arc<Cells>, cell: u16) -> Result<(u64, Findings)> {
+    async fn check_at(&self, cells: &Cells, cell: u16) -> Result<(u64, Findings)> {
         let (mut client, mut cursor) = (cells.connect_local(cell).await?, "0".to_owned());
         let (mut count, mut wrong, pattern) = (0, Findings::default(), format!("{}*", self.prefix));
         loop {

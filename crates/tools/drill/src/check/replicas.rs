@@ -1,7 +1,8 @@
 //! Reads what the replicas store, and holds it against the oracle.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+use std::mem::take;
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use anyhow::{Result, ensure};
 use cellmesh_harness::{Client, Findings};
 use futures_util::future::try_join_all;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +22,10 @@ use crate::oracle::{Moment, Reader};
 const WORKERS_PER_THREAD: usize = 4;
 const WORKERS_MAX: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+type Connections = BTreeMap<u16, Client>;
+/// What each replica shows of a key, by the cell's name.
+type Shown<'a> = Vec<(&'a str, Result<Contents>)>;
 
 /// The result of checking keys at all their replicas.
 #[derive(Default)]
@@ -101,29 +107,43 @@ impl Checker {
     }
 
     async fn check_share(&self, keys: &[Key]) -> Result<Checked> {
-        let mut locator = self.cells.connect(rand::random_range(self.cells.cores())).await?;
-        let (mut clients, mut checked) = (BTreeMap::new(), Checked::default());
+        let (kept, mut checked) = (Mutex::new(Connections::new()), Checked::default());
         for batch in keys.chunks(BATCH_KEYS) {
-            let by_cell = self.keys_by_cell(&mut locator, batch).await?;
-            for cell in by_cell.keys() {
-                if let Entry::Vacant(entry) = clients.entry(*cell) {
-                    entry.insert(self.cells.connect_local(*cell).await?);
-                }
-            }
-            let reads = clients.iter_mut().filter_map(|(cell, client)| {
-                let (keys, name) = (by_cell.get(cell)?, self.cells.name(*cell));
-                Some(async move {
-                    let contents = read_keys(client, keys).await?;
-                    anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
-                })
-            });
-            let by_key = try_join_all(reads.collect_vec()).await?.into_iter().flatten().into_group_map();
+            // A cell closes connections when a link between homes breaks. An attempt that fails drops them all.
+            let attempt = || async {
+                let mut connections = take(&mut *kept.lock());
+                self.read_everywhere(&mut connections, batch).await.inspect(|_| *kept.lock() = connections)
+            };
+            let by_key = self.cells.cluster.wait_for("the replicas to answer", attempt).await?;
             by_key.into_iter().for_each(|(key, replicas)| self.judge(key, replicas, &mut checked));
         }
         Ok(checked)
     }
 
-    fn judge(&self, key: Key, replicas: Vec<(&str, Result<Contents>)>, checked: &mut Checked) {
+    async fn read_everywhere(&self, connections: &mut Connections, keys: &[Key]) -> Result<HashMap<Key, Shown<'_>>> {
+        let locator = rand::random_range(self.cells.cores());
+        let by_cell = self.keys_by_cell(self.connection(connections, locator).await?, keys).await?;
+        for cell in by_cell.keys() {
+            self.connection(connections, *cell).await?;
+        }
+        let reads = connections.iter_mut().filter_map(|(cell, client)| {
+            let (keys, name) = (by_cell.get(cell)?, self.cells.name(*cell));
+            Some(async move {
+                let contents = read_keys(client, keys).await?;
+                anyhow::Ok(keys.iter().zip(contents).map(|(key, shown)| (*key, (name, shown))).collect_vec())
+            })
+        });
+        Ok(try_join_all(reads.collect_vec()).await?.into_iter().flatten().into_group_map())
+    }
+
+    async fn connection<'a>(&self, connections: &'a mut Connections, cell: u16) -> Result<&'a mut Client> {
+        Ok(match connections.entry(cell) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(self.cells.connect_local(cell).await?),
+        })
+    }
+
+    fn judge(&self, key: Key, replicas: Shown<'_>, checked: &mut Checked) {
         let expected = self.oracle.expect(key, None, Reader::Merged { before_ns: Moment::NEVER });
         checked.replica_reads += replicas.len();
         checked.items += expected.item_count();
