@@ -42,7 +42,7 @@ answered a fetch waited for all that its goals named, also for parked writes tha
 for it. That had always cost 16 s, and now some ship was always late. A fetch is now answered once each link has answered, and only a
 link towards the core keeps a goal parked.
 
-## Two faults that were not about goals
+## Faults that were not about goals
 
 The simulator's stale `STRICT` reads had their goals. Their evidence was wrong.
 
@@ -51,8 +51,10 @@ The simulator's stale `STRICT` reads had their goals. Their evidence was wrong.
 - **A fetched state from the past** (9212039). The ship had said "same" after adding and removing a member. Another home then supplied a state
   with that member. Only frames were held against earlier answers. One rule now covers frames, states and new answers, under the key's lock.
   A refused answer is asked for again as frames, because a home in between would repeat it.
+- **A read that waited for too little.** A test of that rule failed with the rule in place. A `STRICT` read waited only for what its key lacked
+  when it came, and was then served though an earlier answer had been taken back. It now holds its key to the whole goal.
 
-Keeping a state for every answer would end that second kind of fault. But unchanged keys would then enter sessions' needs, and be merged when their ship goes dark.
+Keeping a state for every answer would end the last two kinds of fault. But unchanged keys would then enter sessions' needs, and be merged when their ship goes dark.
 
 8,000 seeds that all had backlogs, with more moves, more reads and delayed fetches, then showed no stale read.
 
