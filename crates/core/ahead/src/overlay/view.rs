@@ -176,6 +176,10 @@ impl Key for View<'_> {
         &mut self.draft.memo
     }
 
+    fn take_room(&mut self, count: usize, bytes: usize) {
+        self.under.take_room(count, bytes);
+    }
+
     fn actor(&self) -> Actor {
         self.under.actor()
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use cellmesh_crdt::Key;
 use cellmesh_resp::Reply;
 
 use super::bounds::{By, Stretch};
@@ -87,7 +88,10 @@ impl<'a> Query<'a> {
     }
 
     fn read(&self, entry: &mut Entry) -> Outcome<Vec<Scored>> {
+        /// A short member and its score, in the list and in a reply.
+        const ITEM_BYTES: usize = 192;
         let ranks = self.ranks(entry)?;
+        entry.take_room(ranks.len(), ITEM_BYTES);
         let mut items = index::by_score(entry.shown()).range(ranks);
         if self.is_reversed {
             items.reverse();
