@@ -18,7 +18,7 @@ mod rounds;
 mod slots;
 mod stretch;
 
-pub use balance::{BalanceConfig, Observations, Reason, Report, Step};
+pub use balance::{BalanceConfig, LARGE_TAG_HOLDERS_MAX, MERGE_COST, Observations, Reason, Report, Step};
 pub use cell::{Cell, CellSpec, DiskId, Standing};
 pub use change::{Change, Claim, Refusal};
 pub use diff::{Diff, DiffError};

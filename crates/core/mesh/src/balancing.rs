@@ -95,8 +95,12 @@ impl Balancing {
         let lost = lost.map(|(cell, _)| cell.clone()).collect();
         let merging = fleet.cells.iter().filter(|(_, contact)| contact.is_merging);
         let merging = merging.map(|(cell, _)| cell.clone()).collect();
+        let dark = fleet.cells.iter().filter(|(_, contact)| !contact.is_linked).filter_map(|(cell, contact)| {
+            Some((cell.clone(), Duration::from_millis(local.now.unix_ms.saturating_sub(contact.heard_ms?))))
+        });
+        let dark = dark.collect();
         let (reports, briefly_busy) = (self.reports.clone(), Default::default());
-        let mut observations = Observations { reports, lost, merging, briefly_busy, rested: self.rested };
+        let mut observations = Observations { reports, lost, dark, merging, briefly_busy, rested: self.rested };
         let busy = map.busy_cells(&observations, &local.config.balance).into_iter();
         self.hot_looks =
             busy.map(|cell| (cell.clone(), self.hot_looks.get(&cell).map_or(1, |looks| looks + 1))).collect();

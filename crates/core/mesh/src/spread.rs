@@ -8,17 +8,13 @@
 use std::collections::BTreeMap;
 
 use cellmesh_crdt::{CellId, Position};
-use cellmesh_map::{Map, Range, Stretch, Version};
+use cellmesh_map::{LARGE_TAG_HOLDERS_MAX, MERGE_COST, Map, Range, Stretch, Version};
 
 use crate::view::{is_far, ranked_homes};
 
-/// Merging and storing some writes costs a home this many times as much as sending them.
-const MERGE_COST: f64 = 2.0;
 /// A cell changes home only if its old one would still have this many times the work of the new one. So few change
 /// when the map changes.
 const RELIEF_MIN: f64 = 1.05;
-/// A tag that more cells hold is taken to be small, or their lines could not carry it. The balancer gives it more homes.
-const HOLDERS_MAX: usize = 24;
 /// Later passes change next to nothing.
 const PASSES: usize = 3;
 
@@ -59,7 +55,7 @@ fn plan(map: &Map) -> Vec<Seat<'_>> {
     for range in map.ranges() {
         let holders = Vec::from_iter(range.members().iter().filter(|member| !member.home).map(|member| &member.cell));
         let tag = Stretch::from(range.stretch.start.tag_range());
-        if !tag.encloses(range.stretch) || holders.len() > HOLDERS_MAX {
+        if !tag.encloses(range.stretch) || holders.len() > LARGE_TAG_HOLDERS_MAX {
             continue;
         }
         let writes = range.stretch.share() / tag.share() * holders.len() as f64;

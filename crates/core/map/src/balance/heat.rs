@@ -80,7 +80,7 @@ fn fitting_piece(planner: &Planner, slot: &Slot, least: f64, room: f64) -> Optio
 }
 
 /// Makes the piece a slot of its own.
-fn cut_out(planner: &mut Planner, piece: Stretch) -> Slot {
+pub(super) fn cut_out(planner: &mut Planner, piece: Stretch) -> Slot {
     for at in [Some(piece.start), piece.next()].into_iter().flatten() {
         let slot = planner.map.slot_at(at);
         if slot.stretch.start != at {

@@ -7,16 +7,19 @@ mod crowds;
 mod heat;
 mod planner;
 mod repair;
+mod returns;
 mod size;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, Map, SlotId, Stretch, Version};
 use planner::Planner;
+pub use returns::{LARGE_TAG_HOLDERS_MAX, MERGE_COST};
 
 /// The balancer's thresholds.
 #[derive(Clone, Debug)]
@@ -81,6 +84,8 @@ pub struct Observations {
     pub lost: BTreeSet<CellId>,
     /// A slot that an operator moved after this version stays where it was put.
     pub rested: Version,
+    /// For how long each dark cell has been so.
+    pub dark: BTreeMap<CellId, Duration>,
     /// The cells whose links have a backlog.
     pub merging: BTreeSet<CellId>,
     /// The cells that have been too busy for only a moment, as during a scan. They are not cooled yet.
@@ -104,6 +109,8 @@ pub enum Reason {
     Zone(SlotId),
     /// This slot has too few homes for its holders, or more than they need.
     Crowd(SlotId),
+    /// This cell would have this percentage of the mean merging, were the dark cells to return.
+    Return(CellId, u32),
 }
 
 impl fmt::Display for Reason {
@@ -113,6 +120,10 @@ impl fmt::Display for Reason {
             Self::New(cell) => write!(formatter, "filling {cell}, which is new"),
             Self::Hot(cell, percent) => write!(formatter, "cooling {cell}, which had {percent}% of the mean load"),
             Self::Full(cell, percent) => write!(formatter, "emptying {cell}, which had {percent}% of the mean bytes"),
+            Self::Return(cell, percent) => write!(
+                formatter,
+                "sparing {cell}, which would have {percent}% of the mean merging when the dark cells return"
+            ),
             Self::Large(slot) => write!(formatter, "splitting slot {slot}, which is large"),
             Self::Zone(slot) => write!(formatter, "spreading the copies of slot {slot} over more zones"),
             Self::Crowd(slot) => write!(formatter, "fitting the homes of slot {slot} to the field cells that hold it"),
@@ -132,7 +143,7 @@ pub struct Step {
 }
 
 impl Map {
-    /// The balancer's next step, if it has one. Copies come first, then a new cell, then widely held tags, load and bytes.
+    /// The balancer's next step, if it has one. Copies come first, then a new cell, then widely held tags, load, merging and bytes.
     pub fn plan(&self, observations: &Observations, config: &BalanceConfig) -> Option<Step> {
         let mut planner = Planner::new(self, observations, config);
         // A cell that hears only a minority may be the one that is cut off.
@@ -146,6 +157,7 @@ impl Map {
             crowds::share_out,
             heat::cool,
             repair::spread_zones,
+            returns::even_out,
             size::split_large,
             size::level,
         ];

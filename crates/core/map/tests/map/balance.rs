@@ -1,6 +1,7 @@
 //! The balancer, against loads that follow the slots.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position, Tier};
 use cellmesh_map::{BalanceConfig, CellSpec, Change, Map, Observations, Reason, Report, Slot, Step, Stretch};
@@ -128,6 +129,37 @@ fn a_hot_tag_that_many_hold_gets_more_homes_before_it_is_cut_up() {
     let mut map = formed(3, (0..12).map(core).chain((0..200).map(holder)));
     let steps = Load { heat: keys("{east}", 100, 500), bytes: GIB }.balance(&mut map);
     assert!(steps[..2].iter().all(|step| matches!(step.reason, Reason::Crowd(_))), "{steps:?}");
+}
+
+#[test]
+fn the_tags_of_many_dark_cells_are_spread_once_the_darkness_has_paid_for_it() {
+    let ship = |index: usize| CellSpec {
+        holds: [format!("{{ship-{index}}}"), format!("{{region-{}}}", index / 6)]
+            .map(|tag| tag.parse().unwrap())
+            .into(),
+        ..CellSpec::new(&format!("f{index}"), Tier::Field)
+    };
+    let first = formed(3, (0..30).map(core).chain((0..60).map(ship)));
+    let busiest = |map: &Map| {
+        let holds = (0..60).flat_map(|index| ship(index).holds);
+        let mut counts = BTreeMap::<&CellId, usize>::new();
+        holds.flat_map(|tag| &map.slot_at(tag.start).homes).for_each(|home| *counts.entry(home).or_default() += 1);
+        counts.into_values().max().unwrap()
+    };
+    let after = |dark_count: usize, seconds: u64| {
+        let (mut map, load) = (first.clone(), Load { heat: Vec::new(), bytes: 0.0 });
+        balance(&mut map, |map| {
+            let mut observations = load.observations(map);
+            observations.dark = (0..dark_count).map(|index| (ship(index).name, Duration::from_secs(seconds))).collect();
+            let sizes = observations.reports.values_mut().flat_map(|report| &mut report.sizes);
+            sizes.for_each(|(_, bytes)| *bytes = 10_000_000);
+            observations
+        });
+        busiest(&map)
+    };
+    // The mean is 12.
+    assert!(busiest(&first) >= 20 && after(60, 3600) <= 15, "{} and {}", busiest(&first), after(60, 3600));
+    assert_eq!([after(60, 10), after(6, 3600)], [busiest(&first); 2]);
 }
 
 #[test]
