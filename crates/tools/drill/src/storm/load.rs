@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::Result;
+use cellmesh_harness::Findings;
 use tokio::time::{Instant, sleep_until};
 
 use super::Host;
@@ -112,15 +113,20 @@ impl Host {
         tokio::try_join!(measure, work)
     }
 
-    /// Ends load and counts its last answers. Load that broke off is a wrong answer, and no reason to stop.
+    /// Ends load and counts its last answers. Load that broke off fails the run, but does not stop it.
     pub(super) async fn finish(&self, mut running: Running) -> Result<()> {
-        let mut broken = Tally::default();
+        let mut broken = Findings::default();
         while let Err(fault) = running.finish().await {
-            broken.wrong.add(format_args!("{fault:#}"));
+            broken.add(format_args!("{fault:#}"));
         }
-        let [mut all] = running.take(|_| 0);
-        all.absorb(broken);
-        self.meeting.share(all, |all| self.count(all)).await
+        let [last] = running.take(|_| 0);
+        let count = |all: Vec<(Tally, Findings)>| {
+            for (last, broken) in all {
+                self.count([last]);
+                self.report.lock().broken_loads.absorb(broken);
+            }
+        };
+        self.meeting.share((last, broken), count).await
     }
 
     fn take(&self, running: &Running) -> [Tally; 3] {

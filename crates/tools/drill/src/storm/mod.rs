@@ -75,7 +75,7 @@ pub async fn run(program: PathBuf, options: Options) -> Result<Option<Report>> {
         return stopped.map_or(Ok(None), Err);
     }
     let report = host.report.into_inner();
-    let passed = stopped.is_none() && report.wrong_answers.count == 0;
+    let passed = stopped.is_none() && report.wrong_answers.count + report.broken_loads.count == 0;
     Ok(Some(Report { passed, stopped: stopped.map(|failure| format!("{failure:#}")), ..report }))
 }
 

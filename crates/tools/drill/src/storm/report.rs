@@ -15,7 +15,7 @@ const MERGE_AIM: (f64, f64) = (1.25, 8.0);
 /// The result of one storm.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
-    /// Every step ran to its end, and no answer was wrong.
+    /// Every step ran to its end, no client broke off, and no answer was wrong.
     pub passed: bool,
     /// Why the run stopped early.
     pub(super) stopped: Option<String>,
@@ -29,6 +29,8 @@ pub struct Report {
     /// Errors that the interface allows, such as `BEHIND` at a core cell.
     pub(super) refusals: Findings,
     pub(super) wrong_answers: Findings,
+    /// Clients that got no reply, or whose connections were closed though no cell had been made to fail.
+    pub(super) broken_loads: Findings,
     /// Every period of load by itself.
     pub(super) periods: Vec<LoadFigures>,
 }
@@ -154,6 +156,7 @@ impl fmt::Display for Report {
             self.reads_checked, self.copies_checked
         )?;
         writeln!(formatter, "refusals: {}\nwrong answers: {}", self.refusals, self.wrong_answers)?;
+        writeln!(formatter, "clients that broke off: {}", self.broken_loads)?;
         match &self.stopped {
             Some(failure) => write!(formatter, "The storm STOPPED: {failure}"),
             None => write!(formatter, "The storm {}.", if self.passed { "passed" } else { "FAILED" }),
