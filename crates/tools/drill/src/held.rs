@@ -8,6 +8,7 @@ use cellmesh_harness::{Client, Command, Findings, ReplyExt, command, render};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::cells::Cells;
@@ -56,9 +57,13 @@ impl Held {
     pub async fn check(&self, cells: &Arc<Cells>, replicas: impl Iterator<Item = u16>) -> Result<(Vec<u64>, Findings)> {
         let check = |cell| {
             let (held, cells) = (self.clone(), Arc::clone(cells));
-            tokio::spawn(
-                async move { cells.cluster.wait_for("a replica to answer", || held.check_at(&cells, cell)).await },
-            )
+            tokio::spawn(async move {
+                // A wrong value counts even if its connection then breaks, and the keys are read again.
+                let wrong = Mutex::default();
+                let count =
+                    cells.cluster.wait_for("a replica to answer", || held.check_at(&cells, cell, &wrong)).await?;
+                anyhow::Ok((count, wrong.into_inner()))
+            })
         };
         let (mut counts, mut wrong) = (Vec::new(), Findings::default());
         for checked in try_join_all(replicas.map(check)).await? {
@@ -69,10 +74,10 @@ impl Held {
         Ok((counts, wrong))
     }
 
-    /// Reads the keys that the cell stores, in the order of its disk.
-    async fn check_at(&self, cells: &Cells, cell: u16) -> Result<(u64, Findings)> {
+    /// Reads the keys that the cell stores, in the order of its disk, and counts them.
+    async fn check_at(&self, cells: &Cells, cell: u16, wrong: &Mutex<Findings>) -> Result<u64> {
         let (mut client, mut cursor) = (cells.connect_local(cell).await?, "0".to_owned());
-        let (mut count, mut wrong, pattern) = (0, Findings::default(), format!("{}*", self.prefix));
+        let (mut count, pattern) = (0, format!("{}*", self.prefix));
         loop {
             let page = client.run(command!["MESH", "SCAN", cursor, "MATCH", pattern, "COUNT", COMMAND_KEYS]).await?;
             let [next, names] = page.elements()? else { bail!("MESH SCAN gave {page:?}") };
@@ -81,13 +86,13 @@ impl Held {
                 let values = client.run(names.iter().fold(Command::from("MGET"), Command::with)).await?;
                 for (name, shown) in names.iter().zip_eq(values.elements()?) {
                     if shown.text().ok() != Some(&(self.value)(name)) {
-                        wrong.add(format_args!("at {}: {name} is {}", cells.name(cell), render(shown)));
+                        wrong.lock().add(format_args!("at {}: {name} is {}", cells.name(cell), render(shown)));
                     }
                 }
             }
             (count, cursor) = (count + names.len() as u64, next.text()?.to_owned());
             if cursor == "0" {
-                return Ok((count, wrong));
+                return Ok(count);
             }
         }
     }
