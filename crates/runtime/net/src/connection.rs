@@ -17,6 +17,7 @@ use crate::flow::{Due, Flow};
 use crate::handshake::Answer;
 use crate::link::Carrier;
 use crate::network::Handlers;
+use crate::repair::RepairWatch;
 use crate::tls::Stream;
 use crate::wire::{self, Decoder, Piece};
 use crate::{Lane, Link, NetError};
@@ -48,6 +49,7 @@ pub(crate) struct Connection {
     link: Link,
     handlers: Arc<Handlers>,
     flow: Flow,
+    repairs: RepairWatch,
     decoder: Decoder,
     input: BytesMut,
     output: BytesMut,
@@ -79,6 +81,7 @@ impl Connection {
             link,
             handlers,
             flow,
+            repairs: RepairWatch::default(),
             decoder,
             input,
             output,
@@ -111,6 +114,7 @@ impl Connection {
             }
             // Deadlines mostly move later, and an early wake costs less than moving the timer for each message.
             let due_at = self.held_until.unwrap_or_else(|| self.flow.next_due(wanted, self.flushed).0);
+            let due_at = self.watch_repairs()?.map_or(due_at, |look_at| look_at.min(due_at));
             if timer.is_elapsed() || due_at < timer.deadline().into_std() {
                 timer.as_mut().reset(due_at.into());
             }
@@ -122,6 +126,18 @@ impl Connection {
                 Ok(()) = wants.changed() => {}
             }
         }
+    }
+
+    /// Counts a lossy link as heard while segments queue behind a lost one. Returns when to look again.
+    fn watch_repairs(&mut self) -> io::Result<Option<Instant>> {
+        let (now, heard_at, mut state) = (Instant::now(), self.flow.heard_at, self.link.state());
+        if state.is_lossy
+            && now >= self.repairs.due_at(heard_at)
+            && self.repairs.look(heard_at, self.stream.get_ref().0.info()?.received_segments, now)
+        {
+            state.heard_at = now;
+        }
+        Ok(state.is_lossy.then(|| self.repairs.due_at(heard_at)))
     }
 
     /// A core cell has dozens of links, most of them idle. A busy one grows its buffers again at little cost.

@@ -22,6 +22,7 @@ mod network;
 mod order;
 mod outbox;
 mod pacer;
+mod repair;
 mod second;
 mod socket;
 mod tcp_info;
