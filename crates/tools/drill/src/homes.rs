@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, bail};
 use cellmesh_harness::ReplyExt;
 use crc::{CRC_16_XMODEM, Crc};
+use tokio::net::lookup_host;
 
 use crate::cells::Cells;
 use crate::mix::Key;
@@ -25,7 +26,8 @@ impl Homes {
         for range in cells.connect(cell).await?.run("CLUSTER SLOTS").await?.elements()? {
             let [first, last, home, ..] = range.elements()? else { bail!("CLUSTER SLOTS gave {range:?}") };
             let [host, port, ..] = home.elements()? else { bail!("CLUSTER SLOTS gave {home:?}") };
-            let address = SocketAddr::new(host.text()?.parse()?, port.number()?.try_into()?);
+            let mut addresses = lookup_host((host.text()?, u16::try_from(port.number()?)?)).await?;
+            let address = addresses.next().context("CLUSTER SLOTS gave a host with no address")?;
             let is_its_cell = |client: SocketAddr| {
                 client.ip() == address.ip() && client.port() % PORT_STEP == address.port() % PORT_STEP
             };
