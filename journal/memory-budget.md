@@ -60,3 +60,8 @@ a cut for each other writer's run, and all are one write.
 | one stub for the key | Cuts hold each run's total, so they cannot be shared, and after a restart every run is another writer's. |
 | hide the key, and delete behind that | Merges change the totals that the cuts must record, so they would have to wait, also across a restart. Sound, but not built. |
 | refuse | The key could not be deleted even where the machine has the memory. |
+
+We built "refuse" for a while, with the other commands that do not fit. A hash of 500,000 counters, which a cell with 256 MiB had
+taken without complaint, could then not be deleted there, and a program that worked with 0.2.0 got `OOM`. So a deletion now takes
+what it needs, and the cache gives way: that `DEL` peaks at 362 MiB. The rest of the command or transaction is still counted and
+can be refused. This is a known overrun, until "hide the key" is built.

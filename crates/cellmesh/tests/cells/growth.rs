@@ -162,13 +162,21 @@ async fn commands_that_would_not_fit_in_memory_are_refused_and_change_nothing() 
     cluster.run("core-1", "SADD {a}copy kept").await?;
     let mut client = cluster.connect("core-1").await?;
     let read_all = (0..100).fold(command!["MGET"], |command, key| command.with(key.to_string()));
-    for refused in [read_all, "DEL {a}tally".into(), "COPY {a}tally {a}copy REPLACE".into()] {
+    for refused in [read_all, "RENAME {a}tally {a}copy".into(), "COPY {a}tally {a}copy REPLACE".into()] {
         let reply = client.show(refused).await?;
         ensure!(reply.starts_with("OOM"), "{reply}");
     }
     cluster.wait_for_reply_everywhere("HLEN {a}tally", "400000").await?;
     cluster.wait_for_reply_everywhere("SMEMBERS {a}copy", "[kept]").await?;
     check_peaks(&cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_can_be_deleted_however_many_counters_it_has() -> Result<()> {
+    let cluster = with_many_counters(None).await?;
+    assert_eq!(cluster.run("core-1", "DEL {a}tally").await?, "1");
+    cluster.run("core-1", "HINCRBY {a}tally 7 2").await?;
+    cluster.wait_for_reply_everywhere("HGETALL {a}tally", "[7, 2]").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

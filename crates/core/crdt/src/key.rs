@@ -55,6 +55,9 @@ pub trait Key {
     /// Says that the command holds so many more things of this size until it ends, as in a reply that it gathers.
     fn take_room(&mut self, _count: usize, _bytes: usize) {}
 
+    /// Says whether the command is deleting this key. It is given the room that this takes, even if there is none.
+    fn set_deleting(&mut self, _is_deleting: bool) {}
+
     /// The actor that writes.
     fn actor(&self) -> Actor;
 

@@ -238,6 +238,10 @@ impl Key for OpenKey<'_> {
         self.allowance.take(count, bytes);
     }
 
+    fn set_deleting(&mut self, is_deleting: bool) {
+        self.allowance.set_deleting(is_deleting);
+    }
+
     fn memo(&mut self) -> &mut Option<Box<dyn Memo>> {
         self.prepare();
         &mut self.entry.memo

@@ -2,6 +2,7 @@
 //!
 //! A write is saved whole or not at all, so all of it is in memory at once, and so is a reply. A command that needs more
 //! than there is room for is abandoned: its stack is unwound, and its keys are [restored](crate::undo).
+//! Deleting a key is the exception, since a user must be able to get rid of whatever the cell let grow.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -23,6 +24,9 @@ pub(crate) struct Allowance<'a> {
     /// All that it needs but for the largest thing, and that thing. One value can always be read and written.
     needed_bytes: Cell<(usize, usize)>,
     taken_bytes: Cell<usize>,
+    is_deleting: Cell<bool>,
+    /// How much of what it needs is for deleting keys, and so cannot make it fail.
+    deletion_bytes: Cell<usize>,
 }
 
 /// What an abandoned command unwinds with.
@@ -30,7 +34,12 @@ struct Abandoned;
 
 impl<'a> Allowance<'a> {
     pub fn new(replica: &'a Replica, room_bytes: usize) -> Self {
-        Self { replica, room_bytes, needed_bytes: Cell::default(), taken_bytes: Cell::default() }
+        let (needed_bytes, taken_bytes, is_deleting, deletion_bytes) = Default::default();
+        Self { replica, room_bytes, needed_bytes, taken_bytes, is_deleting, deletion_bytes }
+    }
+
+    pub fn set_deleting(&self, is_deleting: bool) {
+        self.is_deleting.set(is_deleting);
     }
 
     /// Runs a command, unless it is abandoned.
@@ -45,6 +54,9 @@ impl<'a> Allowance<'a> {
     /// Returns only if there is room for so many more things of this size.
     #[inline]
     pub fn take(&self, count: usize, bytes: usize) {
+        if self.is_deleting.get() {
+            self.deletion_bytes.set(self.deletion_bytes.get() + count * bytes);
+        }
         let (others, largest) = self.needed_bytes.get();
         let others = (others + largest + count * bytes).saturating_sub(bytes.max(largest));
         self.needed_bytes.set((others, bytes.max(largest)));
@@ -55,7 +67,10 @@ impl<'a> Allowance<'a> {
 
     #[cold]
     fn take_step(&self, bytes: usize) {
-        if bytes > self.room_bytes || self.replica.lend(self.taken_bytes.replace(bytes), bytes) > self.room_bytes {
+        let refusable_bytes = bytes.saturating_sub(self.deletion_bytes.get());
+        let is_large = refusable_bytes > self.room_bytes / STEPS && !self.is_deleting.get();
+        let is_too_much = |bytes: usize| is_large && bytes.saturating_sub(self.deletion_bytes.get()) > self.room_bytes;
+        if is_too_much(bytes) || is_too_much(self.replica.lend(self.taken_bytes.replace(bytes), bytes)) {
             resume_unwind(Box::new(Abandoned));
         }
     }

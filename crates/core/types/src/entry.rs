@@ -146,9 +146,11 @@ impl<'a> Entry<'a> {
     pub(crate) fn delete(&mut self) -> bool {
         let existed = self.exists();
         if existed || self.tags.has_expiry() || self.survivors.is_some() {
+            self.set_deleting(true);
             self.delete_ended();
             self.begin_write();
             removal::remove_key(self.stored, self.tags);
+            self.set_deleting(false);
             (self.tags, self.expiry, self.has_removed) = (index::tags(self.stored), None, false);
         }
         existed
@@ -319,6 +321,10 @@ impl Key for Entry<'_> {
 
     fn take_room(&mut self, count: usize, bytes: usize) {
         self.stored.take_room(count, bytes);
+    }
+
+    fn set_deleting(&mut self, is_deleting: bool) {
+        self.stored.set_deleting(is_deleting);
     }
 
     fn actor(&self) -> Actor {

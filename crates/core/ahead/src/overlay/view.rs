@@ -180,6 +180,10 @@ impl Key for View<'_> {
         self.under.take_room(count, bytes);
     }
 
+    fn set_deleting(&mut self, is_deleting: bool) {
+        self.under.set_deleting(is_deleting);
+    }
+
     fn actor(&self) -> Actor {
         self.under.actor()
     }

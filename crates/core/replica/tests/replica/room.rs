@@ -84,6 +84,23 @@ fn buffers_take_room_from_large_commands_but_never_from_small_ones() {
 }
 
 #[test]
+fn a_deletion_is_never_refused_but_excuses_nothing_else() {
+    let cell = Cell::open(MemoryDisk::default(), Config { room_bytes: 1 << 20, ..tiny() }, 1);
+    let delete_then_add = |count: u16| {
+        let written = cell.try_write("k", |key| {
+            key.set_deleting(true);
+            (0..5000_u16).for_each(|unit| key.put(&unit.to_be_bytes(), b"stub", 0, "".into()));
+            key.set_deleting(false);
+            (0..count).for_each(|unit| key.put(&unit.to_be_bytes(), b"", 0, "v".into()));
+        });
+        written.err()
+    };
+    assert_eq!([delete_then_add(1000), delete_then_add(5000)], [None, Some(Refusal::NoRoom)]);
+    cell.note_buffers(0, 1 << 20);
+    assert_eq!([delete_then_add(10), delete_then_add(1000)], [None, Some(Refusal::NoRoom)]);
+}
+
+#[test]
 fn a_value_may_not_grow_past_the_limit_but_one_that_was_merged_may_shrink() {
     let [cell, other] =
         [1, 2].map(|actor| Cell::open(MemoryDisk::default(), Config { value_bytes_max: 5000, ..tiny() }, actor));

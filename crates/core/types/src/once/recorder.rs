@@ -136,6 +136,10 @@ impl Key for Recorder<'_> {
         self.key.take_room(count, bytes);
     }
 
+    fn set_deleting(&mut self, is_deleting: bool) {
+        self.key.set_deleting(is_deleting);
+    }
+
     fn actor(&self) -> Actor {
         self.key.actor()
     }
