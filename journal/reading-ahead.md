@@ -173,6 +173,17 @@ about 1,200, all of keys that were too large for the overlay, or half merged.
 Walks use the same means. Fetching only names would reach further, but a name that was listed could vanish with its link, and
 whether a key exists can depend on the values at both ends. So a walk is right only if the link can bring its range's values.
 
+## Reads that answer at once
+
+One run each, on a busy 32-core machine, without packet loss:
+
+    cellmesh drill --core 3 --field 4 --dark 2 --link-mbit 2 --round-trip 600ms --data 60MB --rate 1000
+
+| reads' p99, calm and merging | core cells | field cells | bystanders | merge time, for a floor of 21.1 s |
+| --- | --- | --- | --- | --- |
+| reads answer at once for 60 s | 20 and 17 ms | 12 and 18 ms | 19 and 17 ms | 23.4 s |
+| 0.2.0, where they wait | 7 and 1,140 ms | 7 and 2,507 ms | 6 and 1,955 ms | 24.1 s |
+
 ## A transaction that reads and writes
 
 It never waited, since writes must not, so its reads were stale or refused whenever they were a key's first. But whoever sends
