@@ -35,6 +35,10 @@ that was not sent.
 The ship between homes has tests again (`sync/tests/links/handovers.rs`): a congested line, a home with no CPU, a home that hears of
 the ship late, and seeded mixes of these.
 
+One way was left, which the fault suite found once in about 25 runs. A home drops a span a moment before it takes it off its links. An announcement
+in between spoke for the span and named nothing, so the ship had no goal to park. A peer's own writes cannot go out of reach while its link
+works, so those are now parked whenever they vanish from its goal. That cause was inferred from the times, and then shown in a test.
+
 ## A wrong turn
 
 At first any late word kept parked goals. A storm of 70 cells then refused up to 10,000 reads a second after moves. A cell that

@@ -176,7 +176,8 @@ impl Worker {
         match message {
             Message::Greeting(greeting) => source.handle_greeting(greeting),
             Message::Announcement(said) => {
-                self.has_news |= source.handle_announcement(said, from, timeline, now.uptime)
+                let known = ahead.overlay.replica.published().knowledge;
+                self.has_news |= source.handle_announcement(said, from, &known, timeline, now.uptime)
             }
             Message::Page(page) => {
                 let page = page.checked(&source.list, &source.ever_synced, &ahead.overlay.replica);

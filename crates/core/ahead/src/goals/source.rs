@@ -92,6 +92,7 @@ impl Source {
         &mut self,
         said: Announcement,
         from: &Neighbor,
+        known: &Knowledge,
         timeline: &mut Timeline,
         now: Duration,
     ) -> bool {
@@ -110,6 +111,9 @@ impl Source {
         let (before, all) = (self.goal.all(), goal.all());
         let left = without(&without(&before.spans(), &self.spoken), &all.spans());
         self.parked.extend((!left.is_empty()).then(|| (now + config.gap(), self.goal.over(&left))));
+        // A peer that no longer names its own writes has dropped their span, so other homes have them.
+        let own = self.goal.by_hops().next().map(|own| own.over(self.spoken.iter()).beyond(&all).lacked_by(known));
+        self.parked.extend(own.filter(|own| !own.is_empty()).map(|own| (now + config.gap(), Goal(vec![Packed(own)]))));
         (self.goal, self.offer, self.doubts) = (goal, all.over(self.spoken.iter()), doubts.over(&self.spoken));
         (self.announced_at, self.has_changed) = (goes_on.then_some(made_at), true);
         outline(&before) != outline(&all)

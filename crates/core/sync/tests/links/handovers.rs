@@ -4,7 +4,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use cellmesh_ahead::{Config, Freshness, Mode};
-use cellmesh_crdt::{Blob, Spans};
+use cellmesh_crdt::{Blob, Position, Spans};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -44,6 +44,17 @@ fn sync(net: &mut Net, ends: &[(usize, usize)], is_synced: bool) {
     for (from, to) in ends {
         net.link(*from, *to).set_spans(if is_synced { everything() } else { Spans::new() });
     }
+}
+
+/// The core has written this key over a minute ago, and the ship still lacks it.
+fn overdue_at_the_ship(key: &str) -> Net {
+    let mut net = overdue(&[]);
+    [HOME, NEW].into_iter().for_each(|home| net.link(home, SHIP).set_rate_limit(Some(1)));
+    fill(&mut net, FAR, "down", 100, 5000);
+    net.run(seconds(5));
+    net.set(FAR, key, b"new");
+    net.run(seconds(60));
+    net
 }
 
 fn leave_home(net: &mut Net) {
@@ -107,17 +118,29 @@ fn so_they_do_while_the_new_home_has_no_cpu() {
 
 #[test]
 fn so_they_do_at_the_ship_while_its_new_home_cannot_be_heard() {
-    let ([key], mut net) = (late(), overdue(&[]));
-    [HOME, NEW].into_iter().for_each(|home| net.link(home, SHIP).set_rate_limit(Some(1)));
-    fill(&mut net, FAR, "down", 100, 5000);
-    net.run(seconds(5));
-    net.set(FAR, &key, b"new");
-    net.run(seconds(60));
+    let [key] = late();
+    let mut net = overdue_at_the_ship(&key);
     net.congest(NEW, SHIP, LONG);
     leave_home(&mut net);
     attach(&mut net);
     assert_waits(&mut net, Mode::Merged, &[SHIP], &key, LONG);
     assert_new(&mut net, &[SHIP], &key);
+}
+
+#[test]
+fn so_they_do_when_its_old_home_drops_the_span_before_that_leaves_the_link() {
+    let [key] = late();
+    let mut net = overdue_at_the_ship(&key);
+    let old_home = &net.cells[HOME].replica;
+    old_home.set_served(Vec::new());
+    old_home.set_accepted(Spans::new());
+    old_home.drop_range(Position(0)..=Position(u64::MAX), Vec::new()).expect("the disk works");
+    net.run(seconds(2));
+    assert_waits(&mut net, Mode::Merged, &[SHIP], &key, seconds(3));
+    net.congest(NEW, SHIP, LONG);
+    leave_home(&mut net);
+    attach(&mut net);
+    assert_waits(&mut net, Mode::Merged, &[SHIP], &key, LONG);
 }
 
 #[test]
