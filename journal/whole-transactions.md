@@ -43,3 +43,7 @@ reach, or the part went to a neighbour.
 | The sender names its transactions just before a batch, and its backlog at a link's start (chosen) | About 40 bytes for each range with new transactions in a batch. The receiver notes them when the link ends, and the ranges' homes strike out what has arrived. |
 
 Only the last was built. A depot names nothing to field cells, whose bytes are dear.
+
+At first a depot's tears went unreported in 5 of 8 runs on a loaded machine. A debug build showed all of its writes marked as arrived at
+a home that had none. The depot is a home too, so when the news reached it before it died, it struck out its own writes. On an idle machine
+it died first. Now the disk that made a write cannot say that it has arrived, unless the range has no other home.

@@ -144,7 +144,10 @@ impl Unsent {
         let (map, now_ms, mut changes) = (around.map, around.now.unix_ms, Vec::new());
         for (run, awaited) in self.iter().filter(|(_, awaited)| !awaited.has_arrived()) {
             let mut later = awaited.clone();
-            for range in map.ranges_over(&awaited.missing()) {
+            // A depot is a home of its own writes, but they have not arrived while only its disk has them.
+            let is_author = run.cell == *around.own.name() && run.announced >= around.own.announced;
+            let may_vouch = |range: &&Range| !is_author || range.active_homes().all(|home| *home == run.cell);
+            for range in map.ranges_over(&awaited.missing()).filter(may_vouch) {
                 let saved = awaited.saved.within(&range.span());
                 if around.known.covers_all(&saved) {
                     later.arrived.join(&saved);
