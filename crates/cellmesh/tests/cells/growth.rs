@@ -1,13 +1,14 @@
 //! Costs that must not grow with the size of a key, or with what was deleted.
 
 use std::fs;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Cut, Reply, command};
 use tokio::process::Command;
 
 use crate::data::{noise, run_all};
-use crate::{plan, start};
+use crate::{output_of, plan, start};
 
 /// The processor time that a cell has used, in ticks. Unlike elapsed time, it hardly depends on how busy the machine is.
 fn processor_ticks(cluster: &Cluster, cell: &str) -> Result<u64> {
@@ -20,19 +21,26 @@ async fn disk_bytes(cluster: &Cluster, cell: &str) -> Result<u64> {
     Ok(String::from_utf8(output.stdout)?.split('\t').next().unwrap_or_default().parse()?)
 }
 
+/// The ticks that it takes to add these members and to store them. Storing is half of the work, and may come seconds
+/// later, so a backup forces it.
+async fn cost_of_adding(cluster: &Cluster, members: Range<usize>) -> Result<u64> {
+    let (before, drive) = (processor_ticks(cluster, "core-1")?, tempfile::tempdir()?);
+    run_all(cluster, "core-1", members.map(|member| command!["SADD", "register", noise(member, 12)])).await?;
+    let (dir, backup) = (cluster.folder("core-1"), drive.path().join("backup"));
+    output_of(&["backup", "--dir", &dir.to_string_lossy(), "--to", &backup.to_string_lossy()]).await?;
+    Ok(processor_ticks(cluster, "core-1")? - before)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn adding_to_a_set_of_a_million_costs_what_adding_to_a_small_one_does() -> Result<()> {
-    let cluster = start(1, 0).await?;
-    let mut costs = Vec::new();
-    for fifth in 0..5 {
-        let before = processor_ticks(&cluster, "core-1")?;
-        let members = fifth * 200_000..(fifth + 1) * 200_000;
-        run_all(&cluster, "core-1", members.map(|member| command!["SADD", "register", noise(member, 12)])).await?;
-        costs.push(processor_ticks(&cluster, "core-1")? - before);
-    }
-    assert_eq!(cluster.run("core-1", "SCARD register").await?, "1000000");
+    let (small, large) = (start(1, 0).await?, start(1, 0).await?);
+    cost_of_adding(&large, 0..800_000).await?;
+    // Side by side, so that the machine's other work slows both alike.
+    let (first, last) =
+        tokio::try_join!(cost_of_adding(&small, 0..200_000), cost_of_adding(&large, 800_000..1_000_000))?;
+    assert_eq!(large.run("core-1", "SCARD register").await?, "1000000");
     // A cost in step with the size would make the last fifth nine times as dear as the first.
-    assert!(costs[4] < 3 * costs[0], "the fifths took {costs:?} ticks");
+    assert!(last < 3 * first, "the first fifth took {first} ticks, and the last {last}");
     Ok(())
 }
 
