@@ -84,7 +84,8 @@ impl Config {
             // A key is stored once for each epoch, so longer ones cost far less. A small cell has no room for their batches.
             unwritten_bytes_max: (bytes / 8).max(bytes.saturating_sub(64 * MIB) / 3).min(256 * MIB),
             unpublished_bytes_max: (bytes / 32).min(32 * MIB),
-            history_bytes: (bytes / 8).min(256 * MIB),
+            // If one merged batch could push all else out, every link would have to sweep after each.
+            history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),
             log_trim_bytes,
             segment_bytes_min: 256 * KIB,
             segment_bytes_max: log_trim_bytes / 6,

@@ -111,6 +111,12 @@ impl FarEnd {
         self.flights.iter().map(|flight| flight.weight).sum()
     }
 
+    /// Whether it has many batches that it has not yet merged. Credit counts only their bytes.
+    pub fn is_swamped(&self) -> bool {
+        const FLIGHTS_MAX: usize = 32;
+        self.load.has_batches_waiting && self.flights.len() > FLIGHTS_MAX
+    }
+
     pub fn wire_bytes_in_flight(&self) -> usize {
         self.flights.iter().map(|flight| flight.wire_bytes).sum()
     }

@@ -36,6 +36,9 @@ const WRITES_PAUSE: Duration = Duration::from_secs(2);
 /// A link that has announced no backlog may only be busy, so there a batch must be this much larger to count as heavy.
 const CALM_FACTOR: usize = 8;
 
+/// Merging a batch takes as long as this much weight does, however little it holds.
+const BATCH_WEIGHT_MIN: usize = 8 << 10;
+
 /// What the receiving half is told between polls.
 pub(crate) enum Event {
     Spans(Spans),
@@ -143,7 +146,7 @@ impl Receiver {
         if !yields && !self.held.is_empty() && self.share.takes_backlog() {
             self.share.note_backlog_merged(now.uptime);
         }
-        match if yields { Attempt::Yielded } else { self.merge_and_unpack(replica, now, &mut step)? } {
+        match if yields { Attempt::Yielded } else { self.merge_some(replica, now, &mut step)? } {
             Attempt::Yielded => step.again_at(now.uptime + self.config.retry / 25),
             Attempt::Later => step.again_at(now.uptime + self.config.retry),
             Attempt::Waiting => {
@@ -342,6 +345,21 @@ impl Receiver {
     fn threads_for(&self, Delivery { batch, piece }: &Delivery) -> Arc<dyn Background> {
         let factor = if self.share.is_busy() { 1 } else { CALM_FACTOR };
         self.share.threads_for(piece.is_some() || batch.bytes.len() >= factor * self.config.heavy_wire_bytes)
+    }
+
+    /// Merges the first batch, and more while they are small. A busy cell's turns can come more slowly than windows do.
+    fn merge_some(&mut self, replica: &Replica, now: Now, step: &mut Step) -> Result<Attempt, Error> {
+        let mut weight = 0;
+        loop {
+            let first = self.held.front().map(|held| held.id.batch);
+            let batch = self.held.iter().take_while(|held| Some(held.id.batch) == first);
+            weight += batch.map(|held| held.weight).sum::<usize>().max(BATCH_WEIGHT_MIN);
+            let attempt = self.merge_and_unpack(replica, now, step)?;
+            let has_next = self.held.front().is_some_and(|held| Some(held.id.batch) != first);
+            if !has_next || !matches!(attempt, Attempt::Continued) || weight >= self.config.batch_bytes_max / 4 {
+                return Ok(attempt);
+            }
+        }
     }
 
     /// Merges the first batch. If no other is unpacked, the next one is meanwhile.

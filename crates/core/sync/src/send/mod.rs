@@ -172,7 +172,7 @@ impl Sender {
         let published = replica.published();
         let share_bytes = self.share.bytes(&self.config);
         self.read_history(replica);
-        if self.timer.closes(&self.tail, !self.sweep.is_done(), share_bytes, &self.config, path, now) {
+        if self.timer.closes(&self.tail, self.needs_long_windows(), share_bytes, &self.config, path, now) {
             self.tail.close_window();
         }
         self.timer.note_published(published.lsn, self.tail.window.is_empty());
@@ -234,7 +234,7 @@ impl Sender {
         }
         let busy_history = std::mem::replace(&mut self.history_seen, history_end) != history_end;
         if !self.running.is_empty() {
-            self.timer.wait(&self.tail, !self.sweep.is_done(), busy_history, &self.config, path, now, &mut step);
+            self.timer.wait(&self.tail, self.needs_long_windows(), busy_history, &self.config, path, now, &mut step);
         }
         Ok(step)
     }
@@ -253,6 +253,11 @@ impl Sender {
             peer_merges_backlog: peer.load.merges_backlog,
             taken: std::mem::take(&mut self.tail.taken),
         }
+    }
+
+    /// Whether each window delays a sweep, or adds to those that the peer has yet to merge.
+    fn needs_long_windows(&self) -> bool {
+        !self.sweep.is_done() || self.peer.lock().is_swamped()
     }
 
     fn has_backlog(&self) -> bool {
@@ -282,6 +287,7 @@ impl Sender {
             }
             Event::RateLimit(bytes_per_second) => self.outlet.bytes_per_second_max = bytes_per_second,
             Event::Pace(pace) => Arc::make_mut(&mut self.config).pace = pace,
+            Event::Hurry if self.peer.lock().is_swamped() => (),
             Event::Hurry => self.timer.hurry(replica.synced()),
             Event::Wanted(spans, knowledge) => {
                 self.first_known.add(&knowledge);

@@ -35,8 +35,8 @@ impl WindowTimer {
         self.sent_bytes += wire_bytes;
     }
 
-    fn due(&self, tail: &Tail, sweeping: bool, config: &Config, path: Path) -> Duration {
-        let spacing = match sweeping || tail.queue.weight() > 0 {
+    fn due(&self, tail: &Tail, is_long: bool, config: &Config, path: Path) -> Duration {
+        let spacing = match is_long || tail.queue.weight() > 0 {
             true => config.pace.with_backlog,
             false => config.pace.after(self.sent_bytes + WINDOW_OVERHEAD_BYTES, path.round_trip),
         };
@@ -47,14 +47,14 @@ impl WindowTimer {
     pub fn closes(
         &mut self,
         tail: &Tail,
-        sweeping: bool,
+        is_long: bool,
         share_bytes: usize,
         config: &Config,
         path: Path,
         now: Duration,
     ) -> bool {
         let full = tail.window.weight() >= share_bytes / 2;
-        let closes = !tail.window.is_empty() && (full || now >= self.due(tail, sweeping, config, path));
+        let closes = !tail.window.is_empty() && (full || now >= self.due(tail, is_long, config, path));
         if closes {
             (self.closed_at, self.sent_bytes) = (Some(now), 0);
         }
@@ -66,14 +66,14 @@ impl WindowTimer {
     pub fn wait(
         &self,
         tail: &Tail,
-        sweeping: bool,
+        is_long: bool,
         busy_history: bool,
         config: &Config,
         path: Path,
         now: Duration,
         step: &mut Step,
     ) {
-        let due = self.due(tail, sweeping, config, path);
+        let due = self.due(tail, is_long, config, path);
         if !tail.window.is_empty() {
             step.again_at(due);
         }
