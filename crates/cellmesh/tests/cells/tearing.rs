@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, ClusterPlan, Command, Cut, Shape, command, render};
 use itertools::Itertools;
 
-use crate::data::{noise, placement, run_all, run_when_ready};
+use crate::data::{Crates, noise, placement, run_all, run_when_ready};
 use crate::leaving::{SLOW, wait_for_loss_at};
 use crate::{plan, start};
 
@@ -78,6 +78,23 @@ async fn each_transaction_across_a_depots_slots_is_whole_absent_or_reported() ->
         wait_for_loss_at(&cluster, "core-2", &["core-1", "core-2"], &key).await?;
     }
     Ok(())
+}
+
+/// The depot is a home too, and is told what the others are waiting for. Its own copy must not count.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depots_loss_is_reported_though_it_had_heard_of_its_own_backlog() -> Result<()> {
+    let (cluster, crates) = (start(3, 0).await?, Crates { count: 2000, size_bytes: 5000 });
+    cluster.relay.shape("core-2", SLOW);
+    crates.write(&cluster, "core-2").await?;
+    let has_heard = || async {
+        ensure!(cluster.run("core-2", "MESH FLEET").await?.contains(r#""unsent_writes":true"#));
+        Ok(())
+    };
+    cluster.wait_for("the depot to hear of its backlog", has_heard).await?;
+    cluster.kill("core-2").await?;
+    cluster.relay.shape("core-2", Shape::default());
+    replace_disk(&cluster, "core-2").await?;
+    wait_for_loss_at(&cluster, "core-2", &["core-1", "core-2", "core-3"], &Crates::key(0)).await
 }
 
 /// A key that this cell is not a home of, in a cluster whose slots have two homes each.
