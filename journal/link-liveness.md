@@ -60,3 +60,10 @@ do not count, since a paused process's kernel sends those. No link was lost in t
 
 On the 800 ms link a cut of 6 s took 5.2 s to recover from, because the link timed out while its spare was in mid-handshake, and
 the spare was dropped with it. The dial now outlives the link.
+
+## A repair that looked like darkness
+
+Behind an 11-minute backlog at 400 kbit/s and 800 ms with 1% loss, two of three runs had 11 and 16 default reads that lacked a write, minutes after the return.
+A link counts as down for readers after 4 s without a byte, and that was judged by the stream. The link's own timeout already knew that a repair is no silence,
+but did not tell readers. A lossy connection that has been quiet for a second now asks the kernel each second whether segments have come. The cause was
+inferred, not traced.

@@ -36,3 +36,17 @@ The chunk that is being scanned is not yet followed, so it can still be lost. Th
 `caught_up` under steady writes compared both ends with what they knew at the first look of a run, for as long as the run lasted.
 So it stayed true on a link that had stalled, ignored a span that joined between two looks, and stayed false for ever if one had
 left. The goal now moves with time and with the spans.
+
+## The same symptom again, with two other causes
+
+In 2 of 11 runs of the fault suite, a restored depot had not caught up after 60 s, and on saturated machines a drain did not end. The guesses were the new
+throttle, and the cost of keeping transactions whole between depots. Profiles with and without the latter were the same. So a build logged each reason for
+which a link begins a sweep, and each rejection. On five cores it failed at the first try, and showed two things.
+
+- **Frames were rejected for 50 s over spans that the sender had long stopped.** So the receiver was that far behind. It merged one batch for each turn, and
+  a starved cell's turns came more slowly than its peer's windows. Credit counts bytes, and thousands of small windows fit in it. A turn now merges batches
+  up to a quarter of the largest one's weight, and a sender whose peer has over 32 waiting closes its windows every 200 ms.
+- **History ran out under links that had nothing queued, with 12 records left in it.** At `--memory 64MiB` it held half a megabyte, and one merged batch can weigh twice that.
+  Each such batch made every link sweep, and their chunks did the same to the peers. History now holds at least 3 MiB.
+
+With both changes the same run never lost its place in history. They were not measured apart on real cells.

@@ -68,6 +68,19 @@ fn a_link_keeps_up_though_its_windows_take_several_batches() {
 }
 
 #[test]
+fn a_receiver_whose_turns_come_more_slowly_than_windows_stays_close_behind() {
+    for is_in_core in [false, true] {
+        let mut net = Net::new(2, LONG_HISTORY);
+        net.config.is_in_core = is_in_core;
+        net.merges_every.insert(1, Duration::from_millis(100));
+        net.connect(0, 1);
+        write_for(&mut net, 0, "hot", 20);
+        let lag = net.catch_up();
+        assert!(lag < Duration::from_secs(2), "{lag:?}");
+    }
+}
+
+#[test]
 fn a_link_stops_keeping_up_when_it_stalls() {
     let mut net = Net::new(2, LONG_HISTORY);
     net.connect(0, 1);
