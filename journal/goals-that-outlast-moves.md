@@ -35,9 +35,13 @@ that was not sent.
 The ship between homes has tests again (`sync/tests/links/handovers.rs`): a congested line, a home with no CPU, a home that hears of
 the ship late, and seeded mixes of these.
 
-One way was left, which the fault suite found once in about 25 runs. A home drops a span a moment before it takes it off its links. An announcement
+The fault suite still found stale reads at a ship, in one run of five or fewer. There were two ways. A home drops a span a moment before it takes it off its links. An announcement
 in between spoke for the span and named nothing, so the ship had no goal to park. A peer's own writes cannot go out of reach while its link
 works, so those are now parked whenever they vanish from its goal. That cause was inferred from the times, and then shown in a test.
+
+The runs failed again, and a debugging build showed the other: a ship with no goal, nothing parked, and a new link that had not spoken. A doubt
+belonged to its link, so each move gave the next link 10 s of its own, while the parked goal lapsed. A goal now stays parked while any link towards the
+core has yet to speak for its span. And a span that was left unspoken for long, or since a return, counts as new to the cell until some link has spoken.
 
 ## A wrong turn
 

@@ -64,6 +64,8 @@ impl Reach {
         let mut kept = self.find_unheard(accepted, now);
         let is_stuck = |it: &&Source| !it.is_holder && it.announced_at.is_some_and(|at| now >= at + config.patience());
         kept.extend(self.working(None).filter(is_stuck).flat_map(|source| source.spoken.clone()));
+        let awaits = |source: &&Source| !source.is_holder || source.is_slow(now);
+        kept.extend(self.working(None).filter(awaits).flat_map(|source| source.unspoken.clone()));
         self.sources.values_mut().for_each(|source| source.unpark(&kept, now));
         self.sources.retain(|_, source| !source.is_spent(now));
 
@@ -95,7 +97,10 @@ impl Reach {
         let by_homes = Spans::from_iter(towards_core().flat_map(|source| source.spoken.clone()));
         // The first to speak may be as new here as this cell is.
         let unspoken = Spans::from_iter(towards_core().flat_map(|source| source.unspoken.clone()));
-        self.heard = &(&self.heard | &without(&by_homes, &unspoken)) & accepted;
+        // What was heard before a blackout or a long silence no longer counts, on whichever link the span is next.
+        let outdated = towards_core().filter(|source| now < source.grace_until || source.is_slow(now));
+        let heard = without(&self.heard, &outdated.flat_map(|source| source.unspoken.clone()).collect());
+        self.heard = &(&heard | &without(&by_homes, &unspoken)) & accepted;
         for source in self.sources.values_mut() {
             // A span that is new to this cell may have a backlog that is due elsewhere.
             let is_awaited = !source.is_holder && now >= source.grace_until;

@@ -152,14 +152,13 @@ impl Source {
         }
     }
 
-    /// Ends the goals that have been parked for long enough, unless their spans are in doubt.
+    /// Ends the goals that have been parked for long enough. Those in doubt get their whole time again, since the span may
+    /// move on to a link that is as slow.
     pub(super) fn unpark(&mut self, doubted: &Spans, now: Duration) {
-        self.parked.retain_mut(|(until, goal)| {
-            if now >= *until {
-                (*goal, self.has_changed) = (goal.over(doubted), true);
-            }
-            !goal.by_hops().all(Knowledge::is_empty)
-        });
+        for (until, goal) in self.parked.iter_mut().filter(|(until, _)| now >= *until) {
+            (*until, *goal, self.has_changed) = (now + self.config.gap(), goal.over(doubted), true);
+        }
+        self.parked.retain(|(_, goal)| !goal.by_hops().all(Knowledge::is_empty));
         if std::mem::take(&mut self.has_changed) {
             self.writes = Knowledge::joined(self.goals().flat_map(Goal::by_hops));
         }
@@ -167,6 +166,11 @@ impl Source {
         let heeded = if self.is_holder { &self.spoken & &self.synced } else { self.spoken.clone() };
         let named = Spans::from_iter(self.goal.by_hops().flat_map(Knowledge::spans));
         self.stray = if self.is_down { Spans::new() } else { without(&named, &heeded) };
+    }
+
+    /// Whether it has left some spans unspoken for too long.
+    pub(super) fn is_slow(&self, now: Duration) -> bool {
+        self.unspoken_since.is_some_and(|since| now >= since + self.config.patience())
     }
 
     /// Congestion is not darkness, so a word that is late may name any write. `lost` are the spans where writes that were

@@ -143,6 +143,40 @@ fn so_they_do_when_its_old_home_drops_the_span_before_that_leaves_the_link() {
     assert_waits(&mut net, Mode::Merged, &[SHIP], &key, LONG);
 }
 
+/// Each home in turn cannot be heard for a while, and then the span moves on.
+fn pass_between_unheard_homes(net: &mut Net, key: &str, stay: Duration) {
+    for (old, new) in [(HOME, NEW), (NEW, HOME)].repeat(3) {
+        net.congest(new, SHIP, 10 * LONG);
+        sync(net, &[(SHIP, old), (old, SHIP)], false);
+        sync(net, &[(SHIP, new), (new, SHIP)], true);
+        net.tick();
+        assert_waits(net, Mode::Merged, &[SHIP], key, stay);
+    }
+}
+
+#[test]
+fn so_they_do_when_the_span_moves_on_before_its_new_home_was_heard() {
+    for stay in [seconds(7), seconds(25)] {
+        let [key] = late();
+        pass_between_unheard_homes(&mut overdue_at_the_ship(&key), &key, stay);
+    }
+}
+
+#[test]
+fn so_they_do_when_no_home_has_been_heard_since_the_return() {
+    let ([key], mut net) = (late(), overdue(&[]));
+    [HOME, NEW].into_iter().for_each(|home| net.cut(SHIP, home));
+    net.set(FAR, &key, b"new");
+    net.run(seconds(30));
+    for home in [HOME, NEW] {
+        net.connect(SHIP, home);
+        net.congest(home, SHIP, 10 * LONG);
+    }
+    sync(&mut net, &[(SHIP, NEW), (NEW, SHIP)], false);
+    net.run(seconds(60));
+    pass_between_unheard_homes(&mut net, &key, seconds(7));
+}
+
 #[test]
 fn so_they_do_when_the_ship_is_back_from_a_short_gap_and_slow_to_speak() {
     let [key] = late();
