@@ -1,7 +1,7 @@
 //! Large values that give a slow link much to carry, and that are read back as a bulk job would.
 
 use anyhow::Result;
-use cellmesh_harness::{Reply, ReplyExt, command, render};
+use cellmesh_harness::{Client, Reply, ReplyExt, command, render};
 use itertools::Itertools;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::seq::IndexedRandom;
@@ -29,7 +29,13 @@ impl Ballast {
         };
         let mut client = suite.connect(cell).await?;
         for batch in keys.take(VALUES).collect_vec().chunks(PIPELINE_DEPTH) {
-            let replies = client.pipeline(&batch.iter().cloned().map(write).collect_vec()).await?;
+            let replies = match client.pipeline(&batch.iter().cloned().map(write).collect_vec()).await {
+                Ok(replies) => replies,
+                Err(error) => {
+                    client = reconnect(suite, cell, &error).await?;
+                    continue;
+                }
+            };
             // A refusal only shortens the backlog.
             saved.extend(batch.iter().zip(replies).filter(|(_, reply)| !reply.is_error()).map(|(key, _)| key.clone()));
         }
@@ -56,7 +62,13 @@ impl Ballast {
         let mut client = suite.connect(cell).await?;
         client.run("MESH READS LOCAL").await?;
         for key in &self.keys {
-            self.judge(suite, cell, key, &client.call(command!["GET", key]).await?, Promise::SavedWritesSurvive);
+            match client.call(command!["GET", key]).await {
+                Ok(reply) => self.judge(suite, cell, key, &reply, Promise::SavedWritesSurvive),
+                Err(error) => {
+                    client = reconnect(suite, cell, &error).await?;
+                    client.run("MESH READS LOCAL").await?;
+                }
+            }
         }
         Ok(())
     }
@@ -68,4 +80,12 @@ impl Ballast {
             suite.note_breach((promise, format!("{key}, saved at {stamp} {now:.3?} at {name}: {:.60}", render(reply))));
         }
     }
+}
+
+/// A broken connection fails the run. But the round goes on, since a cell that has lost writes closes its connections,
+/// and only the round's checks can name that cause.
+async fn reconnect(suite: &Suite, cell: usize, error: &anyhow::Error) -> Result<Client> {
+    let (now, name) = (suite.now(), &suite.cells[cell].name);
+    suite.note_breach((Promise::RequestsAreAnswered, format!("large values, {now:.3?} at {name}: {error:#}")));
+    suite.connect(cell).await
 }
