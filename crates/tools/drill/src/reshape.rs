@@ -27,13 +27,16 @@ pub async fn positions_of(cells: &Cells, tag: Tag) -> Result<RangeInclusive<u64>
     Ok(position & !KEY_BITS..=position | KEY_BITS)
 }
 
-/// Has a slot begin at this position.
+/// Has a slot begin at this position. The balancer may split the slot first, so that it no longer has the position.
 async fn split_at(cells: &Cells, position: &str) -> Result<()> {
-    let slots = cells.connect(0).await?.slots().await?;
-    match slots.iter().find(|slot| *slot.start < *position && *position <= *slot.end) {
-        Some(slot) => cells.cluster.change_map(cells.name(0), command!["MESH", "SPLIT", slot.id, position]).await,
-        None => Ok(()),
-    }
+    let attempt = || async {
+        let slots = cells.connect(0).await?.slots().await?;
+        match slots.iter().find(|slot| *slot.start < *position && *position <= *slot.end) {
+            Some(slot) => cells.cluster.change_map(cells.name(0), command!["MESH", "SPLIT", slot.id, position]).await,
+            None => Ok(()),
+        }
+    };
+    cells.cluster.wait_for("a slot to be split", attempt).await
 }
 
 /// Gives each tag slots of its own, so that it can move without the keys around it.
