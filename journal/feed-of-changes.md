@@ -20,3 +20,41 @@ Only the last was built. Four things were not obvious.
 - **A wrong guess:** the first test, with 900 keys, got `rescan` after one move. A new home was sent only 16 past removals and one
   for each 16 units. Raising that to 2,048 cured it, and broke an older promise with a test of its own: a new cell is sent only
   live data (it took over 1,000 bytes for one live key). So the budget stays, and the test's consumer now obeys `rescan`.
+
+## Open: two consumers ended with other values for four keys
+
+`cellmesh faults --seed 6348` broke `FollowersEndEqual` once, in round 2, at commit `ed74d7e`. The consumers at a core cell and at a
+field cell kept the same four values for 60 s. The cause is not known, nor whether it lies in the cells or in the suite.
+
+| key of `{site-0}` | both consumers | all replicas, 0.2 to 0.5 s after the load ended |
+| --- | --- | --- |
+| a set | 0 to 23 | the same without 1 |
+| three strings | 5, 11, 14 | 6, 12, 12 |
+
+Three strings and a set look like one turn of one session, an `MSET` and one command. Values are handed out in order, so 12 after 14, or 5
+after 6, means a write that was held up. The set is number 5,339 of 5,538 keys, so it was probably made in the last seconds of load.
+The tag had been split at the start of the round, and all four keys lie in the lower part. Chance would do that one time in eight.
+
+**Two suspects.**
+
+1. *The feed missed a late turn, or both consumers were stuck by then.* This explains the values with the fewest coincidences. The suite's
+   consumer has no timeout, logs no error and ignores `unreached`, so a stuck one looks like one that missed a change.
+2. *The store changed after the suite read it, and the consumers were right.* The suite reads each key's replicas once, and then compares
+   the consumers with that reading for 60 s. Yet its own model lets an uncertain write take effect at any later time. That hole is there
+   whether or not it caused this failure. Against it: a replica starts no request 2.6 s after it arrived, and the last cut ended 2.5 s
+   before the reading.
+
+**Unlikely, from the logs and the code.**
+
+- *A write lost with the old disk.* The disk was put back 0.9 s into a round of 21 s, long before the set was made.
+- *A connection that broke between a page and its reads.* The consumer keeps its old cursor until every read has succeeded. Both would also
+  have had to miss the same keys.
+- *The journals' changes in `14ace38` and `f141f95`.* The second needs over 64 rows of one key. The first keeps leaves for one snapshot
+  only, and reading it showed no fault. An overwrite and a removal are also found through different journals.
+
+**It did not come back.** Consumers ended equal in 42 short rounds of the suite with cuts, splits, kills and couriers. They also did in 403 rounds of
+a script that split that tag at the same place, then cut a field cell off, split or moved, and ended with such a turn. The three runs of the suite
+shared eight cores with the script, and each ended on another failure: two on `HeldKeysAreServed`, one on an old disk that did not catch up in 60 s.
+
+**Next.** When a consumer differs, the suite should read the replicas again, and print the key's last requests and the consumer's last page
+and error. One more failure would then tell the suspects apart.
