@@ -81,7 +81,7 @@ their own told those apart. The [results](../docs/performance/faults.md) list wh
 | After a restore in the dark, a token's increment showed twice for a moment, and once for good. | Fixed by reading: a receipt was filed after its write could be sent, and a range served before its repeats were settled. |
 | Default reads lacked a ship's dark writes 61 to 80 s after its return, and others were refused too early. | Three causes were fixed: a cell took its own stall for a dark link, a new home did not learn a backlog's age, and it served before it knew its goals. Stale reads remain when slots move and depots are short of CPU. |
 | Depots used one or two cores each for 1,000 requests a second behind a backlog. Reading journals took 37% of that, half of it for an estimate. | Both were made cheaper. The suite still fills 8 cores, where that of 0.2.0, with fewer clients, fitted in 4. |
-| A consumer of `MESH CHANGES` kept a write that was then lost with its disk. | Not fixed. It is documented, and the check leaves out such keys. |
+| A consumer of `MESH CHANGES` kept a write that was then lost with its disk. | Not fixed then, and the check left out such keys. It no longer does. |
 | In the simulator, a session's write passed its own earlier one, and a loss that was found late ended a newer session. | Fixed. Each took a few hundred fresh seeds. |
 
 The runbooks were followed with every cell behind 2 Mbit/s and 100 ms, by a script that is not kept: adding a cell, holds,
@@ -108,6 +108,96 @@ address and the systemd steps were not tried.
 | An export at a field cell need not name other dark ships | Weaker than first written. It is a limit, and the export says so. |
 | Four new limits on bytes or work were widened after they were first measured | They count costs and guard no answer. The courier's went from a tenth to a quarter. |
 | The suite's short runs add 16 s to the limit on replies | As strict as before, when it was 20 s. The 4 s are checked only in full runs. |
+
+# The second check of 0.3.0
+
+The list above was drawn up again from the same sources. These promises were new, or had no independent check. *Script* means
+redis-py clients on 5 core and 3 field cells, with every link through a relay. The scripts are not kept.
+
+| promise | checked by |
+| --- | --- |
+| A cluster client is led to a home, a move refuses and doubles nothing, and it sees every answered write | script: 16 `RedisCluster` clients read each counter back, on either of two connection pools; `cluster_clients::` |
+| With `MESH ONCE` its increments count once when leaders are killed, paused or cut off. A read lacks only what the failed leader alone has | script, with the function from the docs |
+| A consumer of `MESH CHANGES` ends equal to the store after a lost disk | suite, now with no exempt keys; script: a consumer at each of the 8 cells, and a cell that is cut off, written to, and then wiped or restored |
+| Each such disk is in `lost_disks` at every core cell until `MESH ACCEPTLOSS`, and `WAIT` then confirms again. No write that it confirmed is lost | the same script; `leaving::`, `waiting::` |
+| Stock is not overdrawn after a lost or retired home, and all that is left can be taken | suite; the same script, also with a home whose takes only one ship has; `stock::` for `RECLAIM` |
+| A reply comes within 4 s | suite; the scripts time each request |
+| A value larger than a cell's memory reaches it | script: 100 MB into cells of 64 MiB, under kills, cuts and moves |
+| `OOM` changes nothing | script: `COPY` and `RENAME` of 150,000 counters, local and forwarded |
+| Reads behind a backlog keep their bounds while slots move | suite, `--only long-backlog,move,split` |
+
+Still unchecked under load: that `lost_writes` names every torn transaction, `STOCK.RECLAIM`, cluster clients other than redis-py, and
+the manual's 2.9 s, since the suite's limit is 4 s. The suite's `WAIT` check does not span rounds, because each begins with `ACCEPTLOSS`.
+
+## The runs before the last
+
+Each had an 8-core virtual machine to itself. A seed that failed was run again only on a build with a fix for it.
+
+| build | passed | failed |
+| --- | --- | --- |
+| 3bf46ae | 13 of 16, with seeds 29372, 7115 and 2935, which had failed before | seeds 1 and 6348 (A); 51009 for 10 minutes (B) |
+| 283d784 | 4 of 8 | 52001 and 52003 (A); 52006 for 9 minutes (A, B); 52007 with two copies (A, C) |
+| d132f28 | 7 of 12, with 1, 6348, 52001 and 52003 | 53001 (A); 53003 (D); 51009 and 52006 (E); 29372 (F) |
+| ca80da1 | 5 of 7 | 54006 (D); 52007 (E) |
+| 9d17fd2 | 3 of 3 | |
+| 6fcf3c9 | 1 of 4, all `long-backlog,move,split` | 29372 (G); 56001 and 56003 (F) |
+| 874e445 | 9 of 10. Five more runs were stopped unfinished, when another fix came | 2935 (H) |
+
+| | finding | outcome |
+| --- | --- | --- |
+| A | With only changes of the map, 3 to 36 requests got `BEHIND`. It was always the fifth round, after those with lost disks. | Homes lagged each other by over 2.6 s. Three fixes to routes and holds left it in 1 run of 6. Then the lag was traced, as for D. |
+| B | Default reads were refused 47 to 52 s after a backlog's first write. The manual had allowed 44 s, and the suite 55. | The product was changed, and the check was not: a cell now dates its writes every second. |
+| C | Ships refused reads of held keys from 9 to 43 s after a drained depot had been stopped. | Not traced. That seed passed on the last build. |
+| D | A restored depot served, but was not `caught_up` after 60 s of load. | A starved receiver merged one small batch for each turn. Fixed in d4bc132. |
+| E | `drain --wait` did not end in 8 minutes, late in a long run. On a fresh cluster it takes under 2. | Still open: 51009 failed so on the last build too. |
+| F | Default reads at a returning ship lacked writes of 65 to 77 s before. | Two causes, fixed in a3b8360 and ed74d7e. Most runs passed before the fixes too, so the two that passed since say little. |
+| G | One write to a held key at a linked ship got `BEHIND` after 2.9 s. | Not traced. |
+| H | A session at a ship read a string, and 150 ms later the value that it had replaced. Two partitions had just ended, and a depot had just been retired. | Not traced. |
+
+None of these showed a lost write, a doubled increment or replicas that stayed apart, but those with D or E ended before their last round was checked. Power loss passed on 6f00274, with 194,163 saved writes.
+
+The scripts passed 12 runs of 14. The other two failed by a mistake in the script, which waited for `level` while its load ran; their
+checks of data passed. Merging and reading the value of 100 MB took a cell to 563 MiB, which is more than the three times that the manual gives.
+
+The ten runbooks passed behind 2 Mbit/s and 100 ms, with `ACCEPTLOSS` after a new, copied and restored disk. Of the 28 public cases,
+`deleted_counters_linger` failed, because `DEL` of 500,000 counters got `OOM`. A deletion is now never refused.
+
+## The last runs
+
+They were of ed74d7e, the last commit that changes a cell, and are in [the docs](../docs/performance/faults.md). Three of their four failures had
+not shown in 60 earlier runs, so more rare ones are likely. The known failures there also list G, H, and what the authors' own runs left open.
+
+| beside the suite | result |
+| --- | --- |
+| the ten runbooks, and all 28 public cases | passed |
+| 9 lost disks, with 8 consumers, stock and `WAIT` | passed |
+| cluster clients under moves: 60,611 rounds of writes | passed |
+| cluster clients under kills, pauses and cuts: 80,969 increments | Each counted once. One read lacked one, 5.2 s after a killed home was back and while another was paused. The script excuses 5 s. |
+| 100 MB into cells of 64 MiB | passed, with a peak of 490 MiB. `DEL` now works, so only the earlier runs show that `OOM` changed nothing. |
+
+## Did these changes weaken a test?
+
+| change | verdict |
+| --- | --- |
+| The scenarios, and the tests of meshes, links and sessions, run in the simulator's world | As strict. Their assertions, limits and seeds are the same, and the old and new oracles were compared rule by rule. Meshes now move real data. A link's message can arrive 5 ms sooner, and seeds have other histories. |
+| The network's tests use the harness's relay | As strict: the same stalls and events. |
+| The suite's consumers have no exempt keys, its stock may never go below zero, and its short runs have no `--slack` | Stricter. |
+| Each round of the suite begins with `ACCEPTLOSS` | As strict. Without it, `WAIT` would confirm nothing and so promise nothing. |
+| The simulator's backlogs have more moves and reads, and delayed fetches. The stock model spares no home | Stricter. |
+| The simulator calls a link stalled after 750 ms instead of 500 | As strict: forwarding's own 250 ms moved into the link. |
+| The planted drop before a handover is caught with `removal`, not with ordinary rounds | Weaker as a test of the suite: nothing shows any more that ordinary rounds catch it. Tried once by hand, they still did, in round 7. |
+| A transaction at a stalled disk gets an error at the deadline, where it used to wait | Weaker, by design: a write to a held key can now be refused. The guarantees did not say so, and now do. |
+| A stalled home is given up within 50 ms of the stall's report, not 300 | As strict: the report comes 250 ms later. |
+| `WAIT` counts a lost write until its loss is accepted, not for a while. Two core cells keep their last agreed time. A value beyond memory arrives | As strict for the new contracts. The old tests asserted the faults. |
+| Torn transactions moved to `tearing::` | Stricter: the same two cases, and two more. A depot's transaction over several slots may tear, and must be reported. |
+| Tests of the fleet and of `verify` lost a wait, and an export must name dark cells | Stricter. |
+| A falsely matching block is made with random bytes | As strict: the same assertion, which the old bytes could reach only for some hash seeds. |
+| A repeated outbox leaves two cuts, not one | As strict: the same values. The count is a cost. |
+| Two new tests of handovers got other timings, one in place of 14 | Accepted. Their old forms passed on the build that changed them too. |
+| The drill's checks reconnect and try again | Weaker at first, since a retry dropped the wrong values already found. That was mended. A closed connection or a refusal no longer fails the check. |
+| The new tests of the storm became smaller, the cluster clients' test follows `MOVED` for longer, and the `OOM` test was split in two | They replace nothing older. The last has the same memory limit, but deletes its expired hash without 200 MB of strings beside it. |
+| A broken connection of the suite's large values is a breach, and the round goes on | As strict: the run still fails. |
+| The cost of adding to a large set is compared side by side | As strict: the same factor of 3. |
 
 # The check of 0.2.0
 
