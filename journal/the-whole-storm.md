@@ -57,5 +57,6 @@ The balancer kept some 40 slots moving all the while, and was the first suspect.
 - Reads that wait for a backlog hold up their connections, and are tried again at a cost. That takes the processors that would have shortened the backlog.
 - The stock tag's 240 writers and the fetches for its 100 counters leave nothing of a thin link for the backlog. The load is scaled to a link's cap by its own cell's share only.
 
-The next step is a repeat with idle processors on the field hosts, to tell the two apart. The storm should also report each merge as it ends, since the times of the cells that
+A run with a third of the load, few keys and no long backlog ended and passed. Its refusals also rose from 50 s after the return, to 1,800 a second, and stopped when the backlogs ended. So the
+trouble begins even then, and a long backlog gives it no end. The next step is that light run with one long backlog, to tell the two guesses apart. The storm should also report each merge as it ends, since the times of the cells that
 did finish were lost with the run.
