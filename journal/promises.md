@@ -276,3 +276,13 @@ These bugs were planted for these runs only, and are not in the code.
 | Two tests of links wait for the core's side, since a field cell no longer waits for its welcome | As strict: the same events in the same order. |
 | A transaction that reads and writes behind a backlog may no longer get `TRYAGAIN` in its test | Stricter. |
 | The planted bugs' tests take `removals_stay` as a sign of a lost write | As strict: a removal is a write, and the run must still fail. |
+
+## Three late changes to tests of 0.3.0
+
+These were read after the last check, and not by their author.
+
+| change | verdict |
+| --- | --- |
+| A broken connection of the suite's large values is a breach, and the round goes on | As strict: the run still fails, and now also checks for losses. The new path has not been seen to run. |
+| The set of a million is compared with a small one side by side, each with its write-back | The same sizes and limit. The backup that forces the write-back adds a little to both sides. It still counts processor ticks. |
+| `RENAME` replaces `DEL` among the commands that get `OOM` | Weaker, by design: `DEL` is no longer refused, and no test bounds its memory. |
