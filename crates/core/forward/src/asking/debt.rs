@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cellmesh_crdt::planted::{self, Bug};
 use cellmesh_crdt::{Knowledge, Span};
 
-use super::ledger::{Loss, beyond};
+use super::ledger::Loss;
 use super::peers::PeerIndex;
 
 #[derive(Clone, Debug, Default)]
@@ -62,7 +62,7 @@ impl Debt {
     /// Owes no more what the server has. It need not be told, since it checks for itself.
     pub fn pay(&mut self, shown: &Knowledge) {
         if !self.is_paid() {
-            self.owed = beyond(&self.owed, shown);
+            self.owed = self.owed.beyond(shown);
             self.set_edition(self.edition);
         }
     }

@@ -104,21 +104,8 @@ impl Writes {
                 writes.raise(&Border::around(*position..=*position), &Vector::from_iter([*dot]));
             }
         }
-        beyond(&writes, &loss.kept)
+        writes.beyond(&loss.kept)
     }
-}
-
-/// The entries of `wanted` that `known` does not cover.
-pub(super) fn beyond(wanted: &Knowledge, known: &Knowledge) -> Knowledge {
-    Vec::from_iter(known.gains(wanted).map(|(span, known, wanted)| (span, wanted.beyond(known).collect()))).into()
-}
-
-/// What both know.
-pub(super) fn meet(left: &Knowledge, right: &Knowledge) -> Knowledge {
-    let pieces = left
-        .iter()
-        .flat_map(|(span, mine)| right.pieces(span).into_iter().map(|(piece, theirs)| (piece, mine.meet(&theirs))));
-    Vec::from_iter(pieces).into()
 }
 
 #[cfg(test)]

@@ -11,7 +11,6 @@ use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
 
-use super::ledger::beyond;
 use super::session::Request;
 use crate::wire::{self, FlightId, Order};
 use crate::{Ask, Failure, Login, Run, STREAMS, Work};
@@ -125,9 +124,9 @@ impl<W: Work> LinkForwarder<W> {
 
     /// Tells a stream what its requests in the stretch need.
     pub fn tell_need(&mut self, stream: usize, stretch: Stretch, need: &Knowledge, edition: u64) {
-        let (span, need) = (stretch.span(), beyond(need, &self.shown));
+        let (span, need) = (stretch.span(), need.beyond(&self.shown));
         let floor = need.least(&span);
-        let rest = beyond(&need, &vec![(span.clone(), floor.clone())].into());
+        let rest = need.beyond(&vec![(span.clone(), floor.clone())].into());
         self.push(stream, &Order::Need { stretch, floor, rest });
         match edition {
             0 => self.streams[stream].needs.remove(span),

@@ -8,7 +8,7 @@ use cellmesh_map::Stretch;
 
 use super::check::{Findings, RouteCheck};
 use super::debt::Debt;
-use super::ledger::{Loss, Writes, beyond, meet};
+use super::ledger::{Loss, Writes};
 use super::peers::{Destinations, HERE, PeerIndex};
 use crate::{Failure, SessionId, Sight, Work};
 
@@ -196,7 +196,7 @@ impl Route {
     /// Takes the server's word for having this much.
     pub fn credit<W: Work>(&mut self, known: &Knowledge, peers: &mut Destinations<W>) {
         if let Some(link) = self.server.and_then(|server| peers[server].link.as_mut()) {
-            link.shown.join(&meet(self.debt.owed(), known));
+            link.shown.join(&self.debt.owed().meet(known));
         }
         self.pay(peers);
     }
@@ -284,8 +284,8 @@ impl Route {
         let mut loss = None;
         if let (Some(goal), false) = (goal, candidates.is_empty()) {
             let kept = findings.in_reach(&goal);
-            let lost = beyond(&meet(&goal, self.debt.owed()), &kept);
-            let wanted = meet(&if self.server.is_some() { goal } else { self.shown(peers) }, &kept);
+            let lost = goal.meet(self.debt.owed()).beyond(&kept);
+            let wanted = if self.server.is_some() { goal } else { self.shown(peers) }.meet(&kept);
             if lost.stretch_count() > 0 {
                 loss = Some(self.waive(Loss { lost, kept }, &findings, peers, writes));
             }
