@@ -156,6 +156,12 @@ impl Map {
         self.cells.get(name).map(Arc::as_ref)
     }
 
+    /// Whether either cell lists the other as a neighbour.
+    pub fn are_neighbors(&self, one: &CellId, other: &CellId) -> bool {
+        let lists = |from: &CellId, to: &CellId| self.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
+        lists(one, other) || lists(other, one)
+    }
+
     /// This cell, and the field cells that chains of neighbours join to it.
     pub fn neighborhood(&self, name: &CellId) -> BTreeSet<CellId> {
         let (mut found, mut unvisited) = (BTreeSet::from([name.clone()]), Vec::from_iter(self.cell(name)));

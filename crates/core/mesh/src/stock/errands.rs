@@ -214,10 +214,8 @@ impl Shortages {
             let owner = owner(range, of).or_else(|| heir(range).filter(|_| is_estate));
             amounts.extend(owner.filter(|it| !errand.has_been_at(&it.cell)).map(|owner| (&owner.cell, *amount)));
         }
-        let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
-        let may_lead = |it: &Member| {
-            it.home || !local.is_core() || amounts.keys().any(|cell| dials(cell, &it.cell) || dials(&it.cell, cell))
-        };
+        let may_lead =
+            |it: &Member| it.home || !local.is_core() || amounts.keys().any(|cell| map.are_neighbors(cell, &it.cell));
         let stops =
             range.members().iter().filter(|it| !errand.has_been_at(&it.cell) && local.is_trusted(map, &it.cell));
         let stops = stops.filter(|it| amounts.contains_key(&it.cell) || may_lead(it));

@@ -216,8 +216,7 @@ impl Prover {
 fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterator<Item = &'a CellId> {
     let others = || range.members().iter().filter(|it| it.cell != own.cell);
     let has_other_home = others().any(|member| member.home);
-    let dials = |from: &CellId, to: &CellId| map.cell(from).is_some_and(|cell| cell.spec.neighbors.contains(to));
-    let is_neighbor = move |cell: &CellId| dials(&own.cell, cell) || dials(cell, &own.cell);
+    let is_neighbor = move |cell: &CellId| map.are_neighbors(&own.cell, cell);
     let has_started = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.announced > 0);
     let is_witness = move |it: &&Member| {
         (it.home || is_neighbor(&it.cell) || (own.home && !has_other_home)) && has_started(&it.cell)
