@@ -52,6 +52,11 @@ impl Config {
         self.strict / 2
     }
 
+    /// A read that has neither asked again nor come nearer to its turn for this long has been refused.
+    pub(crate) fn read_life(&self) -> Duration {
+        self.strict * 3 / 5
+    }
+
     /// How often goals are worked out.
     pub(crate) fn tick(&self) -> Duration {
         self.strict / 10

@@ -1,13 +1,13 @@
 //! One turn of reading ahead over all links. This is the part that reads the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{Blob, Border, Frame, Knowledge, Now, Vector};
 use cellmesh_replica::Lsn;
-use cellmesh_sync::fetch::Stream;
+use cellmesh_sync::fetch::{Carried, Stream};
 use cellmesh_sync::{Error, Malformed};
 use serde::{Deserialize, Serialize};
 
@@ -15,10 +15,14 @@ use crate::fetches::{Ask, Claim, Fetcher, Note, Progress, Said};
 use crate::goals::{Announcement, Announcer, Greeting, Own, Reach, Source, Tenures};
 use crate::lists::{Lister, MARK_BYTES, Page, Rounds};
 use crate::share::bytes_per_second;
-use crate::{AheadLane, LaneMessage, Mode, Neighbor, ReadAhead, Step, name_of};
+use crate::{AheadLane, LaneMessage, Neighbor, ReadAhead, Step, name_of};
 
 /// A fetch that comes later waits behind what is queued, so that is what the link carries in a tenth of a second, within this.
 const QUEUED_BYTES: std::ops::RangeInclusive<usize> = 16 << 10..=1 << 20;
+
+/// The keys that one turn takes in, looks at again, and sends. Goals are worked out only between turns, and reads wait while
+/// those are late.
+const KEYS_PER_TURN: usize = 1024;
 
 /// The steps in which one tick tidies the overlay.
 const TIDY_STEPS: usize = 16;
@@ -41,6 +45,9 @@ struct Channel {
     announcer: Announcer,
     lister: Lister,
     fetcher: Fetcher,
+    /// What has come on the fetch lane and waits for a turn: the rest of one message's keys, and the messages after it.
+    unread_keys: VecDeque<(Note, Carried)>,
+    unread: VecDeque<Bytes>,
     /// Packed messages, in order.
     unsent: Vec<(AheadLane, Bytes)>,
     /// Keys that may leave once the log is synced to here. Goals do not wait for them, since the disk may have failed.
@@ -62,6 +69,10 @@ impl Channel {
             let (notes, frames) = keys.into_iter().map(|Said { note, frame }| (note, frame)).unzip();
             self.send(&Message::Keys(notes), frames, ahead);
         }
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.unread_keys.is_empty() || !self.unread.is_empty()
     }
 
     fn room_bytes(&self, to: &Neighbor) -> usize {
@@ -91,9 +102,18 @@ impl Worker {
     pub fn poll(&mut self, ahead: &ReadAhead, messages: Vec<LaneMessage>, neighbors: &[Neighbor], now: Now) -> Step {
         let (config, mut step, uptime) = (&ahead.config, Step::default(), now.uptime);
         let have_links_changed = self.follow_links(ahead, neighbors, uptime);
-        for message in messages {
-            let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == message.0) else { continue };
-            step.failures.extend(self.receive(ahead, message, from, now).err().map(|error| (from.id, error)));
+        for (link, lane, bytes) in messages {
+            let Some(from) = neighbors.iter().find(|neighbor| neighbor.id == link) else { continue };
+            match lane {
+                AheadLane::Goals => {
+                    step.failures.extend(self.receive(ahead, (lane, bytes), from, now).err().map(|error| (link, error)))
+                }
+                AheadLane::Fetch => self.channel(from).unread.push_back(bytes),
+            }
+        }
+        let keys_each = self.keys_each(Channel::has_unread);
+        for from in neighbors {
+            step.failures.extend(self.read_fetches(ahead, from, keys_each, now).err().map(|error| (from.id, error)));
         }
         let has_fallen_silent = ahead.reach.read().next_silence().is_some_and(|at| uptime >= at);
         let ticks = uptime >= self.tick_at;
@@ -121,11 +141,38 @@ impl Worker {
             ahead.tidy_overlay(now);
         }
         self.review_wants(ahead, now);
-        for to in neighbors {
-            self.send(ahead, to, &mut step, now);
-        }
+        let keys_each = self.keys_each(|channel| channel.fetcher.is_busy());
+        let cut_short = neighbors.iter().filter(|to| self.send(ahead, to, keys_each, &mut step, now)).count();
         self.plan_next(ahead, neighbors, &mut step, uptime);
+        if cut_short > 0 || self.channels.values().any(Channel::has_unread) || ahead.wants.lock().has_news() {
+            step.again = Some(uptime);
+        }
+        step.unread_bytes = self.channels.values().flat_map(|channel| &channel.unread).map(Bytes::len).sum();
         step
+    }
+
+    fn channel(&mut self, with: &Neighbor) -> &mut Channel {
+        self.channels.get_mut(&with.id).expect("every link has a channel")
+    }
+
+    /// Shares a turn among the links that have work.
+    fn keys_each(&self, has_work: impl Fn(&Channel) -> bool) -> usize {
+        KEYS_PER_TURN.div_ceil(self.channels.values().filter(|channel| has_work(channel)).count().max(1))
+    }
+
+    /// Takes in about so many of the keys that a link has brought.
+    fn read_fetches(&mut self, ahead: &ReadAhead, from: &Neighbor, count: usize, now: Now) -> Result<(), Error> {
+        for _ in 0..count {
+            let channel = self.channel(from);
+            if let Some(said) = channel.unread_keys.pop_front() {
+                channel.fetcher.receive(said, from, ahead, now)?;
+            } else if let Some(bytes) = channel.unread.pop_front() {
+                self.receive(ahead, (AheadLane::Fetch, bytes), from, now)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Greets new links, and forgets those that have ended. Returns whether there were any.
@@ -159,15 +206,17 @@ impl Worker {
     fn receive(
         &mut self,
         ahead: &ReadAhead,
-        (_, lane, bytes): LaneMessage,
+        (lane, bytes): (AheadLane, Bytes),
         from: &Neighbor,
         now: Now,
     ) -> Result<(), Error> {
-        let channel = self.channels.get_mut(&from.id).expect("every link has a channel");
+        let channel = self.channel(from);
         let (message, keys) = channel.streams[lane as usize].unpack(&bytes)?;
         if let Message::Keys(notes) = message {
             (notes.len() == keys.len()).then_some(()).ok_or(Malformed::new("a fetch has no key"))?;
-            return notes.into_iter().zip(keys).try_for_each(|said| channel.fetcher.receive(said, from, ahead, now));
+            (lane == AheadLane::Fetch).then_some(()).ok_or(Malformed::new("a fetch came among the goals"))?;
+            channel.unread_keys.extend(notes.into_iter().zip(keys));
+            return Ok(());
         }
         let Reach { sources, timeline, .. } = &mut *ahead.reach.write();
         let mark_count: usize = sources.values().map(|source| source.list.mark_count()).sum();
@@ -190,7 +239,7 @@ impl Worker {
 
     fn announce(&mut self, ahead: &ReadAhead, neighbors: &[Neighbor], now: Duration) {
         let (config, replica) = (&ahead.config, &ahead.overlay.replica);
-        let in_reach = ahead.reach.read().goal(Mode::Strict).clone();
+        let in_reach = ahead.reach.read().in_reach.clone();
         self.own.sample(replica, &in_reach, config, now);
         // What is written in the dark is in reach of nobody.
         if !neighbors.is_empty() {
@@ -240,7 +289,7 @@ impl Worker {
     fn fetch_in_background(&mut self, ahead: &ReadAhead, key: &Blob, reads: u16, now: Duration) -> bool {
         let (name, reach) = (name_of(key), ahead.reach.read());
         let (span, shown) = (Border::around_key(name.0, key), ahead.shown(&name, &reach));
-        let lacking = shown.lacks(&reach.goal(Mode::Strict).most(&span));
+        let lacking = shown.lacks(&reach.in_reach.most(&span));
         // A key is renewed well before what it lacks is due, and at once for a cell that has only just come back.
         let is_fresh = now < shown.checked.at + ahead.config.due() / 3;
         if lacking.dots().all(|dot| is_fresh && shown.checked.writes.get(dot.actor) > 0) {
@@ -262,15 +311,19 @@ impl Worker {
     fn review_wants(&mut self, ahead: &ReadAhead, now: Now) {
         let with_others = now.uptime >= self.looked_at + ahead.config.look();
         self.looked_at = if with_others { now.uptime } else { self.looked_at };
-        let names = ahead.wants.lock().next_keys(with_others);
+        let names = ahead.wants.lock().next_keys(KEYS_PER_TURN, with_others);
         for name in names {
-            let Progress { asks, ready, wakers, strict_until } = {
+            let Progress { asks, ready, wakers, strict_until, is_given_up } = {
                 let reach = ahead.reach.read();
                 let shown = ahead.shown(&name, &reach);
                 ahead.wants.lock().review(&name, &reach, &shown, now.uptime)
             };
             if strict_until.is_some() {
                 ahead.evidence.lock().add(&name, &Vector::default(), strict_until, now.uptime);
+            }
+            if is_given_up {
+                self.channels.values_mut().for_each(|channel| channel.fetcher.withdraw(&name.1));
+                ahead.wishes.note_read(&name.1);
             }
             wakers.into_iter().for_each(std::task::Waker::wake);
             asks.into_iter().for_each(|(link, ask)| _ = self.ask(ahead, link, &name.1, ask));
@@ -280,12 +333,14 @@ impl Worker {
         }
     }
 
-    fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, step: &mut Step, now: Now) {
+    /// Returns whether it stopped only because its keys for this turn were used up.
+    fn send(&mut self, ahead: &ReadAhead, to: &Neighbor, keys_max: usize, step: &mut Step, now: Now) -> bool {
+        let mut keys_left = keys_max;
         let channel = self.channels.get_mut(&to.id).expect("every link has a channel");
         channel.send_synced_keys(ahead);
         if channel.unsynced.is_none() {
             step.awaited.extend(channel.fetcher.is_awaited().then_some(to.id));
-            let (keys, is_hurried) = channel.fetcher.take(channel.room_bytes(to), to, ahead, now);
+            let (keys, is_hurried) = channel.fetcher.take((channel.room_bytes(to), &mut keys_left), to, ahead, now);
             step.hurried.extend(is_hurried.then_some(to.id));
             // The knowledge that came with a key may be ahead of the key's own last change.
             channel.unsynced = (!keys.is_empty()).then(|| (ahead.overlay.replica.appended(), keys));
@@ -299,6 +354,7 @@ impl Worker {
         }
         step.messages.extend(channel.unsent.drain(..).map(|(lane, message)| (to.id, lane, message)));
         step.on_synced = step.on_synced.into_iter().chain(channel.unsynced.as_ref().map(|(lsn, _)| *lsn)).min();
+        keys_left <= keys_max / 8 && channel.unsynced.is_none()
     }
 
     fn plan_next(&self, ahead: &ReadAhead, neighbors: &[Neighbor], step: &mut Step, now: Duration) {

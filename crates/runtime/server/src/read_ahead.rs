@@ -27,7 +27,7 @@ struct Driver {
     ahead: Arc<ReadAhead>,
     syncer: Syncer,
     clock: Clock,
-    /// Messages with their links' ids, and their bytes in all.
+    /// Messages with their links' ids, and the bytes of all that have not been handled yet.
     inbox: Mutex<(Vec<Message>, usize)>,
     waker: Waker,
 }
@@ -92,7 +92,7 @@ impl Driver {
     }
 
     fn poll(&self) -> Step {
-        let (messages, _) = std::mem::take(&mut *self.inbox.lock());
+        let messages = std::mem::take(&mut self.inbox.lock().0);
         let connections = self.syncer.connections();
         let neighbors = connections.iter().map(|connection| Neighbor {
             id: connection.socket.id().0,
@@ -101,6 +101,10 @@ impl Driver {
             silence: connection.socket.silence(),
         });
         let mut step = self.ahead.poll(messages, &neighbors.collect_vec(), &self.waker, self.clock.now());
+        {
+            let (later, bytes) = &mut *self.inbox.lock();
+            *bytes = step.unread_bytes + later.iter().map(|(.., message)| message.len()).sum::<usize>();
+        }
         let with_id = |id: u64| connections.iter().find(|connection| connection.socket.id().0 == id);
         for (id, lane, message) in step.messages.drain(..) {
             let lane = if lane == cellmesh_ahead::AheadLane::Goals { Lane::Goals } else { Lane::Fetch };

@@ -3,7 +3,7 @@
 //! What reads wait for goes first, shared fairly among their connections. The rest has a small part of the link.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellmesh_crdt::{Blob, Border, Frame, Now, Position, Vector, probe};
 use cellmesh_sync::fetch::{self, Carried};
@@ -42,10 +42,11 @@ pub(crate) struct Fetcher {
     background_count: usize,
     /// What was asked for in the fetches that ended since the last tick. It would be in vain to ask for it again so soon.
     answered: BTreeMap<Blob, Vector>,
-    /// The keys that the peer waits for.
-    owed: BTreeSet<Blob>,
+    /// The keys that the peer has asked for, and whether it has withdrawn that.
+    owed: BTreeMap<Blob, bool>,
+    withdrawals: BTreeSet<Blob>,
     waited_for: FairQueue<Item>,
-    background_asks: Vec<Blob>,
+    background_asks: VecDeque<Blob>,
     /// With the bytes once they are known.
     background_answers: BTreeMap<Turn, (Request, Option<usize>)>,
     background_share: Share<20>,
@@ -55,7 +56,8 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     /// Whether it has something to send later that nothing will wake it for.
     pub fn is_busy(&self) -> bool {
-        !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
+        let has_asks = !self.background_asks.is_empty() || !self.withdrawals.is_empty();
+        has_asks || !self.waited_for.is_empty() || !self.background_answers.is_empty() || !self.responder.is_idle()
     }
 
     pub fn has_asked(&self, key: &Blob) -> bool {
@@ -87,6 +89,7 @@ impl Fetcher {
         let as_frames = as_frames || earlier.as_ref().is_some_and(|earlier| earlier.as_frames);
         let need = earlier.map_or(need.clone(), |earlier| earlier.need.join(&need));
         self.background_count += usize::from(is_background);
+        self.withdrawals.remove(key);
         self.asked.insert(key.clone(), Ask { need, claim, as_frames });
         self.queue_ask(key, claim);
         true
@@ -94,10 +97,19 @@ impl Fetcher {
 
     fn queue_ask(&mut self, key: &Blob, claim: Claim) {
         match claim {
-            Claim::Background(_) => self.background_asks.push(key.clone()),
+            Claim::Background(_) => self.background_asks.push_back(key.clone()),
             Claim::Pipelined(connection) | Claim::Alone(connection) => {
                 self.waited_for.push(connection, Item::Ask(key.clone()))
             }
+        }
+    }
+
+    /// Leaves the key's fetch to the background, so that those who still wait go first.
+    pub fn withdraw(&mut self, key: &Blob) {
+        if let Some(asked) = self.asked.get_mut(key).filter(|asked| !matches!(asked.claim, Claim::Background(_))) {
+            asked.claim = Claim::GIVEN_UP;
+            self.background_count += 1;
+            self.withdrawals.insert(key.clone());
         }
     }
 
@@ -145,13 +157,18 @@ impl Fetcher {
         let (is_same, live) = (matches!(note, Note::Same), BTreeSet::from_iter(versions(&units).map(|it| it.dot)));
         let shown = match note {
             Note::Ask { digest, claim } => {
-                self.owed.insert(key.clone());
+                self.owed.insert(key.clone(), false);
                 // Frames cannot carry what only an answer has shown.
                 digest.is_none().then(|| ahead.evidence.lock().forget(&name));
                 let request = Request { key, base, digest: digest.map(u64::from_le_bytes), claim };
                 ahead.wants.lock().add_peer(&name, from.id, request, news, now.uptime);
                 let fault = || Malformed::new("the peer has too many fetches under way").into();
                 return (self.owed.len() <= 2 * FETCHES_MAX).then_some(()).ok_or_else(fault);
+            }
+            Note::Withdraw => {
+                self.owed.get_mut(&key).into_iter().for_each(|is_withdrawn| *is_withdrawn = true);
+                ahead.wants.lock().withdraw_peer(&name, from.id);
+                return Ok(());
             }
             // A peer speaks only for the spans that the link syncs.
             _ if !from.link.syncs(&span) => Vector::default(),
@@ -191,13 +208,30 @@ impl Fetcher {
         Ok(())
     }
 
-    /// What is to be said now, within about this many bytes, and whether the link's sending half must be polled.
-    pub fn take(&mut self, mut room_bytes: usize, to: &Neighbor, ahead: &ReadAhead, now: Now) -> (Vec<Said>, bool) {
-        let (mut keys, mut waited_for) = (Vec::new(), std::mem::take(&mut self.waited_for));
+    /// What is to be said now, within about this many bytes, and whether the link's sending half must be polled. It looks at
+    /// no more than `keys_left` keys, and counts those off.
+    pub fn take(
+        &mut self,
+        (mut room_bytes, keys_left): (usize, &mut usize),
+        to: &Neighbor,
+        ahead: &ReadAhead,
+        now: Now,
+    ) -> (Vec<Said>, bool) {
+        let withdrawal = |key| Said { note: Note::Withdraw, frame: bare(key, Vector::default()) };
+        let mut keys = Vec::from_iter(std::mem::take(&mut self.withdrawals).into_iter().map(withdrawal));
+        let mut waited_for = std::mem::take(&mut self.waited_for);
+        // The background keeps a part of each turn, or its fetches would never end.
+        let background_keys = *keys_left / 8;
         while room_bytes > 0
+            && *keys_left > background_keys
             && let Some(bytes) = waited_for.serve(|item| {
+                *keys_left -= 1;
                 let said = match item {
                     Item::Ask(key) => self.make_ask(key, ahead, now),
+                    Item::Answer(request) if self.owed.get(&request.key) == Some(&true) => {
+                        self.queue_background(Request { claim: Claim::GIVEN_UP, ..request }, None);
+                        return 0;
+                    }
                     Item::Answer(request) => self.make_answer(&request, to, ahead, now),
                 };
                 let bytes = said.as_ref().map_or(KEY_WIRE_BYTES, Said::wire_bytes);
@@ -208,13 +242,18 @@ impl Fetcher {
             room_bytes = room_bytes.saturating_sub(bytes);
         }
         self.waited_for = waited_for;
-        for key in std::mem::take(&mut self.background_asks) {
+        while *keys_left > 0
+            && let Some(key) = self.background_asks.pop_front()
+        {
+            *keys_left -= 1;
             keys.extend(self.make_ask(key, ahead, now));
         }
         while room_bytes > 0
+            && *keys_left > 0
             && self.background_share.has_room(now.uptime)
             && let Some((_, (request, known_bytes))) = self.background_answers.pop_first()
         {
+            *keys_left -= 1;
             let Some(answer) = self.make_answer(&request, to, ahead, now) else { continue };
             let bytes = answer.wire_bytes();
             if known_bytes.is_none() && bytes > 8 * KEY_WIRE_BYTES && !self.background_answers.is_empty() {
@@ -227,7 +266,7 @@ impl Fetcher {
         }
         let (delivered, is_hurried) = self.responder.follow_deliveries(to);
         keys.extend(delivered);
-        for Said { frame, .. } in keys.iter().filter(|said| !matches!(said.note, Note::Ask { .. })) {
+        for Said { frame, .. } in keys.iter().filter(|said| matches!(said.note, Note::Same | Note::State(..))) {
             self.owed.remove(&frame.keys[0].key);
         }
         (keys, is_hurried)
@@ -251,6 +290,6 @@ impl Fetcher {
 
     /// None if the key goes as frames, or was answered while it was queued.
     fn make_answer(&mut self, request: &Request, to: &Neighbor, ahead: &ReadAhead, now: Now) -> Option<Said> {
-        self.owed.contains(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
+        self.owed.contains_key(&request.key).then(|| self.responder.answer(request, to, ahead, now)).flatten()
     }
 }

@@ -29,6 +29,9 @@ pub(crate) enum Claim {
 }
 
 impl Claim {
+    /// That of a fetch whose read was refused. It is likely to be sent again.
+    const GIVEN_UP: Self = Self::Background(2);
+
     /// Keys that are read again and again go before others that nobody waits for, however large they are.
     fn rank(self) -> u8 {
         match self {
@@ -49,4 +52,6 @@ pub(crate) enum Note {
     Same,
     /// The frame is the key, and it lacks none of these writes either. The receipts are those of its writes beyond the `base`.
     State(Vector, Vec<Receipt>),
+    /// Nobody waits any more for my fetch of this key, so answer it in the background.
+    Withdraw,
 }

@@ -1,7 +1,7 @@
 //! The keys that reads and peers wait for. Nothing here reads the disk.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ struct Want {
     since: Duration,
     /// The links that have answered since. A peer's fetch waits for one answer from each, and then gets what there is.
     answered: Vec<u64>,
+    /// Whether its peer has withdrawn it since the last look.
+    is_withdrawn: bool,
 }
 
 /// What follows from a look at one key.
@@ -54,16 +56,26 @@ pub(crate) struct Progress {
     /// The reads to wake, and when the last `STRICT` one among them came.
     pub wakers: Vec<Waker>,
     pub strict_until: Option<Duration>,
+    /// Whether the last who waited for the key has given up.
+    pub is_given_up: bool,
+}
+
+/// One connection's waiting.
+#[derive(Default)]
+struct Reader {
+    key_count: usize,
+    /// When the read came whose key it last got, and when it got that.
+    served: (Duration, Duration),
 }
 
 #[derive(Default)]
 pub(crate) struct Wants {
     keys: BTreeMap<Name, Vec<Want>>,
-    /// Those with news.
+    /// Those with news, and the order in which it came.
     changed: BTreeSet<Name>,
+    news: VecDeque<Name>,
     cursor: Name,
-    /// How many keys each connection waits for.
-    readers: BTreeMap<u64, usize>,
+    readers: BTreeMap<u64, Reader>,
     pub worker: Option<Waker>,
 }
 
@@ -88,13 +100,13 @@ impl Wants {
             return false;
         }
         // One that is turned away is woken for its other keys.
-        let (count, short_name) = (self.readers.entry(id).or_default(), (id % 65_521) as u16);
+        let (count, short_name) = (&mut self.readers.entry(id).or_default().key_count, (id % 65_521) as u16);
         if *count >= KEYS_PER_READER_MAX {
             return false;
         }
         *count += 1;
         let claim = if *count == 1 { Claim::Alone(short_name) } else { Claim::Pipelined(short_name) };
-        self.add(name, Want { waiter, need, claim, since: now, answered: Vec::new() });
+        self.add(name, Want { waiter, need, claim, since: now, answered: Vec::new(), is_withdrawn: false });
         self.worker.take().into_iter().for_each(Waker::wake);
         true
     }
@@ -104,24 +116,54 @@ impl Wants {
         let is_other = |want: &Want| !matches!(want.waiter, Waiter::Peer(other, _) if other == link);
         self.keys.get_mut(name).into_iter().for_each(|wants| wants.retain(is_other));
         let (claim, need) = (request.claim, Need::Goal(Mode::Merged, need));
-        self.add(name, Want { waiter: Waiter::Peer(link, request), need, claim, since: now, answered: Vec::new() });
+        self.add(
+            name,
+            Want {
+                waiter: Waiter::Peer(link, request),
+                need,
+                claim,
+                since: now,
+                answered: Vec::new(),
+                is_withdrawn: false,
+            },
+        );
     }
 
     fn add(&mut self, name: &Name, want: Want) {
         self.keys.entry(name.clone()).or_default().push(want);
-        self.changed.insert(name.clone());
+        self.note_news(name);
+    }
+
+    fn note_news(&mut self, name: &Name) {
+        if self.changed.insert(name.clone()) {
+            self.news.push_back(name.clone());
+        }
+    }
+
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
+    /// Nobody waits any more for this peer's fetch.
+    pub(super) fn withdraw_peer(&mut self, name: &Name, link: u64) {
+        let is_its = |want: &&mut Want| matches!(want.waiter, Waiter::Peer(other, _) if other == link);
+        if let Some(want) = self.keys.get_mut(name).into_iter().flatten().find(is_its) {
+            (want.claim, want.is_withdrawn) = (Claim::GIVEN_UP, true);
+            self.note_news(name);
+        }
     }
 
     pub(super) fn note_answer(&mut self, name: &Name, link: u64) {
         let Some(wants) = self.keys.get_mut(name) else { return };
         let of_peers = wants.iter_mut().filter(|want| matches!(want.waiter, Waiter::Peer(..)));
         of_peers.for_each(|want| want.answered.push(link));
-        self.changed.insert(name.clone());
+        self.note_news(name);
     }
 
-    /// The keys with news, and the next few others if `with_others`.
-    pub fn next_keys(&mut self, with_others: bool) -> BTreeSet<Name> {
-        let mut names = std::mem::take(&mut self.changed);
+    /// So many of the keys with news, and the next few others if `with_others`.
+    pub fn next_keys(&mut self, count: usize, with_others: bool) -> BTreeSet<Name> {
+        let mut names = BTreeSet::from_iter(self.news.drain(..count.min(self.news.len())));
+        names.iter().for_each(|name| _ = self.changed.remove(name));
         if with_others {
             let mut others = self.keys.range(std::mem::take(&mut self.cursor)..).map(|(name, _)| name.clone());
             names.extend(others.by_ref().take(KEYS_PER_STEP));
@@ -139,12 +181,18 @@ impl Wants {
             if let Need::Word(mode) = want.need
                 && !reach.is_unheard(mode, &span)
             {
-                want.need = Need::Goal(mode, reach.goal(mode).most(&span));
+                want.need = Need::Goal(mode, reach.goal(mode, &span, now));
             }
             let (from, is_gone) = match &want.waiter {
                 Waiter::Peer(link, _) => (Some(*link), reach.sources.get(link).is_none_or(|source| source.has_ended)),
-                Waiter::Reader { polled_at, .. } => (None, now >= *polled_at + config.gap()),
+                Waiter::Reader { id, polled_at, .. } => {
+                    // A read far down a pipeline lives for as long as those before it are served.
+                    let (came_at, served_at) = self.readers[id].served;
+                    let seen_at = if came_at <= want.since { served_at.max(*polled_at) } else { *polled_at };
+                    (None, now >= seen_at + config.read_life())
+                }
             };
+            progress.is_given_up |= std::mem::take(&mut want.is_withdrawn) || (is_gone && from.is_none());
             let mut lacking = match &want.need {
                 Need::Word(_) => Vector::default(),
                 Need::Goal(_, writes) | Need::Seen(writes) => lacks(writes),
@@ -170,25 +218,29 @@ impl Wants {
             // Goals are out of date for a while after a move, so two cells that each waited for all could wait for each other.
             let is_over = if from.is_some() { asks.is_empty() } else { lacking.is_empty() };
             if is_gone || (is_over && !matches!(want.need, Need::Word(_))) {
-                self.end(want, is_gone, &mut progress);
+                self.end(want, is_gone, &mut progress, now);
                 continue;
             }
             progress.asks.extend(asks);
             self.keys.entry(name.clone()).or_default().push(want);
         }
+        let is_awaited = |want: &Want| !matches!(want.claim, Claim::Background(_));
+        progress.is_given_up &= !self.keys.get(name).into_iter().flatten().any(is_awaited);
         progress
     }
 
-    fn end(&mut self, want: Want, is_gone: bool, progress: &mut Progress) {
+    fn end(&mut self, want: Want, is_gone: bool, progress: &mut Progress, now: Duration) {
         match want.waiter {
             Waiter::Peer(link, request) => progress.ready.push((link, request)),
             Waiter::Reader { id, waker, .. } => {
                 let is_met = !is_gone && matches!(want.need, Need::Goal(Mode::Strict, _));
                 progress.strict_until = progress.strict_until.max(is_met.then_some(want.since));
                 progress.wakers.push(waker);
-                if let Entry::Occupied(mut count) = self.readers.entry(id) {
-                    *count.get_mut() -= 1;
-                    (*count.get() == 0).then(|| count.remove());
+                if let Entry::Occupied(mut entry) = self.readers.entry(id) {
+                    let reader = entry.get_mut();
+                    reader.served = if is_gone { reader.served } else { (want.since, now) };
+                    reader.key_count -= 1;
+                    (reader.key_count == 0).then(|| entry.remove());
                 }
             }
         }

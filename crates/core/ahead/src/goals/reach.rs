@@ -18,9 +18,8 @@ pub(crate) struct Reach {
     /// By link. One outlasts its link, since its list stays true.
     pub sources: BTreeMap<u64, Source>,
     pub timeline: Timeline,
-    /// What the replica lacked of the writes in reach, and of those that are due.
-    in_reach: Knowledge,
-    due: Knowledge,
+    /// What the replica lacked of the writes in reach.
+    pub in_reach: Knowledge,
     /// Where a read of each mode cannot tell what it must show, until a peer has spoken.
     unheard_merged: Spans,
     unheard_strict: Spans,
@@ -38,9 +37,7 @@ pub(crate) struct Watch {
     /// The spans that peers have spoken for, and others that a link has begun to sync since this was worked out.
     pub heard: Spans,
     pub unexamined: Spans,
-    /// From these times on, that and the goals may be out of date, for a `MERGED` and a `STRICT` read. The first passes
-    /// when a write falls due, and the second when an announcement is late.
-    pub merged_until: Option<Duration>,
+    /// When an announcement is late. From then on this may be out of date for a `STRICT` read.
     pub strict_until: Option<Duration>,
 }
 
@@ -71,13 +68,12 @@ impl Reach {
 
         let in_reach = Knowledge::joined(self.sources.values().map(|source| &source.writes)).lacked_by(known);
         self.timeline.advance(&self.in_reach, &in_reach, known, config.gap(), now);
-        (self.due, self.in_reach) = (in_reach.meet(&self.timeline.due).lacked_by(known), in_reach);
+        self.in_reach = in_reach;
         let announced_at = self.working(None).filter_map(|source| source.announced_at);
         Watch {
             behind: &(&self.in_reach.spans() | &self.unheard_strict) | &self.unheard_merged,
             heard: self.heard.clone(),
             unexamined: Spans::new(),
-            merged_until: self.timeline.first_due(&self.in_reach).map(|at| at + config.margin() / 2),
             strict_until: announced_at.min().map(|at| at + config.strict - config.lag()).filter(|at| *at > now),
         }
     }
@@ -128,9 +124,10 @@ impl Reach {
         offering.map(|source| source.heard_at + self.config.silence).min()
     }
 
-    /// The writes that a read of this mode must show.
-    pub fn goal(&self, mode: Mode) -> &Knowledge {
-        if mode == Mode::Strict { &self.in_reach } else { &self.due }
+    /// The writes in the span that a read of this mode must show now.
+    pub fn goal(&self, mode: Mode, span: &Span, now: Duration) -> Vector {
+        let in_reach = self.in_reach.most(span);
+        if mode == Mode::Strict { in_reach } else { in_reach.meet(&self.timeline.due_at(span, now)) }
     }
 
     pub fn is_unheard(&self, mode: Mode, span: &Span) -> bool {
