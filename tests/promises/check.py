@@ -1,0 +1,164 @@
+#!/usr/bin/env python3
+"""Runs rounds of load and faults on real cells, and checks the record against promises.md. See README.md."""
+
+import argparse
+import asyncio
+import multiprocessing
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cluster import Cluster
+from faults import MIXES, NAMES, Faults
+from judge import judge, save
+from judge_ending import agreed, spoiled
+from layout import CELLS, CORES
+from links import Relay
+from load import Load
+from record import Record
+from settling import settle, tidy, watch_map
+from verdicts import KNOWN_FAILURES, Verdicts, explain, table
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=300, help="no round begins after this long")
+    parser.add_argument("--faults", help=f"some of {','.join(NAMES)}; `none`; or `any`, for a new draw in each round")
+    parser.add_argument("--round", type=float, default=15, help="for how many seconds of a round faults begin")
+    parser.add_argument("--gap", type=float, help="mean seconds between two faults; 0.3 to 3 by chance")
+    parser.add_argument("--tail", type=float, help="seconds of load after a round's last fault; 0, 2 or 20 by chance")
+    parser.add_argument("--pace", type=float, default=1, help="scales the load, which is about 2,000 requests a second")
+    parser.add_argument("--copies", type=int, help="2 or 3 by the seed")
+    parser.add_argument("--horizon", type=float, help="in seconds; 3 or ten days by the seed")
+    parser.add_argument("--keep", type=Path, default=Path("records"), help="for failing rounds' records and logs")
+    parser.add_argument("--keep-all", action="store_true", help="keep the passing rounds too")
+    options = parser.parse_args()
+    if unknown := set((options.faults or "any").split(",")) - {*NAMES, "any", "none"}:
+        parser.error(f"unknown faults: {unknown}")
+    rng = random.Random(options.seed)
+    copies, horizon = rng.choice((2, 3, 3)), rng.choice((3, 864_000))
+    options.copies, options.horizon = options.copies or copies, options.horizon or horizon
+    return options
+
+
+def enter_own_network() -> None:
+    """Runs this program again in a network namespace that has only loopback."""
+    if "CHECK_HAS_OWN_NETWORK" not in os.environ:
+        as_root = ["--map-root-user"] if os.geteuid() else []
+        command = ["unshare", "--net", *as_root, sys.executable, "-B", "-u", *sys.argv]
+        os.execvpe("unshare", command, os.environ | {"CHECK_HAS_OWN_NETWORK": "1"})
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+
+def cpu_ticks() -> tuple[int, int]:
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
+
+
+class Run:
+    def __init__(self, options: argparse.Namespace, folder: Path) -> None:
+        self.options, self.rng = options, random.Random(options.seed)
+        self.load, relay = Load(options.seed, options.pace), Relay()  # before any thread, since they fork
+        self.cluster = Cluster(folder, options.copies, options.horizon)
+        self.faults = Faults(self.cluster, relay, self.load.lanes, self.rng, options.gap)
+        self.checked, self.counts, self.totals = Counter[str](), Counter[tuple[str, str]](), Counter[str]()
+
+    async def rounds(self) -> None:
+        end, last, mixes = time.monotonic() + self.options.seconds, None, list[str]()
+        try:
+            await asyncio.gather(*map(self.cluster.start, CELLS))
+            await asyncio.sleep(5)  # past the check at start
+            await tidy([])
+            while time.monotonic() < end and not (last and (last.unsettled or last.exits)):
+                mixes = mixes or self.rng.sample(MIXES, len(MIXES))
+                mix = self.options.faults or mixes.pop() + self.rng.choice(("", ",latency"))
+                last = await self.one_round(self.faults.draw_mix(mix), last)
+        finally:
+            await self.cluster.close()
+
+    async def one_round(self, mix: list[str], last: Record | None) -> Record:
+        options = self.options
+        self.totals["rounds"] += 1
+        name = f"seed-{options.seed}-round-{self.totals['rounds']}"
+        record = Record(name, mix, options.copies, options.horizon, time.monotonic())
+        if last:
+            record.base, record.ignored = agreed(last), last.ignored | spoiled(last)
+        log_sizes = {cell: self.cluster.log(cell).stat().st_size for cell in CELLS}
+        watchers = [asyncio.create_task(watch_map(record, cell)) for cell in CORES]
+        before = cpu_ticks()
+        self.load.start(self.totals["rounds"])
+        await self.faults.run(record, options.round)
+        await asyncio.sleep(self.rng.choice((0, 2, 2, 20)) if options.tail is None else options.tail)
+        await self.load.stop(record)
+        record.stopped, after = time.monotonic(), cpu_ticks()
+        record.cpu_busy = (after[0] - before[0]) / (after[1] - before[1])
+        await settle(record)
+        await self.load.finish(record)
+        for watcher in watchers:
+            watcher.cancel()
+        self.cluster.notice_exits()
+        record.exits = self.cluster.exits
+        record.links_up = [link for link in self.cluster.links_up() if link[0] > record.start]
+        verdicts = judge(record)
+        self.report(record, verdicts, log_sizes)
+        if not record.unsettled:
+            await tidy(self.faults.ballast)
+        return record
+
+    def report(self, record: Record, verdicts: Verdicts, log_sizes: dict[str, int]) -> None:
+        served = Counter(op.verb for op in record.ops if op.outcome == "ok")
+        reads = served["read"] + served["list"] + served["stock-get"]
+        self.totals.update(requests=len(record.ops), reads=reads, writes=served.total() - reads - served["wait"])
+        self.totals.update("map changes" if f.effect == "map" else "faults" for f in record.faults)
+        self.checked += verdicts.checked
+        self.counts += verdicts.counts()
+        failures = [violation for violation in verdicts.violations if violation.is_failure]
+        summary = " ".join(f"{p}/{x or 'NONE'}:{n}" for (p, x), n in Verdicts(violations=failures).counts().items())
+        print(
+            f"{record.name} {','.join(record.mix)}:",
+            f"{len(record.ops)} requests in {record.stopped - record.start:.0f} s,",
+            f"level after {record.level_after:.1f} s, CPU {record.cpu_busy:.0%} busy: {summary or 'ok'}",
+        )
+        if failures:
+            print(explain(record, failures, each=2))
+        if failures or self.options.keep_all:
+            kept = self.options.keep / record.name
+            kept.mkdir(parents=True, exist_ok=True)
+            save(record, kept / "record.gz")
+            began = datetime.now(UTC) - timedelta(seconds=time.monotonic() - record.start)
+            (kept / "began").write_text(f"{began.isoformat()}\n")
+            for cell, size in log_sizes.items():
+                (kept / f"{cell}.log").write_bytes(self.cluster.log(cell).read_bytes()[size:])
+
+
+def main() -> None:
+    options = parse_options()
+    enter_own_network()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    folder = Path(tempfile.mkdtemp(prefix="promises-"))
+    print(f"seed {options.seed}: {options.copies} copies, a horizon of {options.horizon:.0f} s")
+    run = Run(options, folder)
+    try:
+        asyncio.run(run.rounds())
+    finally:
+        for process in multiprocessing.active_children():
+            process.kill()
+        shutil.rmtree(folder, ignore_errors=True)
+    print(table(run.checked, run.counts))
+    print("totals:", ", ".join(f"{count} {name}" for name, count in run.totals.items()))
+    failing = sum(n for (_, excuse), n in run.counts.items() if not excuse or excuse in KNOWN_FAILURES)
+    print(f"{failing} violations with no excuse or of a known failure, and none was due")
+    sys.exit(bool(failing))
+
+
+if __name__ == "__main__":
+    main()

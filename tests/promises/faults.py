@@ -1,0 +1,395 @@
+"""The faults, each a method that begins it, waits, and mends it. A round runs a mix of them."""
+
+import asyncio
+import contextlib
+import random
+import shutil
+import signal
+import time
+from collections.abc import AsyncIterator, Iterable, Iterator
+from typing import Any
+
+from cluster import Cluster, mesh
+from keys import Lanes
+from layout import CELLS, CORES, HOLDS, NEIGHBOURS, SHIPS, SOMETIMES_HELD, TAGS
+from links import Relay, Shape, Shapes
+from record import Fault, Op, Record
+from resp import Error, ask
+from sessions import Session
+
+REPEATED = "kill term kill-all pause isolate partition cut one-way slow flap retire split move hold drain courier"
+REPEATED += " restart-and-pause congest"
+ONCE = "wipe restore snapshot dark-restore dim-restore dead-home backlog long-backlog removal"  # one in a round
+NAMES = (*REPEATED.split(), *ONCE.split(), "latency")
+MIXES = (
+    "restore,kill-all",  # X1
+    "restore,kill-all,kill,isolate,move",
+    "dark-restore",  # X2
+    "dark-restore,move,split",
+    "dim-restore",
+    "kill,partition,retire",  # X3
+    "kill,partition,retire,isolate,move,hold",
+    "kill,pause,cut,partition,move,retire",
+    "dark-restore,kill-all,move",
+    "restart-and-pause",  # X4
+    "kill,pause,cut",
+    "removal",  # X5, X6
+    "long-backlog,move,split",  # X7
+    "congest,move",  # X8
+    "wipe,isolate,slow,move",  # X13
+    "snapshot,isolate,kill",
+    "backlog,move,split,hold,kill,flap",
+    "split,move,hold,drain",  # X12
+    "dead-home",
+    *["any"] * 5,
+)
+BALLAST_BYTES, BALLAST_KEYS = 10_000, 1500  # hexadecimal, so it halves on a link
+
+
+def between(some: Iterable[str], others: Iterable[str] = CELLS) -> set[tuple[str, str]]:
+    return {pair for a in some for b in others if a != b for pair in ((a, b), (b, a))}
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, relay: Relay, lanes: Lanes, rng: random.Random, gap: float | None) -> None:
+        self.cluster, self.relay, self.lanes, self.rng, self.gap = cluster, relay, lanes, rng, gap
+        self.taken: set[str] = set()  # cells whose process a fault has
+        self.layers: list[Shapes] = []
+        self.extra_holders: set[str] = set()
+        self.ballast: list[str] = []
+
+    def draw_mix(self, mix: str) -> list[str]:
+        names = [name for name in mix.split(",") if name not in ("any", "none")]
+        if "any" in mix.split(","):
+            names += self.rng.choice((["wipe"], ["restore"], ["snapshot"], ["dark-restore"], [], []))
+            names += self.rng.sample(REPEATED.split(), self.rng.randint(3, 8))
+        return names
+
+    async def run(self, record: Record, seconds: float) -> None:
+        """Begins faults for that long, or while the one that comes once lasts. Ends when all are mended."""
+        self.record, self.seconds, end = record, seconds, time.monotonic() + seconds
+        repeated = [name for name in record.mix if name in REPEATED.split()]
+        once = [name for name in record.mix if name in ONCE.split()]
+        self.layers = [self.latencies()] if "latency" in record.mix else []
+        self.push_layers()
+        main = asyncio.create_task(self.inject(self.rng.choice(once)) if once else asyncio.sleep(0))
+        gap = self.gap or self.rng.choice((0.3, 0.8, 1.5, 3))
+        tasks: list[asyncio.Task[None]] = []
+        while time.monotonic() < end or not main.done():
+            await asyncio.sleep(self.rng.uniform(0, 2 * gap))
+            if repeated and sum(not task.done() for task in tasks) < 3:
+                tasks.append(asyncio.create_task(self.inject(self.rng.choice(repeated))))
+        await asyncio.gather(main, *tasks)
+
+    async def inject(self, name: str) -> None:
+        await getattr(self, name.replace("-", "_"))()
+
+    # Parts
+
+    async def linger(self, most: float = 8) -> None:
+        await asyncio.sleep(self.rng.uniform(0, self.rng.choice((most / 8, most, most))))
+
+    def some_cell(self) -> str:
+        return self.rng.choice(CORES if self.rng.random() < 0.5 else CELLS)
+
+    @contextlib.contextmanager
+    def noted(self, kind: str, effect: str, *cells: str, **more: Any) -> Iterator[Fault]:
+        fault = Fault(kind, effect, cells, time.monotonic(), **more)
+        self.record.faults.append(fault)
+        yield fault
+        fault.end = time.monotonic()
+
+    @contextlib.asynccontextmanager
+    async def having(self, *cells: str) -> AsyncIterator[None]:
+        while self.taken & set(cells):
+            await asyncio.sleep(0.05)
+        self.taken |= set(cells)
+        yield
+        self.taken -= set(cells)
+
+    @contextlib.contextmanager
+    def shaped(self, kind: str, cells: Iterable[str], shapes: Shapes) -> Iterator[None]:
+        shape = next(iter(shapes.values()))
+        note = shape.cut or f"{shape.bytes_per_second:.0f} B/s, {shape.delay:.2f} s"
+        with self.noted(kind, "cut" if shape.cut else "slow", *cells, pairs=frozenset(shapes), note=note) as fault:
+            self.layers.append(shapes)
+            self.push_layers()
+            since = time.monotonic()
+            yield
+            fault.firm = (since, time.monotonic())
+            self.layers.remove(shapes)
+            self.push_layers()
+
+    def push_layers(self) -> None:
+        layers = sorted(self.layers, key=lambda layer: any(shape.cut for shape in layer.values()))
+        self.relay.apply({pair: shape for layer in layers for pair, shape in layer.items()})
+
+    def severed(
+        self, kind: str, cells: Iterable[str], pairs: set[tuple[str, str]], how: str = ""
+    ) -> contextlib.AbstractContextManager[None]:
+        return self.shaped(kind, cells, dict.fromkeys(pairs, Shape(how or self.rng.choice(self.relay.cuts))))
+
+    def capped(self, kind: str, cell: str, rate: float, delay: float) -> contextlib.AbstractContextManager[None]:
+        shapes = {pair: Shape("", delay, rate, f"{cell} {pair[0] == cell}") for pair in between([cell])}
+        return self.shaped(kind, [cell], shapes)
+
+    async def change_map(self, *words: str, but: str = "", tries: int = 2) -> bool:
+        for _ in range(tries):
+            cell = self.rng.choice([c for c in CORES if c not in self.taken and c != but] or CORES)
+            with self.noted(words[0].lower(), "map", note=" ".join(words[1:])) as fault:
+                reply = await ask(cell, "MESH", *words, patience=8)
+                fault.note += f" at {cell}: {reply[:70]}"
+            if not isinstance(reply, Error) or (reply.startswith("ERR") and tries == 2):
+                return not isinstance(reply, Error)
+            await asyncio.sleep(0.2)
+        return False
+
+    async def slot_in_use(self, tag: str = "") -> tuple[dict[str, Any], str] | None:
+        key = self.lanes.some_key(self.lanes.pick(self.rng), self.rng)
+        cell = self.rng.choice([c for c in CORES if c not in self.taken] or CORES)
+        place, slots = await mesh(cell, "LOCATE", tag + key), await mesh(cell, "SLOTS")
+        return next(((s, place["position"]) for s in slots or [] if place and s["id"] == place["slot"]), None)
+
+    async def write_ballast(self, cell: str, tag: str) -> None:
+        names = [f"{tag}ballast:{cell}:{i}" for i in range(BALLAST_KEYS)]
+        self.ballast += names
+        session = None
+        for i in range(0, BALLAST_KEYS, 50):
+            session = session or await Session.open(cell, "MERGED", self.record.ops)
+            if session and not await session.run(
+                [Op("bulk", cell, "bulk", k, BALLAST_BYTES) for k in names[i : i + 50]]
+            ):
+                session = None
+        if session:
+            session.connection.close()
+
+    # Processes
+
+    async def kill(self, how: signal.Signals = signal.SIGKILL, cell: str = "") -> None:
+        async with self.having(cell := cell or self.some_cell()):
+            with self.noted("kill" if how == signal.SIGKILL else "term", "down", cell):
+                await self.cluster.stop(cell, how)
+                await self.linger(4)
+                await self.cluster.start(cell)
+
+    async def term(self) -> None:
+        await self.kill(signal.SIGTERM)
+
+    async def kill_all(self) -> None:
+        if time.monotonic() - max((f.start for f in self.record.faults if f.kind == "kill-all"), default=0) < 5:
+            return
+        async with self.having(*CELLS):
+            with self.noted("kill-all", "down", *CELLS):
+                await asyncio.gather(*map(self.cluster.stop, CELLS))
+                await asyncio.gather(*map(self.cluster.start, CELLS))
+
+    async def pause(self, cell: str = "") -> None:
+        async with self.having(cell := cell or self.some_cell()):
+            with self.noted("pause", "down", cell) as fault:
+                self.cluster.send(cell, signal.SIGSTOP)
+                since = time.monotonic()
+                await self.linger()
+                fault.firm = (since, time.monotonic())
+                self.cluster.send(cell, signal.SIGCONT)
+
+    async def restart_and_pause(self) -> None:
+        if not self.taken and (found := await self.slot_in_use()):
+            restarted, paused = self.rng.sample(found[0]["homes"], 2)
+
+            async def pause_soon() -> None:
+                await self.linger(3)
+                await self.pause(paused)
+
+            await asyncio.gather(self.kill(cell=restarted), pause_soon())
+
+    async def dead_home(self) -> None:
+        async with self.having(cell := self.rng.choice(CORES)):
+            await asyncio.sleep(2)
+            with self.noted("dead-home", "down", cell):
+                await self.cluster.stop(cell)
+                await asyncio.sleep(self.seconds - 2)
+                await self.cluster.start(cell)
+
+    # Links
+
+    def latencies(self) -> Shapes:
+        """No fault, but it lets replicas trail each other. It lasts until the next round."""
+        self.record.faults.append(Fault("latency", "none", (), self.record.start, self.record.start))
+        most = {pair: 0.12 if set(pair) <= set(CORES) else 0.25 for pair in sorted(between(CELLS))}
+        return {pair: Shape(delay=most[pair] * self.rng.random() ** 3) for pair in most}
+
+    async def isolate(self) -> None:
+        cells = self.rng.choice(([self.rng.choice(CELLS)], [self.rng.choice(CELLS)], list(NEIGHBOURS)))
+        with self.severed("isolate", cells, between(cells, set(CELLS) - set(cells))):
+            await self.linger(10)
+
+    async def partition(self) -> None:
+        cells = sorted(self.rng.sample(CELLS, self.rng.randint(2, 4)))
+        with self.severed("partition", cells, between(cells, set(CELLS) - set(cells))):
+            await self.linger()
+
+    async def cut(self) -> None:
+        cell, *others = self.rng.sample(CELLS, self.rng.randint(2, 6))
+        with self.severed("cut", [cell, *others], between([cell], others)):
+            await self.linger()
+
+    async def one_way(self) -> None:
+        cell, side = self.some_cell(), self.rng.randrange(2)
+        with self.severed(("mute", "deaf")[side], [cell], {p for p in between([cell]) if p[side] == cell}, "stall"):
+            await self.linger()
+
+    async def flap(self) -> None:
+        cell = self.rng.choice(CELLS)
+        for _ in range(self.rng.randint(2, 6)):
+            with self.severed("flap", [cell], between([cell]), "reset"):
+                await self.linger(0.5)
+            await self.linger(1.5)
+
+    async def slow(self) -> None:
+        with self.capped("slow", self.rng.choice(CELLS), self.rng.choice((5e4, 25e4, 2e6)), self.rng.uniform(0, 0.4)):
+            await self.linger(12)
+
+    async def congest(self) -> None:
+        """A depot's links are too thin for its load. Then one of them is closed, and opens again at once."""
+        if any(f.kind == "congest" and f.end > time.monotonic() for f in self.record.faults):
+            return
+        cell, other = self.rng.sample(CORES, 2)
+        with self.capped("congest", cell, self.rng.choice((4e3, 1e4, 2e4)), 0.05):
+            await asyncio.sleep(self.rng.uniform(14, 22))
+            with self.severed("close", [cell, other], between([cell], [other]), "reset"):
+                await asyncio.sleep(0.02)
+            await asyncio.sleep(3)
+
+    async def backlog(self, rate: float = 5e5, seconds: float = 18) -> None:
+        ship = self.rng.choice(SHIPS)
+        with self.noted("backlog", "backlog", ship):
+            with self.severed("isolate", [ship], between([ship]), "reset"):
+                await asyncio.sleep(self.rng.uniform(3, 12))
+                tag = HOLDS[ship][0]
+                await asyncio.gather(self.write_ballast(ship, tag), self.write_ballast(self.rng.choice(CORES), tag))
+                await self.kill(cell=ship)
+            with self.capped("slow", ship, rate, 0.15):
+                await asyncio.sleep(seconds)
+
+    async def long_backlog(self) -> None:
+        await self.backlog(9e4, 75)
+
+    # Operators
+
+    async def split(self) -> None:
+        if found := await self.slot_in_use():
+            await self.change_map("SPLIT", str(found[0]["id"]), *([found[1]] if self.rng.random() < 0.7 else []))
+
+    async def move(self) -> None:
+        if (found := await self.slot_in_use()) and (free := [c for c in CORES if c not in found[0]["homes"]]):
+            await self.change_map(
+                "MOVE", str(found[0]["id"]), self.rng.choice(found[0]["homes"]), self.rng.choice(free)
+            )
+
+    async def hold(self) -> None:
+        ship = self.rng.choice(SHIPS)
+        if await self.change_map("RELEASE" if ship in self.extra_holders else "HOLD", ship, SOMETIMES_HELD):
+            self.extra_holders ^= {ship}
+
+    async def drain(self) -> None:
+        cell = self.rng.choice(CORES)
+        await self.change_map("DRAIN", cell)
+        await self.linger()
+        await self.change_map("ADMIT", cell, tries=30)
+
+    async def retire(self) -> None:
+        if any(f.kind == "retired" and f.end > time.monotonic() for f in self.record.faults):
+            return
+        cell = self.some_cell()
+        with self.noted("retired", "cut", cell, pairs=frozenset(between([cell]))):
+            await self.change_map("RETIRE", cell, "FORCE", but=cell)
+            await self.linger(6)
+            await self.change_map("ADMIT", cell, but=cell, tries=30)
+
+    async def courier(self) -> None:
+        ship, file = self.rng.choice(SHIPS), self.cluster.folder / f"courier-{time.monotonic()}"
+        back = file.with_suffix(".back")
+        with self.severed("courier", [ship], between([ship])):
+            await self.linger(4)
+            if await self.cluster.tool(ship, "courier", "pack", file, *self.rng.choice(([], ["--changes"]))):
+                for depot in self.rng.choices(CORES, k=2):
+                    await self.cluster.tool(depot, "courier", "unpack", file)
+            if await self.cluster.tool(self.rng.choice(CORES), "courier", "pack", back, "--for", ship):
+                await self.cluster.tool(ship, "courier", "unpack", back)
+        file.unlink(missing_ok=True)
+        back.unlink(missing_ok=True)
+
+    async def removal(self) -> None:
+        """The runbook for removing a depot, behind a thin link and with a backlog to send. It then joins again."""
+        cell = self.rng.choice(CORES)
+        fleet = [(tag, await self.slot_in_use(tag)) for tag in TAGS]
+        tag = next((tag for tag, found in fleet if found and cell in found[0]["homes"]), TAGS[0])
+        with self.noted("removal", "backlog", cell), self.capped("slow", cell, 25e4, 0.05):
+            await self.write_ballast(cell, tag)
+            with self.noted("draining", "map", cell) as fault:
+                await self.change_map("DRAIN", cell, but=cell)
+                while fault.note != "done" and time.monotonic() < fault.start + 150:
+                    await asyncio.sleep(0.5)
+                    rows = await mesh(self.rng.choice([c for c in CORES if c != cell]), "FLEET") or []
+                    fault.note = next((row["drain"] or "" for row in rows if row["name"] == cell), "")
+        if fault.note == "done":
+            async with self.having(cell):
+                with self.noted("removed", "down", cell, note="wiped after its drain"):
+                    await self.cluster.stop(cell)
+                    await self.change_map("RETIRE", cell, but=cell)
+                    self.cluster.wipe(cell)
+                    await self.change_map("ADMIT", cell, but=cell, tries=30)
+                    await self.cluster.start(cell)
+        await self.change_map("ADMIT", cell, but=cell, tries=30)
+
+    # Disks
+
+    async def wipe(self) -> None:
+        await asyncio.sleep(self.rng.uniform(0.2, 0.8) * self.seconds)
+        async with self.having(cell := self.some_cell()):
+            with self.noted("wipe", "loss", cell):
+                await self.cluster.stop(cell)
+                self.cluster.wipe(cell)
+                await self.cluster.start(cell)
+
+    async def restore(self, kind: str = "restore", company: tuple[str, ...] = ()) -> None:
+        cell, copy, is_backup = self.some_cell(), self.cluster.folder / "copy", self.rng.random() < 0.5
+        is_backup &= kind != "snapshot"
+        await asyncio.sleep(self.rng.uniform(0, 0.2) * self.seconds)
+        async with self.having(cell):
+            copied = time.monotonic()
+            if not (is_backup := is_backup and await self.cluster.tool(cell, "backup", "--to", copy)):
+                shutil.rmtree(copy, ignore_errors=True)
+                with self.noted("kill", "down", cell, note="to copy its disk"):
+                    await self.cluster.stop(cell)
+                    shutil.copytree(self.cluster.data(cell), copy)
+                    await self.cluster.start(cell)
+        await asyncio.sleep(self.rng.uniform(0.15, 0.5) * self.seconds)
+        with contextlib.ExitStack() as dark:
+            if kind == "dark-restore":
+                dark.enter_context(self.severed("isolate", [cell], between([cell], set(CELLS) - set(company))))
+                await self.linger(3)
+            async with self.having(cell):
+                with self.noted(kind, "loss", cell, copied=copied, note="backup" if is_backup else "copy"):
+                    await self.cluster.stop(cell)
+                    kept = "place" if kind == "snapshot" else ""  # a snapshot of a device keeps this file's inode
+                    self.cluster.wipe(cell, but=kept)
+                    if not is_backup:
+                        skip = shutil.ignore_patterns(kept)
+                        shutil.copytree(copy, self.cluster.data(cell), dirs_exist_ok=True, ignore=skip)
+                    elif not await self.cluster.tool(cell, "restore", "--from", copy):
+                        self.cluster.exits.append(f"{cell} refused its own backup")
+                    await self.cluster.start(cell)
+            if kind == "dark-restore":
+                await asyncio.sleep(self.rng.uniform(4, 10))
+        shutil.rmtree(copy)
+
+    async def snapshot(self) -> None:
+        await self.restore("snapshot")
+
+    async def dark_restore(self) -> None:
+        await self.restore("dark-restore")
+
+    async def dim_restore(self) -> None:
+        """The same, but it still reaches one ship."""
+        await self.restore("dark-restore", company=(NEIGHBOURS[1],))
