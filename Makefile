@@ -11,8 +11,9 @@ install = { $(SUDO) apt-get update && $(SUDO) apt-get install -y $(1); }
 need = @command -v $(1) >/dev/null || $(call install,$(2))
 # For each of two runs. Old disks need a horizon longer than their age, and frequent folds a short one.
 FAULTS_DURATION ?= 15m
+PROMISES ?= --seconds 600
 
-.PHONY: clients example build drill faults test lint dist packages
+.PHONY: clients example build drill faults promises test lint dist packages
 
 build: packages
 	cargo build --release --locked
@@ -24,6 +25,10 @@ faults: build
 	target/release/cellmesh faults --duration $(FAULTS_DURATION)
 	target/release/cellmesh faults --duration $(FAULTS_DURATION) --seed 2 --core 4 --copies 2 --horizon 2s
 
+promises: build $(VENV)/ready
+	$(call need,ip,iproute2)
+	CELLMESH=target/release/cellmesh $(VENV)/bin/python tests/promises/check.py $(PROMISES)
+
 test: packages
 	$(call need,chromium,chromium)
 	cargo test --release --locked --workspace --all-features --no-fail-fast
@@ -32,7 +37,7 @@ lint: packages
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets --all-features -- -D warnings
 
-# Stock Redis clients against real cells, and the linters and type checkers for Python and JavaScript.
+# Stock Redis clients against real cells, the linters and type checkers for Python and JavaScript, and the self-test of `promises`.
 clients: build $(VENV)/ready
 	$(call need,redis-cli,redis-tools)
 	@command -v npm >/dev/null || { $(SUDO) apt-get update && $(SUDO) apt-get satisfy -y 'nodejs (>= $(NODE_MIN)), npm'; } || true
@@ -44,6 +49,7 @@ clients: build $(VENV)/ready
 	cd tests/clients && npm ci --no-audit --no-fund && npm run lint
 	$(VENV)/bin/ruff format --check && $(VENV)/bin/ruff check && $(VENV)/bin/mypy
 	PYTHONPATH=examples $(VENV)/bin/python -m unittest discover tests/clients
+	$(VENV)/bin/python tests/promises/selftest.py
 
 example: build $(VENV)/ready
 	$(VENV)/bin/python examples/blackout.py

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs rounds of load and faults on real cells, and checks the record against promises.md. See README.md."""
+"""Runs rounds of load and faults on real cells, and checks the record against journal/promise-list.md."""
 
 import argparse
 import asyncio
@@ -24,8 +24,10 @@ from layout import CELLS, CORES
 from links import Relay
 from load import Load
 from record import Record
-from settling import settle, tidy, watch_map
-from verdicts import KNOWN_FAILURES, Verdicts, explain, table
+from settling import cpu_ticks, settle, tidy, watch_map, watch_processors, watch_status
+from trial import Trial
+from trials import TRIALS
+from verdicts import CROWDING, Verdicts, explain, table
 
 
 def parse_options() -> argparse.Namespace:
@@ -39,9 +41,15 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--pace", type=float, default=1, help="scales the load, which is about 2,000 requests a second")
     parser.add_argument("--copies", type=int, help="2 or 3 by the seed")
     parser.add_argument("--horizon", type=float, help="in seconds; 3 or ten days by the seed")
-    parser.add_argument("--keep", type=Path, default=Path("records"), help="for failing rounds' records and logs")
+    parser.add_argument(
+        "--keep", type=Path, default=Path("target/promises"), help="for failing rounds' records and logs"
+    )
     parser.add_argument("--keep-all", action="store_true", help="keep the passing rounds too")
+    parser.add_argument("--trials", default="all", help=f"run first: some of {','.join(TRIALS)}; `all`; or `none`")
     options = parser.parse_args()
+    options.trials = {"all": list(TRIALS), "none": []}.get(options.trials, sorted(set(options.trials.split(","))))
+    if unknown := set(options.trials) - set(TRIALS):
+        parser.error(f"unknown trials: {unknown}")
     if unknown := set((options.faults or "any").split(",")) - {*NAMES, "any", "none"}:
         parser.error(f"unknown faults: {unknown}")
     rng = random.Random(options.seed)
@@ -51,17 +59,12 @@ def parse_options() -> argparse.Namespace:
 
 
 def enter_own_network() -> None:
-    """Runs this program again in a network namespace that has only loopback."""
+    """Runs this program again in a network namespace that has only loopback, and with mounts of its own."""
     if "CHECK_HAS_OWN_NETWORK" not in os.environ:
         as_root = ["--map-root-user"] if os.geteuid() else []
-        command = ["unshare", "--net", *as_root, sys.executable, "-B", "-u", *sys.argv]
+        command = ["unshare", "--net", "--mount", *as_root, sys.executable, "-B", "-u", *sys.argv]
         os.execvpe("unshare", command, os.environ | {"CHECK_HAS_OWN_NETWORK": "1"})
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-
-
-def cpu_ticks() -> tuple[int, int]:
-    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    return sum(ticks) - ticks[3] - ticks[4], sum(ticks)
 
 
 class Run:
@@ -73,17 +76,32 @@ class Run:
         self.checked, self.counts, self.totals = Counter[str](), Counter[tuple[str, str]](), Counter[str]()
 
     async def rounds(self) -> None:
-        end, last, mixes = time.monotonic() + self.options.seconds, None, list[str]()
+        last, mixes = None, list[str]()
         try:
             await asyncio.gather(*map(self.cluster.start, CELLS))
             await asyncio.sleep(5)  # past the check at start
             await tidy([])
+            for name in self.options.trials:
+                await self.one_trial(name)
+            end = time.monotonic() + self.options.seconds
             while time.monotonic() < end and not (last and (last.unsettled or last.exits)):
                 mixes = mixes or self.rng.sample(MIXES, len(MIXES))
                 mix = self.options.faults or mixes.pop() + self.rng.choice(("", ",latency"))
                 last = await self.one_round(self.faults.draw_mix(mix), last)
         finally:
             await self.cluster.close()
+
+    async def one_trial(self, name: str) -> None:
+        self.totals["trials"] += 1
+        self.faults.record = Record(name, [], self.options.copies, self.options.horizon, time.monotonic())
+        trial = Trial(self.faults, self.rng)
+        await TRIALS[name](trial)
+        await tidy([])
+        self.checked += trial.out.checked
+        self.counts += trial.out.counts()
+        print(f"trial {name}: {len(trial.out.violations)} of {trial.out.checked.total()} checks failed")
+        if trial.out.violations:
+            print(explain(self.faults.record, trial.out.violations, each=3))
 
     async def one_round(self, mix: list[str], last: Record | None) -> Record:
         options = self.options
@@ -94,6 +112,8 @@ class Run:
             record.base, record.ignored = agreed(last), last.ignored | spoiled(last)
         log_sizes = {cell: self.cluster.log(cell).stat().st_size for cell in CELLS}
         watchers = [asyncio.create_task(watch_map(record, cell)) for cell in CORES]
+        watchers += [asyncio.create_task(watch_status(record, cell)) for cell in CELLS]
+        watchers.append(asyncio.create_task(watch_processors(record)))
         before = cpu_ticks()
         self.load.start(self.totals["rounds"])
         await self.faults.run(record, options.round)
@@ -106,7 +126,8 @@ class Run:
         for watcher in watchers:
             watcher.cancel()
         self.cluster.notice_exits()
-        record.exits = self.cluster.exits
+        record.exits += self.cluster.exits
+        record.peak_bytes = self.cluster.peak_bytes()
         record.links_up = [link for link in self.cluster.links_up() if link[0] > record.start]
         verdicts = judge(record)
         self.report(record, verdicts, log_sizes)
@@ -155,9 +176,10 @@ def main() -> None:
         shutil.rmtree(folder, ignore_errors=True)
     print(table(run.checked, run.counts))
     print("totals:", ", ".join(f"{count} {name}" for name, count in run.totals.items()))
-    failing = sum(n for (_, excuse), n in run.counts.items() if not excuse or excuse in KNOWN_FAILURES)
-    print(f"{failing} violations with no excuse or of a known failure, and none was due")
-    sys.exit(bool(failing))
+    failing = sum(n for (_, excuse), n in run.counts.items() if not excuse)
+    crowded = sum(n for (_, excuse), n in run.counts.items() if excuse in CROWDING)
+    print(f"{failing} violations with no excuse, and {crowded} with no CPU to spare")
+    sys.exit(bool(failing or crowded))
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -11,36 +12,48 @@ from typing import Any
 
 from cluster import Cluster, mesh
 from keys import Lanes
-from layout import CELLS, CORES, HOLDS, NEIGHBOURS, SHIPS, SOMETIMES_HELD, TAGS
+from layout import CELLS, CORES, HOLDS, NEIGHBOURS, SHIPS, SMALL_DISKS, SOMETIMES_HELD, TAGS
 from links import Relay, Shape, Shapes
 from record import Fault, Op, Record
 from resp import Error, ask
 from sessions import Session
 
 REPEATED = "kill term kill-all pause isolate partition cut one-way slow flap retire split move hold drain courier"
-REPEATED += " restart-and-pause congest"
+REPEATED += " restart-and-pause congest rolling-restart blink"
 ONCE = "wipe restore snapshot dark-restore dim-restore dead-home backlog long-backlog removal"  # one in a round
+ONCE += " full-disk failed-disk damage two-losses"
 NAMES = (*REPEATED.split(), *ONCE.split(), "latency")
 MIXES = (
-    "restore,kill-all",  # X1
+    "restore,kill-all",
     "restore,kill-all,kill,isolate,move",
-    "dark-restore",  # X2
+    "dark-restore",
     "dark-restore,move,split",
     "dim-restore",
-    "kill,partition,retire",  # X3
+    "kill,partition,retire",
     "kill,partition,retire,isolate,move,hold",
     "kill,pause,cut,partition,move,retire",
     "dark-restore,kill-all,move",
-    "restart-and-pause",  # X4
+    "restart-and-pause",
     "kill,pause,cut",
-    "removal",  # X5, X6
-    "long-backlog,move,split",  # X7
-    "congest,move",  # X8
-    "wipe,isolate,slow,move",  # X13
+    "removal",
+    "long-backlog,move,split",
+    "congest,move",
+    "wipe,isolate,slow,move",
     "snapshot,isolate,kill",
     "backlog,move,split,hold,kill,flap",
-    "split,move,hold,drain",  # X12
+    "split,move,hold,drain",
     "dead-home",
+    "blink,move",
+    "blink,pause,flap",
+    "full-disk",
+    "failed-disk,isolate",
+    "damage,isolate,kill",
+    "two-losses",
+    "two-losses,slow,kill",
+    "rolling-restart,move",
+    "long-backlog,rolling-restart",
+    "courier,isolate,kill,move",
+    "courier,restore,retire",
     *["any"] * 5,
 )
 BALLAST_BYTES, BALLAST_KEYS = 10_000, 1500  # hexadecimal, so it halves on a link
@@ -183,12 +196,28 @@ class Faults:
                 await asyncio.gather(*map(self.cluster.stop, CELLS))
                 await asyncio.gather(*map(self.cluster.start, CELLS))
 
-    async def pause(self, cell: str = "") -> None:
+    async def rolling_restart(self) -> None:
+        """As in an upgrade: each cell in turn."""
+        if any(f.note == "rolling" and f.end > time.monotonic() - 10 for f in self.record.faults):
+            return
+        for cell in self.rng.sample(CELLS, len(CELLS)):
+            async with self.having(cell):
+                with self.noted("term", "down", cell, note="rolling"):
+                    await self.cluster.stop(cell, signal.SIGTERM)
+                    await self.cluster.start(cell)
+            await self.linger(3)
+            await asyncio.sleep(1)
+
+    async def blink(self) -> None:
+        """A pause that is long enough for a forwarded write to be given up, and too short for a link to end."""
+        await self.pause(self.rng.choice(CORES), self.rng.uniform(0.2, 2))
+
+    async def pause(self, cell: str = "", seconds: float = 0) -> None:
         async with self.having(cell := cell or self.some_cell()):
             with self.noted("pause", "down", cell) as fault:
                 self.cluster.send(cell, signal.SIGSTOP)
                 since = time.monotonic()
-                await self.linger()
+                await (asyncio.sleep(seconds) if seconds else self.linger())
                 fault.firm = (since, time.monotonic())
                 self.cluster.send(cell, signal.SIGCONT)
 
@@ -344,16 +373,58 @@ class Faults:
 
     # Disks
 
-    async def wipe(self) -> None:
+    async def full_disk(self) -> None:
+        filler = self.cluster.data(cell := self.rng.choice(SMALL_DISKS)) / "filler"
+        await self.linger(3)
+        with self.noted("full-disk", "disk", cell), filler.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler.parent).free - (20 << 20))
+            await asyncio.sleep(self.seconds + 10)
+            filler.unlink()
+
+    async def failed_disk(self) -> None:
+        await self.linger(3)
+        async with self.having(cell := self.some_cell()):
+            with self.noted("failed-disk", "disk", cell):
+                self.cluster.failure_flag(cell).touch()
+                await asyncio.sleep(self.seconds + 10)
+                with self.noted("kill", "down", cell):
+                    await self.cluster.stop(cell)
+                    self.cluster.failure_flag(cell).unlink()
+                    await self.cluster.start(cell)
+
+    async def damage(self) -> None:
+        """Flips a bit where the next start reads it."""
         await asyncio.sleep(self.rng.uniform(0.2, 0.8) * self.seconds)
         async with self.having(cell := self.some_cell()):
+            with self.noted("damage", "loss", cell) as fault:
+                await self.cluster.stop(cell)
+                files = self.cluster.data(cell).glob(self.rng.choice(("log/*", "store/MANIFEST-*", "store/CURRENT")))
+                file = max(files, key=lambda path: path.stat().st_mtime)
+                content = bytearray(file.read_bytes())
+                at = self.rng.randrange(len(content.rstrip(b"\0")))
+                content[at] ^= 0x10
+                file.write_bytes(content)
+                fault.note = f"{file.name} at {at}"
+                await self.cluster.start(cell)
+
+    async def two_losses(self) -> None:
+        """Each slot keeps a sound home."""
+        first = self.rng.choice(CORES)
+        second = self.rng.choice([c for c in (CELLS if self.record.copies > 2 else SHIPS) if c != first])
+        losses = [self.rng.choice((self.wipe, self.restore, self.restore))(cell=cell) for cell in (first, second)]
+        await asyncio.gather(*losses)
+
+    async def wipe(self, cell: str = "") -> None:
+        await asyncio.sleep(self.rng.uniform(0.2, 0.8) * self.seconds)
+        async with self.having(cell := cell or self.some_cell()):
             with self.noted("wipe", "loss", cell):
                 await self.cluster.stop(cell)
                 self.cluster.wipe(cell)
                 await self.cluster.start(cell)
 
-    async def restore(self, kind: str = "restore", company: tuple[str, ...] = ()) -> None:
-        cell, copy, is_backup = self.some_cell(), self.cluster.folder / "copy", self.rng.random() < 0.5
+    async def restore(self, kind: str = "restore", company: tuple[str, ...] = (), cell: str = "") -> None:
+        cell = cell or self.some_cell()
+        copy, is_backup = self.cluster.folder / f"{cell}.copy", self.rng.random() < 0.5
         is_backup &= kind != "snapshot"
         await asyncio.sleep(self.rng.uniform(0, 0.2) * self.seconds)
         async with self.having(cell):
