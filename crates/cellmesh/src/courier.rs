@@ -59,8 +59,7 @@ fn pack(common: &Common, request: &Request) -> Result<()> {
     let drive = path.parent().unwrap_or(Path::new("/"));
     let file = NamedTempFile::new_in(drive).with_context(|| format!("cannot write in {}", drive.display()))?;
     let summary = carry(common, request, file.as_file())?;
-    file.persist(&path)?;
-    File::open(drive)?.sync_all()?;
+    cellmesh_durable::persist(file, &path)?;
     println!("packed {summary}");
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use cellmesh_durable::sync;
 use cellmesh_replica::{LogDevice, Lsn, StorageError};
 use parking_lot::Mutex;
 
@@ -61,10 +62,6 @@ impl Writer {
     }
 }
 
-pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
-}
-
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
 }
@@ -112,7 +109,7 @@ impl SegmentFiles {
             writer.write(offset, &zeros[..FILL_BYTES.min(bytes - offset)])?;
         }
         writer.file.sync_data()?;
-        sync_folder(&self.folder)
+        sync(&self.folder)
     }
 }
 
@@ -141,12 +138,12 @@ impl LogDevice for SegmentFiles {
 
     fn renumber(&self, segment: u64, new_number: u64) -> Result<(), StorageError> {
         fs::rename(self.path(segment), self.path(new_number))?;
-        Ok(sync_folder(&self.folder)?)
+        Ok(sync(&self.folder)?)
     }
 
     fn remove(&self, segment: u64) -> Result<(), StorageError> {
         fs::remove_file(self.path(segment))?;
-        Ok(sync_folder(&self.folder)?)
+        Ok(sync(&self.folder)?)
     }
 
     fn alignment_bytes(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Reading files that people edit, and writing files that hold secrets.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -38,9 +38,7 @@ pub(crate) fn write_private(path: &Path, text: &str) -> Result<(), SettingsError
         let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
         let mut file = NamedTempFile::new_in(folder)?;
         file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        cellmesh_durable::persist(file, path)
     };
     write().map_err(SettingsError::io("write", path))
 }

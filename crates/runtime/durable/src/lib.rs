@@ -1,0 +1,61 @@
+//! Makes files and their names outlive a loss of power.
+//!
+//! Syncing a file saves its content. Its name is on disk only once the folder that lists it is synced.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+use walkdir::WalkDir;
+
+/// Saves a file's content, or the names in a folder.
+pub fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Saves the making, renaming or removal of this name, and the names of the folders above it, which may be new too.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    let mut folder = std::path::absolute(path)?;
+    folder.pop();
+    let mut synced = folder.metadata()?;
+    sync(&folder)?;
+    loop {
+        folder.push("..");
+        // A folder that this process may not read, or that is on another file system, was not made with the name.
+        let Some(above) = if_readable(File::open(&folder))? else { return Ok(()) };
+        let found = above.metadata()?;
+        if found.dev() != synced.dev() || found.ino() == synced.ino() {
+            return Ok(());
+        }
+        above.sync_all()?;
+        synced = found;
+    }
+}
+
+/// Saves a temporary file, and then puts it in the place of whatever has this name.
+pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    sync_name(path)
+}
+
+/// Saves a folder and all that this process may read in it, so many levels down. A copy leaves none of it synced.
+pub fn sync_tree(folder: &Path, depth_max: usize) -> io::Result<()> {
+    for entry in WalkDir::new(folder).follow_links(true).max_depth(depth_max) {
+        // Opening a socket would fail, and opening a pipe would wait.
+        let is_stored = |entry: &walkdir::DirEntry| entry.file_type().is_file() || entry.file_type().is_dir();
+        if let Some(entry) = if_readable(entry.map_err(io::Error::from))?.filter(is_stored) {
+            if_readable(sync(entry.path()))?;
+        }
+    }
+    Ok(())
+}
+
+fn if_readable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotFound) => Ok(None),
+        other => other.map(Some),
+    }
+}
