@@ -1,0 +1,53 @@
+//! `WAIT` counts only copies that exist.
+
+use std::sync::Arc;
+
+use cellmesh_crdt::Spans;
+use cellmesh_map::Change;
+use cellmesh_mesh::{Fate, Finding, LostDisk, LostDisks, View};
+
+use crate::world::{FIELD, World};
+
+#[test]
+fn wait_confirms_no_lost_write_when_its_cell_hears_of_the_retirement_before_a_home_does() {
+    let mut world = World::new();
+    let [first, second] = world.homes("k");
+    assert_eq!(world.run_at(FIELD, "SET k 1"), "OK");
+    world.replicate(first, second);
+    assert_eq!(world.run_at(FIELD, "SET k 2"), "OK");
+    world.isolate(first);
+    assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0");
+
+    let disk = LostDisk { cell: first.into(), fate: Fate::Retired(world.map.cell(&first.into()).unwrap().announced) };
+    let finding = Finding { spans: Spans::new(), found_ms: 0, heard_ms: None, is_accepted: false };
+    let lost_disks = Arc::new(LostDisks::from_iter([(disk, finding)]));
+    world.map.apply(&Change::RetireByForce(first.into())).unwrap();
+    let tell = |world: &mut World, cell| {
+        world.tell_map(cell);
+        world.tell_view(cell, View { lost_disks: lost_disks.clone(), ..View::clone(world[cell].view()) });
+    };
+    tell(&mut world, FIELD);
+    let before_the_home_hears = world.run_at(FIELD, "WAIT 1 200");
+    tell(&mut world, second);
+    assert_eq!(world.run_at(second, "GET k"), "1", "no cell has the second write");
+    assert_eq!([before_the_home_hears, world.run_at(FIELD, "WAIT 1 200")], ["0", "0"]);
+}
+
+#[test]
+fn wait_follows_every_kind_of_write() {
+    for write in ["FLUSHALL", "FLUSHDB", "DEL k {own}k", "MULTI; DEL k; EXEC", "MESH ONCE t DEL {own}k"] {
+        let mut world = World::new();
+        let copy_all = |world: &mut World| {
+            let ([first, second], [own, _]) = (world.homes("k"), world.homes("{own}k"));
+            world.replicate(first, second);
+            world.replicate(FIELD, own);
+        };
+        assert_eq!(world.run_at(FIELD, "SET k 1; SET {own}k 1"), "OK; OK");
+        copy_all(&mut world);
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "1");
+        world.run_at(FIELD, write);
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "0", "{write}");
+        copy_all(&mut world);
+        assert_eq!(world.run_at(FIELD, "WAIT 1 200"), "1", "{write}");
+    }
+}
