@@ -22,9 +22,9 @@ pub(crate) struct Cursors {
     latest: Blob,
 }
 
-/// Never 0, and within the signed integers that some clients parse it as.
+/// Never 0, and within the 53 bits of the float that some clients keep it in.
 fn cursor_of(unit_name: &[u8]) -> u64 {
-    (xxh3_64(unit_name) >> 1).max(1)
+    (xxh3_64(unit_name) >> (u64::BITS - f64::MANTISSA_DIGITS)).max(1)
 }
 
 impl Cursors {
