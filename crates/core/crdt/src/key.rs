@@ -8,6 +8,9 @@ use crate::{Actor, Blob, Closings, Index, Unit, Vector, Version};
 /// The length of a name from [`Key::fresh_name`].
 pub const NAME_BYTES: usize = 16;
 
+/// The length of the longest key that can be made.
+pub const KEY_BYTES_MAX: usize = 64 << 10;
+
 /// One key, locked for one command or transaction.
 ///
 /// A command cannot take a write back, so it checks its input before its first. Only the replica can: a write or a

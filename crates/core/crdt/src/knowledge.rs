@@ -2,7 +2,8 @@
 
 use std::sync::LazyLock;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::stretches::Stretches;
 use crate::{Border, Span, Spans, Vector, overlap};
@@ -10,8 +11,8 @@ use crate::{Border, Span, Spans, Vector, overlap};
 /// An interval map from the ring to version vectors. It is the only causal context: none is kept per key.
 ///
 /// A dot that is covered but absent from the data was removed. Equal neighbours coalesce.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<(Span, Vector)>", into = "Vec<(Span, Vector)>")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(into = "Vec<(Span, Vector)>")]
 pub struct Knowledge(Stretches);
 
 impl Knowledge {
@@ -240,6 +241,31 @@ impl From<Vec<(Span, Vector)>> for Knowledge {
             knowledge.set(span, vector);
         }
         knowledge
+    }
+}
+
+/// It takes one stretch at a time, since an empty one has three bytes in a message and over a hundred in a list.
+impl<'a> Deserialize<'a> for Knowledge {
+    fn deserialize<D: Deserializer<'a>>(input: D) -> Result<Self, D::Error> {
+        struct Pieces;
+
+        impl<'a> Visitor<'a> for Pieces {
+            type Value = Knowledge;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("spans with their vectors")
+            }
+
+            fn visit_seq<A: SeqAccess<'a>>(self, mut pieces: A) -> Result<Knowledge, A::Error> {
+                let mut knowledge = Knowledge::default();
+                while let Some((span, vector)) = pieces.next_element()? {
+                    knowledge.set(span, vector);
+                }
+                Ok(knowledge)
+            }
+        }
+
+        input.deserialize_seq(Pieces)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker, ready};
 
 use cellmesh_crdt::{Blob, CellId};
-use cellmesh_types::{Command, glob_matches};
+use cellmesh_types::{Command, KeyUse, glob_matches};
 use serde::{Deserialize, Serialize};
 
 use crate::Pending;
@@ -238,14 +238,12 @@ impl User {
 
     /// Checks a data command and its keys. The error is the reply's text.
     #[inline]
-    pub fn check_command(&self, command: &Command, keys: &[&[u8]]) -> Result<(), String> {
+    pub fn check_command(&self, command: &Command, args: &[&[u8]]) -> Result<(), String> {
         if self.is_unlimited {
             return Ok(());
         }
         self.check(Action::of(command))?;
-        // With several keys, a write such as SUNIONSTORE can copy one into another.
-        let needs_read = !command.is_write || keys.len() > 1;
-        keys.iter().try_for_each(|key| self.check_key(key, needs_read, command.is_write))
+        command.key_uses(args).try_for_each(|(key, KeyUse { reads, writes })| self.check_key(key, reads, writes))
     }
 
     pub fn check(&self, action: Action) -> Result<(), String> {
@@ -262,6 +260,10 @@ impl User {
         let fits = |rule: &KeyRule| (rule.reads || !reads) && (rule.writes || !writes);
         let is_allowed = self.keys.iter().any(|rule| fits(rule) && glob_matches(rule.pattern.as_bytes(), key));
         if is_allowed { Ok(()) } else { Err("NOPERM No permissions to access a key".into()) }
+    }
+
+    pub fn may_read(&self, key: &[u8]) -> bool {
+        self.check_key(key, true, false).is_ok()
     }
 
     /// As in Redis, a pattern is allowed only if a rule spells it, or allows all.

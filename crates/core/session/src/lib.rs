@@ -20,6 +20,7 @@ mod forward;
 mod home;
 mod host;
 mod leaders;
+mod loan;
 mod notify;
 mod service;
 mod work;

@@ -15,6 +15,8 @@ pub struct Config {
     pub shares_line: bool,
     /// Whether this link leads from a core cell to a field cell, which may be spared receipts.
     pub is_to_holder: bool,
+    /// Whether the peer is a field cell, which may be stolen.
+    pub is_from_field: bool,
     /// How many receipts of other cells' clients such a field cell is sent at once, after a quiet spell.
     pub receipts_at_once: usize,
     /// Whether this link joins two core cells.
@@ -71,6 +73,7 @@ impl Default for Config {
             shares_line: false,
             is_to_holder: false,
             is_in_core: false,
+            is_from_field: false,
             keeps_transactions_whole: false,
             transactions_bytes_max: 64 << 10,
             receipts_at_once: 4096,
@@ -117,6 +120,7 @@ impl Config {
                 pace: Pace::FIELD,
                 shares_line: peer == Tier::Core,
                 is_to_holder: own == Tier::Core,
+                is_from_field: peer == Tier::Field,
                 keeps_transactions_whole: own == Tier::Field,
                 ..Self::default()
             },

@@ -24,6 +24,7 @@ mod number;
 mod once;
 mod payload;
 mod removal;
+mod rights;
 pub mod stock;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -33,8 +34,9 @@ pub use command::{Command, KeyNames};
 pub use copy::KeyCopy;
 pub use events::events;
 pub use expiry::{EXPIRY_UNIT, deadline_ms, delete_expired, delete_some_expired, key_rests_on, rests_on};
-pub use glob::glob_matches;
+pub use glob::{check_pattern, glob_matches};
 pub use index::derive;
 pub use inspect::{Conflict, KeyInfo, conflicts, key_info, kind_of};
 pub use kind::Kind;
 pub use once::{Recorder, settle_repeats};
+pub use rights::KeyUse;

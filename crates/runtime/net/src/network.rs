@@ -11,7 +11,7 @@ use cellmesh_settings::{Address, Credentials, Identity};
 use parking_lot::{Mutex, RwLock};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use crate::beat::Beat;
@@ -21,9 +21,8 @@ use crate::dial::HANDSHAKE_TIME_MAX;
 use crate::handshake::{Hello, Secured, Stamp};
 use crate::socket::{Socket, Traffic};
 use crate::tls::Tls;
-use crate::{Handler, Lane, Link, LinkId, NetError};
+use crate::{Handler, Lane, Link, LinkId, Lobby, NetError};
 
-/// Further connections wait in the kernel's backlog.
 const HANDSHAKES_MAX: usize = 1024;
 const INCOMING_PER_PEER_MAX: usize = 4;
 /// Accepting fails when file descriptors run out; trying again at once would spin.
@@ -356,8 +355,8 @@ impl Shared {
 
     async fn accept_all(self: Arc<Self>, listener: PendingListener) {
         let listener = listener.await;
-        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        let mut handshakes = Lobby::new(HANDSHAKES_MAX);
+        loop {
             let (stream, from) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
@@ -367,14 +366,13 @@ impl Shared {
                 }
             };
             let network = self.clone();
-            tokio::spawn(async move {
+            handshakes.admit(from.ip(), async move {
                 if let Err(error) =
                     timeout(HANDSHAKE_TIME_MAX, network.accept(stream)).await.unwrap_or(Err(NetError::Silent))
                 {
                     // Dialers abandon spare attempts, so most of these are routine.
                     tracing::debug!(%from, %error, "a connection did not become a link");
                 }
-                drop(permit);
             });
         }
     }

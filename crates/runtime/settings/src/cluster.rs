@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use cellmesh_crdt::{CellId, Tier};
+use serde::de::Error;
 use serde::{Deserialize, Serialize};
 
 use crate::{Address, SettingsError, User, UserEntry, files, validate};
@@ -163,9 +164,17 @@ impl CellEntry {
 }
 
 /// Text that must stay out of logs: it has no `Display`, and its `Debug` hides it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Secret(String);
+
+impl<'a> Deserialize<'a> for Secret {
+    fn deserialize<D: serde::Deserializer<'a>>(input: D) -> Result<Self, D::Error> {
+        // The parser's own error would quote a number.
+        let text = String::deserialize(input).map_err(|_| D::Error::custom("it must be text in quotes"))?;
+        if text.ends_with('\0') { Err(D::Error::custom("it may not end in a zero byte")) } else { Ok(Self(text)) }
+    }
+}
 
 impl Secret {
     /// The text itself.

@@ -78,8 +78,10 @@ impl PasswordHash {
     /// Whether this is the password. It takes about 20 ms until the right one has been seen.
     pub fn verify(&self, password: &[u8]) -> bool {
         self.verify_quickly(password).unwrap_or_else(|| {
-            let is_right =
-                pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, password, &self.hash).is_ok();
+            // HMAC pads its key with zeros, so the password with any of those after it has the same hash.
+            let is_right = !password.ends_with(&[0])
+                && pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, self.iterations, &self.salt, password, &self.hash)
+                    .is_ok();
             if is_right {
                 self.known.get_or_init(|| hmac::sign(&self.key(), password).as_ref().to_vec());
             }

@@ -5,6 +5,7 @@ mod walk;
 use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
+use cellmesh_types::check_pattern;
 pub(super) use walk::Walk;
 
 use super::{SYNTAX, error, integer, keyword};
@@ -21,7 +22,7 @@ impl Walk {
             Self { from: Position(from), count: default_count, ..Self::everything(Filter::default(), Purpose::List) };
         for option in options.chunks(2) {
             match (&*keyword(option[0]), option.get(1).copied()) {
-                ("match", Some(pattern)) => walk.filter.pattern = Some(pattern.into()),
+                ("match", Some(pattern)) => walk.filter.pattern = Some(pattern_of(pattern)?),
                 ("type", Some(kind)) => walk.filter.kind = Some(kind.into()),
                 ("count", Some(count)) => {
                     walk.count = usize::try_from(integer(count)?).ok().filter(|count| *count > 0).ok_or(SYNTAX)?;
@@ -31,6 +32,10 @@ impl Walk {
         }
         Ok(walk)
     }
+}
+
+pub(super) fn pattern_of(argument: &[u8]) -> Result<Blob, Reply> {
+    check_pattern(argument).map(Blob::from).map_err(Reply::error)
 }
 
 /// Where the keys that match can lie. A pattern that spells out a hash tag needs only that tag's range, so a dark cell
@@ -56,16 +61,18 @@ pub(super) fn scan_page(
 ) -> Result<Next, Reply> {
     let walk = Walk { is_held_only, ..Walk::parse(cursor, options, DEFAULT_COUNT)? };
     let walk = if is_held_only { walk } else { walk.of(session) };
-    let mode = session.ahead.mode;
+    // As in Redis, the right to `SCAN` is the right to all keys' names.
+    let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
-        let page = walk.run(&port, mode).await?;
+        let mut page = walk.run(&port, mode).await?;
+        page.keys.retain(|key| reader.as_ref().is_none_or(|user| user.may_read(key)));
         Ok(Reply::Array(vec![Reply::bulk(page.next.unwrap_or_default().0.to_string()), list(page.keys)]).into())
     }))
 }
 
 pub(super) fn keys(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
-    let walk =
-        Walk::everything(Filter { pattern: Some(args[0].into()), ..Filter::default() }, Purpose::List).of(session);
+    let walk = Walk::everything(Filter { pattern: Some(pattern_of(args[0])?), ..Filter::default() }, Purpose::List)
+        .of(session);
     let mode = session.ahead.mode;
     Ok(session.task(async move |port| Ok(list(walk.run(&port, mode).await?.keys).into())))
 }

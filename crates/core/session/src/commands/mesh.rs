@@ -144,9 +144,10 @@ fn list_conflicts(session: &mut Session, cursor: &[u8], options: &[&[u8]]) -> Re
     let options = &options[usize::from(is_held_only)..];
     let mut walk = Walk { is_held_only, ..Walk::parse(cursor, options, CONFLICT_PAGE_KEYS)? };
     walk.filter.has_conflicts = true;
-    let mode = session.ahead.mode;
+    let (mode, user) = (session.ahead.mode, session.user.clone());
     Ok(session.task(async move |port| {
-        let page = walk.run(&port, mode).await?;
+        let mut page = walk.run(&port, mode).await?;
+        page.keys.retain(|key| user.as_ref().is_some_and(|user| user.may_read(key)));
         let keys = page.keys.iter().map(|key| String::from_utf8_lossy(key)).collect_vec();
         Ok(as_json(json!({"cursor": page.next.unwrap_or_default().0.to_string(), "keys": keys})).into())
     }))

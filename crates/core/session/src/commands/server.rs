@@ -86,11 +86,17 @@ pub(super) fn config(session: &mut Session, args: &[&[u8]], _: Now) -> Result<Ne
     }
 }
 
+/// Several times the number of commands. An entry takes up to a thousand times the bytes of its name.
+const DESCRIBED_MAX: usize = 1024;
+
 pub(super) fn command(_: &mut Session, args: &[&[u8]], _: Now) -> Result<Next, Reply> {
     let names = || Command::all().map(|command| command.name).chain(Builtin::all().map(|builtin| builtin.name));
     let subcommand = args.first().map_or_else(|| "info".into(), |arg| keyword(arg));
     let reply = match (&*subcommand, args.get(1..).unwrap_or_default()) {
         ("info", []) => Reply::Array(names().map(|name| describe(name.as_bytes()).into()).collect()),
+        ("info", wanted) if wanted.len() > DESCRIBED_MAX => {
+            return Err(Reply::error(format!("ERR COMMAND INFO takes at most {DESCRIBED_MAX} names")));
+        }
         ("info", wanted) => Reply::Array(wanted.iter().map(|name| describe(name).into()).collect()),
         ("count", []) => Reply::count(names().count()),
         ("list", []) => Reply::Array(names().map(Reply::bulk).collect()),

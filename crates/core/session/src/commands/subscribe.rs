@@ -5,7 +5,9 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Poll, Waker};
 
+use cellmesh_crdt::KEY_BYTES_MAX;
 use cellmesh_resp::{Protocol, Reply};
+use cellmesh_types::check_pattern;
 use itertools::Itertools;
 
 use super::error;
@@ -15,6 +17,9 @@ use crate::notify::Topic;
 /// All that a RESP2 connection may send while it has subscriptions, since it cannot tell replies from messages.
 pub(super) const ALLOWED: [&str; 7] =
     ["subscribe", "psubscribe", "unsubscribe", "punsubscribe", "ping", "quit", "reset"];
+
+/// Far more than the longest key's channel, and far less than a link takes in one message.
+const CHANNEL_BYTES_MAX: usize = 2 * KEY_BYTES_MAX;
 
 /// Other subscribers wait for the lock while these are written.
 const MESSAGE_BYTES_PER_TURN: usize = 16 << 10;
@@ -41,6 +46,13 @@ impl Subscriptions {
 
 /// Answers once replicas have begun to announce the topics, so that no later write goes unheard.
 pub(super) fn subscribe(session: &mut Session, names: &[&[u8]], is_pattern: bool) -> Result<Next, Reply> {
+    for name in names {
+        if is_pattern {
+            check_pattern(name).map_err(Reply::error)?;
+        } else if name.len() > CHANNEL_BYTES_MAX {
+            return Err(Reply::error(format!("ERR a channel is longer than the limit of {CHANNEL_BYTES_MAX} bytes")));
+        }
+    }
     let user = session.user.clone().filter(|user| names.iter().all(|name| user.may_subscribe(name, is_pattern)));
     let user = user.ok_or(error("NOPERM No permissions to access a channel"))?;
     let count_max = session.service.config.subscriptions_max;

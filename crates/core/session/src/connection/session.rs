@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Duration;
 
-use cellmesh_crdt::{Blob, Now, probe};
+use cellmesh_crdt::{Blob, Now, Position, probe};
 use cellmesh_replica::Lsn;
 use cellmesh_resp::{Protocol, Reply, RequestLimits};
 use cellmesh_types::Command;
@@ -27,6 +27,7 @@ use crate::access::User;
 use crate::commands::{self, Batch, Entrance, Pass, Subscriptions, Transaction};
 use crate::directory::Listing;
 use crate::forward::{Failure, Goal, Job, Letter, Mailbox, Outcome, SessionId, Submission, Table, Ticket, Written};
+use crate::work::Work;
 
 /// What became of a command.
 pub(crate) enum Next {
@@ -373,6 +374,9 @@ impl Session {
                 Err(_) => self.is_diverted = true,
             },
             _ => {}
+        }
+        if matches!((&job.work, &job.goal), (Work::Script(_), Goal::Run | Goal::RunAt(_))) {
+            self.count_forwarded(job.work.keys().iter().map(|key| (&**key, Position::of(key))), now);
         }
         if let Some(join) = self.service.joins.for_job(&job, executor, now) {
             self.outbox.push((Ticket::Nobody, join, true));

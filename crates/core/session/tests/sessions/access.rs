@@ -1,5 +1,8 @@
 //! Passwords, rights, and what a stolen field cell can reach.
 
+use std::task::Waker;
+use std::time::Duration;
+
 use cellmesh_session::Config;
 
 use crate::world::{FIELD, UserPlan, World, planned_users};
@@ -77,4 +80,69 @@ fn a_token_belongs_to_its_user() {
         assert_eq!(world.run_at(cell, &clerks), "OK; 2; 3");
         assert_eq!(world.run_at(cell, &admins), "OK; OK; 9000; 1");
     }
+}
+
+#[test]
+fn a_user_who_may_only_write_is_shown_nothing_that_is_stored() {
+    let mut world = World::with(Config::default(), &[ADMIN, ("sensor", "pw", "%W~{in}* %R~{in}public +@all")]);
+    let showing = "GETEX #; SET # x NX GET; SET # x IFEQ y; DELIFEQ # y; GETSET # x; GETDEL #; INCRBY # 0; INCREX #; \
+        HINCRBY # f 0; SPOP #; ZPOPMIN #; ZMPOP 1 # MIN; ZINCRBY # 0 m; ZADD # NX INCR 0 m; JSON.ARRPOP #; \
+        JSON.NUMINCRBY # $ 0; JSON.TOGGLE #; JSON.DEL # $[?@>1]; JSON.MSET {in}a $ 1 # $[?@>1] 1; STOCK.TAKE # 0; \
+        COPY # {in}b; RENAME # {in}b; SMOVE # {in}b m; SUNIONSTORE {in}b #; SUNIONSTORE # #; ZRANGESTORE {in}b # 0 1; \
+        COPY {in}public elsewhere; MESH ONCE t GETDEL #";
+    let blind = "SET # get; MSET # 1 {in}b 2; EXPIRE # 9; DEL # {in}b; ZADD # 1 incr; DEL #; JSON.SET # $ 1; DEL #; \
+        COPY {in}public #; SUNIONSTORE # {in}public";
+    for cell in [FIELD, world.homes("{in}")[0]] {
+        let client = world.connect(cell);
+        assert_eq!(world.run(client, "AUTH sensor pw"), "OK");
+        for command in showing.replace('#', "{in}k").split("; ") {
+            assert_eq!(world.run(client, command), "-NOPERM", "{command}");
+        }
+        assert_eq!(world.run(client, &blind.replace('#', "{in}k")), "OK; OK; 1; 2; 1; 1; OK; 1; 0; 0");
+    }
+}
+
+#[test]
+fn listings_of_mesh_name_only_keys_that_the_user_may_read() {
+    let mut world = World::with(Config::default(), &[ADMIN, ("clerk", "pen", "~{own}a* +@read +mesh")]);
+    let home = world.homes("{own}")[0];
+    for cell in [FIELD, home] {
+        assert_eq!(world.run_at(cell, &format!("AUTH secret; MSET {{own}}a {cell} {{own}}b {cell}")), "OK; OK");
+    }
+    world.replicate(FIELD, home);
+    for listing in ["MESH CONFLICTS", "MESH SCAN 0 COUNT 1000"] {
+        let [admins, clerks] =
+            ["secret", "clerk pen"].map(|login| world.run_at(home, &format!("AUTH {login}; {listing}")));
+        assert!(admins.contains("{own}b") && clerks.contains("{own}a") && !clerks.contains("{own}b"), "{clerks}");
+    }
+}
+
+#[test]
+fn a_stranger_who_never_reads_is_left_in_the_socket() {
+    let mut world = World::with(Config::default(), &[ADMIN]);
+    let (mut connection, requests, mut read_bytes) = (world.connection(FIELD), "GET k\n".repeat(1000), 0);
+    for _ in 0..1000 {
+        let input = if connection.wants_input() { requests.as_bytes() } else { &[] };
+        connection.poll(input, Waker::noop(), world.clock(FIELD));
+        connection.output();
+        read_bytes += input.len();
+    }
+    assert!(read_bytes < 256 << 10, "{read_bytes} bytes were read");
+    assert_eq!(world.run_at(FIELD, "AUTH secret"), "OK");
+}
+
+#[test]
+fn strangers_are_closed_only_when_they_crowd_clients_out() {
+    let mut world = World::with(Config { connections_max: 4, ..Config::default() }, &[ADMIN]);
+    let [member, stranger] = [FIELD; 2].map(|cell| world.connect(cell));
+    assert_eq!(world.run(member, "AUTH secret"), "OK");
+    let closed_later = |world: &mut World| {
+        world.step();
+        world.sleep(Duration::from_secs(11));
+        world.step();
+        [member, stranger].map(|client| world.is_closed(client))
+    };
+    assert_eq!(closed_later(&mut world), [false, false]);
+    world.connect(FIELD);
+    assert_eq!(closed_later(&mut world), [false, true]);
 }

@@ -2,6 +2,9 @@
 
 use std::task::Waker;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use cellmesh_resp::write_request;
 use cellmesh_session::Config;
 
 use crate::world::{FIELD, STEP, World};
@@ -135,5 +138,61 @@ fn a_client_that_closes_during_an_endless_wait_is_let_go() {
         let length = connection.output().len();
         connection.sent(length);
         assert_eq!(connection.is_finished(), is_finished);
+    }
+}
+
+/// The reply to one command of any size.
+fn call(world: &mut World, cell: &str, args: &[&[u8]]) -> String {
+    let (client, mut request) = (world.connect(cell), Vec::new());
+    write_request(args, &mut request);
+    world.send_bytes(client, &request);
+    world.receive(client, 1)
+}
+
+#[test]
+fn small_requests_that_would_take_much_are_refused() {
+    let mut world = World::with(Config::for_memory(256 << 20), &[]);
+    let empty_stretches = [&b"\xc0\xd4\xc3\x03"[..], &[1, 1, 0].repeat(7_400_000), &[0; 4]].concat();
+    let cursor = URL_SAFE_NO_PAD.encode([vec![2], zstd::encode_all(&*empty_stretches, 1).unwrap()].concat());
+    assert_eq!(call(&mut world, "a", &[b"MESH", b"CHANGES", cursor.as_bytes()]), "-OOM");
+    assert_eq!(call(&mut world, "a", &[&[&b"COMMAND"[..], b"INFO"], &[&b"mesh"[..]; 2000][..]].concat()), "-ERR");
+    let (slow, long) = (format!("*{}", "a".repeat(2000)), "a".repeat(200_000));
+    let commands = "KEYS #; SCAN 0 MATCH #; MESH CHANGES 0 MATCH #; PSUBSCRIBE #; PSUBSCRIBE @; SUBSCRIBE @";
+    for command in commands.split("; ") {
+        let filled = command.replace('#', &slow).replace('@', &long);
+        let reply = call(&mut world, FIELD, &Vec::from_iter(filled.split(' ').map(str::as_bytes)));
+        assert!(reply == "-ERR", "{command}");
+    }
+}
+
+#[test]
+fn a_copy_that_is_larger_than_a_reply_is_refused_by_its_home() {
+    let mut world = World::with(Config { reply_bytes_max: 250, ..Config::default() }, &[]);
+    world.run_at(FIELD, &format!("SADD {{own}}k a; SADD k a {}", "x".repeat(300)));
+    assert_eq!(world.run_at(FIELD, "SINTERCARD 2 k {own}k; SCARD k"), "-ERR; 2");
+}
+
+#[test]
+fn a_home_holds_a_forwarded_key_to_its_own_limit_and_deletes_one_that_is_longer() {
+    let mut world = World::new();
+    let (key, [home, other]) = ("k".repeat(100), world.homes(&"k".repeat(100)));
+    assert_eq!(world.run_at(home, &format!("SET {key} planted")), "OK");
+    world.set_config(Config { key_bytes_max: 8, ..Config::default() });
+    [home, other].into_iter().for_each(|cell| world.restart(cell));
+    assert_eq!(world.run_at(FIELD, &format!("SET {key} forged; MULTI; SET {key} x; EXEC")), "-ERR; OK; QUEUED; -ERR");
+    assert_eq!(world.run_at(home, &format!("GET {key}; DEL {key}; DEL other{key}")), "-ERR; 1; -ERR");
+}
+
+#[test]
+fn a_forwarded_key_stands_out_however_it_is_sent() {
+    for commands in ["GET k", "MGET k {own}k", "MULTI; INCR k; EXEC", "MESH ONCE t# INCR k"] {
+        let mut world = World::new();
+        let pipeline = Vec::from_iter((0..50).map(|number| commands.replace('#', &number.to_string())));
+        let (client, began) = (world.connect(FIELD), world.clock(FIELD).uptime.as_secs());
+        world.run(client, &pipeline.join(";"));
+        while world.clock(FIELD).uptime.as_secs() == began {
+            world.step();
+        }
+        assert!(world.run_at(FIELD, "MESH HOTKEYS").contains("\"key\":\"k\""), "{commands}");
     }
 }

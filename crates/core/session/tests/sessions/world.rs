@@ -143,6 +143,11 @@ impl World {
         self.rejoin(name);
     }
 
+    /// Sets the limits of cells that start from now on.
+    pub fn set_config(&mut self, config: Config) {
+        self.sim.limits.session = config;
+    }
+
     pub fn restart(&mut self, name: &'static str) {
         self.start(name, self[name].disk.copy(), self.users.clone());
     }

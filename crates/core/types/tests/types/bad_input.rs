@@ -68,3 +68,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_number_whose_every_slot_a_peer_has_filled_still_counts() {
+    let [mut cell] = cells();
+    cell.run("INCR k");
+    let unit = cell.units("k").remove(0);
+    let (name, version) = (unit.parts[0].name.to_vec(), &unit.parts[0].versions[0]);
+    // A run's name ends with its slot and its role, and its payload starts with its round.
+    let of_other_round = [&[7], &version.payload[1..]].concat();
+    for (payload, sum) in [(Vec::new(), "1"), (of_other_round, "65537")] {
+        cell.with_key("k", |key| {
+            for slot in 0..=u16::MAX {
+                let forged = [&name[..name.len() - 3], &slot.to_be_bytes(), &name[name.len() - 1..]].concat();
+                key.put(&unit.name, &forged, 0, payload[..].into());
+            }
+        });
+        assert_eq!([cell.run("INCR k"), cell.run("GET k")], [sum, sum]);
+    }
+}

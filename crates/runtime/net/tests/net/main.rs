@@ -267,3 +267,22 @@ async fn a_field_cell_cannot_fill_more_than_the_buffers_and_other_links_go_on() 
     let failures = Vec::from_iter(a.network.peers().into_iter().filter_map(|peer| peer.failure));
     assert!(failures[0].contains("fill this cell's buffers"), "{failures:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_strangers_make_way_for_a_cell() {
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, {
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+        rustix::process::Rlimit { current: limit, maximum: limit }
+    })
+    .unwrap();
+    let cluster = Cluster::new();
+    let (ship, a) = (cluster.start("ship").await, cluster.start("a").await);
+    let mut strangers = Vec::new();
+    for _ in 0..1100 {
+        strangers.push(tokio::net::TcpStream::connect(a.address).await.unwrap());
+    }
+    ship.connect(&a).await;
+    // The link did not have to wait until the strangers' time was up.
+    let still_open = strangers.iter().filter(|stranger| stranger.try_read(&mut [0]).is_err()).count();
+    assert!(still_open > 512, "only {still_open} are still open");
+}

@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use cellmesh_mesh::{Fleet, View};
-use cellmesh_net::PendingListener;
+use cellmesh_net::{Lobby, PendingListener};
 use cellmesh_session::Service;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -24,12 +24,12 @@ use hyper_util::service::TowerToHyperService;
 use merge::Merge;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use visitor::{Failure, Visitor};
 
 use crate::{Clock, Storage};
 
-/// Further connections wait in the kernel, so that they cannot use up what clients need.
+/// Few, so that they cannot use up what clients need.
 const CONNECTIONS_MAX: usize = 256;
 
 /// Keys are shown on the page. Should one ever be taken for markup, it still could not run or fetch anything.
@@ -78,8 +78,8 @@ impl Site {
             .route("/health", get(health))
             .layer(axum::middleware::map_response(async |response: Response| (SAFETY_HEADERS, response)));
         let routes = routes.with_state(Arc::new(self));
-        let room = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        while let Ok(permit) = room.clone().acquire_owned().await {
+        let mut lobby = Lobby::new(CONNECTIONS_MAX);
+        loop {
             let Ok((stream, address)) = listener.accept().await else {
                 tokio::time::sleep(cellmesh_net::PAUSE_AFTER_ACCEPT_ERROR).await;
                 continue;
@@ -88,7 +88,7 @@ impl Site {
             // With a timer, hyper closes a connection that sends no request for 30 seconds.
             let connection =
                 http1::Builder::new().timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service);
-            tokio::spawn(async move { drop((connection.await, permit)) });
+            lobby.admit(address.ip(), async move { drop(connection.await) });
         }
     }
 }

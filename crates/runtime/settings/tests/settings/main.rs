@@ -74,6 +74,7 @@ fn each_mistake_gets_an_error_that_names_it() {
         ("ship-7", "../ship", "a name is 1 to 63 letters"),
         ("password = \"open-sesame\"", "", "192.0.2.1:7379 is not a loopback address, so the file needs a `password`"),
         ("\"open-sesame\"", "\"\"", "the `password` of user `default` is empty"),
+        ("\"open-sesame\"", "48151623", "line 3 (`password`): it must be text in quotes"),
         ("\"open-sesame\"", "\"open-sesame", "line 3 (`password`)"),
         ("example:7400", "example", "it has no port"),
         ("example:7400", "example:74000", "the port must be a number from 1 to 65535"),
@@ -173,4 +174,10 @@ fn the_cluster_port_misses_the_files_ports_and_has_an_address_that_clients_can_d
     assert_eq!(with_client("\"127.0.0.1:7379\""), None);
     assert_eq!(with_client("\"127.0.0.1:7379\"\ncluster_client = \"10.0.0.1:1\"").unwrap(), "10.0.0.1:1 10.0.0.1:1");
     assert!(load(format!("{FILE}cluster_client = \"127.0.0.1:1\"")).unwrap_err().contains("is for core cells"));
+}
+
+#[test]
+fn a_password_with_a_zero_byte_after_it_is_wrong_and_locks_nobody_out() {
+    let hash = cellmesh_settings::PasswordHash::new(b"sesame");
+    assert_eq!([&b"sesame\0"[..], b"sesame", b"sesame\0"].map(|guess| hash.verify(guess)), [false, true, false]);
 }
