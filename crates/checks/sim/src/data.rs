@@ -55,7 +55,11 @@ impl World {
             (Action::Remove | Action::Delete, _) => Effect::Remove,
             (_, Kind::Set) => Effect::Assign { value: 1, time_ms: None },
             (Action::Add, _) => Effect::Increment(amount),
-            _ => Effect::Assign { value: amount, time_ms: Some(time_ms) },
+            _ => {
+                let replaced = key.members.get(member).zip(dot);
+                let earliest_ms = replaced.map_or(0, |(at, dot)| self.oracle.time_after(at, &known.at(at), dot.actor));
+                Effect::Assign { value: amount, time_ms: Some(time_ms.max(earliest_ms)) }
+            }
         };
         if key.kind != Kind::Mixed {
             assert!(!reply.is_error(), "`{line}` failed with {reply:?}");

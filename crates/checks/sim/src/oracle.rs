@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cellmesh_crdt::{Blob, Border, Dot, Knowledge, Position, Span, Vector};
+use cellmesh_crdt::{Actor, Blob, Border, Dot, Knowledge, Position, Span, Vector};
 
 /// What an operation does to its member.
 #[derive(Clone, Debug)]
@@ -104,6 +104,15 @@ impl Oracle {
         }
         let is_cancelled = |part, dot| cancelled.get(&part).is_some_and(|past| past.has(dot));
         seen.filter(|it| !is_cancelled(None, it.dot) && !is_cancelled(it.part(), it.dot)).collect()
+    }
+
+    /// The earliest time at which an actor's assignment beats those that it replaces.
+    pub(crate) fn time_after(&self, member: &Border, known: &Vector, actor: Actor) -> u64 {
+        let after = |old: &Operation| match old.effect {
+            Effect::Assign { time_ms: Some(time_ms), .. } => time_ms + u64::from(old.dot.actor != actor),
+            _ => 0,
+        };
+        self.standing(member, known).into_iter().map(after).max().unwrap_or(0)
     }
 
     /// The numbers that a replica with this knowledge may show. There are several only if assignments tie in time.

@@ -1,8 +1,8 @@
 //! What a replica does with a frame, apart from the merge that the model checks.
 
-use cellmesh_crdt::{Actor, Border, Frame, Knowledge, Position, RING, Spans};
+use cellmesh_crdt::{Actor, Border, Frame, Key, Knowledge, Now, Position, RING, Spans};
 use cellmesh_replica::memory::MemoryDisk;
-use cellmesh_replica::{Config, Lsn, Origin, Refusal, Source, Verdict};
+use cellmesh_replica::{Access, Config, Lsn, Origin, Refusal, Source, Verdict};
 
 use crate::support::{Cell, NOW, tiny};
 
@@ -113,4 +113,28 @@ fn a_write_to_a_shattered_range_makes_one_record_until_the_next_write_back() {
     let relayed = Cell::new(3);
     relayed.merge_all(&receiver.frames());
     assert_eq!((relayed.show(&keys[0]), relayed.latest(&RING).0), (vec!["=mine".into()], receiver.latest(&RING).0));
+}
+
+#[test]
+fn a_write_is_never_earlier_than_the_version_that_it_replaces() {
+    let assign = |cell: &Cell, key: &str, unix_ms| {
+        let write = |keys: &mut [&mut dyn Key]| {
+            let time_ms = keys[0].hybrid_time_ms();
+            keys[0].put(b"", b"", time_ms, "v".into());
+        };
+        cell.execute(&[key.as_bytes()], Access::Write, Now { unix_ms, ..NOW }, |keys, _| write(keys)).unwrap();
+        let version = &cell.units(key)[0].parts[0].versions[0];
+        (version.time_ms, version.dot)
+    };
+    let (other, cell, later_ms) = (Cell::new(2), Cell::new(1), NOW.unix_ms + 3_600_000);
+    // Another thread read the clock earlier.
+    assert!(assign(&cell, "k", NOW.unix_ms + 500) < assign(&cell, "k", NOW.unix_ms));
+    cell.write("k", |key| key.clear());
+    assert_eq!(assign(&cell, "k", NOW.unix_ms).0, NOW.unix_ms + 500);
+    // The clock was far ahead, here or at another cell. That moves no other item.
+    assert!(assign(&cell, "k", later_ms) < assign(&cell, "k", NOW.unix_ms));
+    let theirs = assign(&other, "theirs", later_ms);
+    cell.merge_all(&other.frames());
+    assert!(theirs < assign(&cell, "theirs", NOW.unix_ms));
+    assert_eq!(assign(&cell, "new", NOW.unix_ms).0, NOW.unix_ms);
 }
