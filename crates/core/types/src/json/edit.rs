@@ -7,7 +7,7 @@ use super::counts::Counts;
 use super::node::Node;
 use super::place::rank::Opening;
 use super::place::{END, Place, Step};
-use super::stored::{Role, Value};
+use super::stored::{Names, Role, Value, names_of};
 use super::text::{self, Shape};
 use super::{BYTES_MAX, UNIT};
 use crate::entry::Entry;
@@ -29,6 +29,7 @@ pub struct Edits {
 enum Edit {
     Assign {
         order: u64,
+        over: Option<Names>,
         text: Vec<u8>,
     },
     /// An object, which is the first piece, and all that is in it.
@@ -48,6 +49,7 @@ enum Edit {
 struct Piece {
     place: Place,
     order: u64,
+    over: Option<Names>,
     text: Option<Vec<u8>>,
 }
 
@@ -65,6 +67,8 @@ pub struct Target {
     place: Place,
     depth: usize,
     order: u64,
+    /// For a member, the texts that may have a value there which is not deleted.
+    over: Option<Names>,
     /// Whether a value shows there now.
     is_taken: bool,
 }
@@ -72,17 +76,19 @@ pub struct Target {
 impl Target {
     /// The root of a document that does not exist.
     pub fn new_document() -> Self {
-        Self { place: Place::new(), depth: 0, order: 0, is_taken: false }
+        Self { place: Place::new(), depth: 0, order: 0, over: None, is_taken: false }
     }
 
     /// A member that the object does not have.
     fn new_member(object: &Node<'_>, key: &[u8], order: u64) -> Self {
-        Self { place: Step::Field(key).from(&object.place), depth: object.depth + 1, order, is_taken: false }
+        let over = Some(names_of(if object.sources.len() > 1 { object.sources } else { &[] }));
+        Self { place: Step::Field(key).from(&object.place), depth: object.depth + 1, order, over, is_taken: false }
     }
 
     /// Where a value stands.
     pub fn of(node: &Node<'_>) -> Self {
-        Self { place: node.place.clone(), depth: node.depth, order: node.order, is_taken: true }
+        let over = node.key().map(|_| names_of(node.covered));
+        Self { place: node.place.clone(), depth: node.depth, order: node.order, over, is_taken: true }
     }
 }
 
@@ -94,7 +100,7 @@ impl Edits {
 
     /// Writes a value in place of all that this cell has seen there.
     pub fn write(&mut self, target: Target, value: &Canonical, grain: Grain) -> Outcome<()> {
-        let Target { place, depth, order, is_taken } = target;
+        let Target { place, depth, order, over, is_taken } = target;
         let text = self.admit(depth, value)?;
         self.count_bytes(place.len())?;
         let edit = match (grain, Shape::of(&text)) {
@@ -102,10 +108,10 @@ impl Edits {
                 let mut pieces = Vec::new();
                 self.take_apart(place.clone(), order, &text, &mut pieces)?;
                 // Only an assignment can take the place of another value.
-                pieces[0].text = is_taken.then(|| b"{}".to_vec());
+                (pieces[0].text, pieces[0].over) = (is_taken.then(|| b"{}".to_vec()), over);
                 Edit::Build(pieces)
             }
-            _ => Edit::Assign { order, text },
+            _ => Edit::Assign { order, over, text },
         };
         self.planned.push((place, edit));
         Ok(())
@@ -126,7 +132,12 @@ impl Edits {
     fn take_apart(&mut self, place: Place, order: u64, text: &[u8], pieces: &mut Vec<Piece>) -> Outcome<()> {
         self.count_bytes(place.len())?;
         let is_object = Shape::of(text) == Shape::Object;
-        pieces.push(Piece { place: place.clone(), order, text: (!is_object).then(|| text.to_vec()) });
+        pieces.push(Piece {
+            place: place.clone(),
+            order,
+            over: Some(Names::new()),
+            text: (!is_object).then(|| text.to_vec()),
+        });
         let mut members = (1..).zip(text::members(if is_object { text } else { b"" }));
         members.try_for_each(|(order, (key, text))| self.take_apart(Step::Field(key).from(&place), order, text, pieces))
     }
@@ -205,7 +216,9 @@ impl Edits {
                 counts.forget(&place);
             }
             match edit {
-                Edit::Assign { order, text } => put_value(entry, &Role::Assigned.at(&place), order, &text),
+                Edit::Assign { order, over, text } => {
+                    put_value(entry, &Role::Assigned.at(&place), order, over.as_ref(), &text)
+                }
                 Edit::Build(pieces) => pieces.iter().for_each(|piece| piece.put(entry)),
                 Edit::Remove { hidden_names } if hidden_names.is_empty() => {}
                 Edit::Remove { hidden_names } => entry.put(UNIT, &Role::Absent.at(&place), 0, hidden_names.into()),
@@ -213,7 +226,7 @@ impl Edits {
                     counts.change(&place, |length| length + texts.len() as u64);
                     let names: Vec<_> = texts.iter().map(|_| entry.fresh_name()).collect();
                     for (place, text) in opening.places(&place, &names).iter().zip(&texts) {
-                        put_value(entry, &Role::Added.at(place), 0, text);
+                        put_value(entry, &Role::Added.at(place), 0, None, text);
                     }
                 }
                 Edit::Increment(_) => {}
@@ -237,7 +250,6 @@ impl Edit {
     fn spared(&self) -> &'static [Role] {
         match self {
             Self::Remove { .. } => &[],
-            // What was deleted here must stay so.
             Self::Build(pieces) if pieces[0].text.is_none() => &[Role::Absent],
             _ => SPARED_BY_ASSIGNMENT,
         }
@@ -247,23 +259,23 @@ impl Edit {
 impl Piece {
     fn put(&self, entry: &mut Entry) {
         match &self.text {
-            Some(text) => put_value(entry, &Role::Assigned.at(&self.place), self.order, text),
+            Some(text) => put_value(entry, &Role::Assigned.at(&self.place), self.order, self.over.as_ref(), text),
             None => entry.put(UNIT, &Role::Kept.at(&self.place), 0, payload::encode(&self.order)),
         }
     }
 }
 
-/// An assignment replaces its own part anyway, and an added element stays one.
-const SPARED_BY_ASSIGNMENT: &[Role] = &[Role::Assigned, Role::Added];
+/// An assignment replaces its own part anyway, an added element stays one, and what was deleted must stay so.
+const SPARED_BY_ASSIGNMENT: &[Role] = &[Role::Assigned, Role::Added, Role::Absent];
 
 /// Replaces all that this cell has seen at and under a place.
 pub fn assign(entry: &mut Entry, place: &[u8], order: u64, text: &[u8]) {
     clear(entry, [(place, SPARED_BY_ASSIGNMENT)]);
-    put_value(entry, &Role::Assigned.at(place), order, text);
+    put_value(entry, &Role::Assigned.at(place), order, None, text);
 }
 
-fn put_value(entry: &mut Entry, part: &[u8], order: u64, text: &[u8]) {
-    let (time_ms, payload) = (entry.hybrid_time_ms(), Value::encode(order, text, || entry.fresh_name()));
+fn put_value(entry: &mut Entry, part: &[u8], order: u64, over: Option<&Names>, text: &[u8]) {
+    let (time_ms, payload) = (entry.hybrid_time_ms(), Value::encode(order, over, text, || entry.fresh_name()));
     entry.put(UNIT, part, time_ms, payload);
 }
 

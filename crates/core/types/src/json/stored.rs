@@ -2,8 +2,9 @@
 
 use std::cell::RefCell;
 
-use cellmesh_crdt::{Blob, Closing, NAME_BYTES, Part, Unit, Version};
+use cellmesh_crdt::{Actor, Blob, Closing, NAME_BYTES, Part, Unit, Version};
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::counts::Counts;
 use super::place::{END, Name, Place, Step, extended};
@@ -38,8 +39,29 @@ impl Role {
 
 /// Comes before the count of a text's name. No JSON starts with it.
 const NAMED: u8 = 1;
+/// Comes before the names of the texts that a member was assigned over.
+const OVER: u8 = 2;
 
-/// An assigned value: its order as a varint, the text's name if there can be anything inside it, and the text.
+/// The names of some texts, each as its actor and its count.
+pub type Names = SmallVec<[(Actor, u64); 1]>;
+
+/// The names of these texts.
+pub fn names_of(texts: &[Version]) -> Names {
+    let halves = |value: Value| u128::from_be_bytes(value.name);
+    texts
+        .iter()
+        .filter_map(Value::decode)
+        .map(halves)
+        .map(|name| (Actor((name >> u64::BITS) as u64), name as u64))
+        .collect()
+}
+
+fn name_from(actor: Actor, count: u64) -> Name {
+    (u128::from(actor.0) << u64::BITS | u128::from(count)).to_be_bytes()
+}
+
+/// An assigned value: its order as a varint, for a member the texts whose value it replaced, the text's own name if there
+/// can be anything inside it, and the text.
 ///
 /// A name starts with the actor that wrote it, so only its count is stored. Release 0.1 put all of it after the text.
 #[derive(Clone, Copy, Debug)]
@@ -47,28 +69,41 @@ pub struct Value<'a> {
     pub order: u64,
     pub text: &'a [u8],
     pub name: Name,
+    /// The encoded [`Names`] of those texts. Releases up to 0.3 stored none.
+    over: Option<&'a [u8]>,
 }
 
 impl<'a> Value<'a> {
-    pub fn encode(order: u64, text: &[u8], fresh_name: impl FnOnce() -> Name) -> Blob {
-        let header = match Shape::of(text).is_container() {
-            true => payload::encode(&(order, NAMED, u128::from_be_bytes(fresh_name()) as u64)),
-            false => payload::encode(&order),
+    pub fn encode(order: u64, over: Option<&Names>, text: &[u8], fresh_name: impl FnOnce() -> Name) -> Blob {
+        let over = over.map(|names| payload::encode(&(OVER, &*payload::encode(names)))).unwrap_or_default();
+        let name = match Shape::of(text).is_container() {
+            true => payload::encode(&(NAMED, u128::from_be_bytes(fresh_name()) as u64)),
+            false => Blob::default(),
         };
-        Blob::fused(&header, text)
+        Blob::fused(&payload::join(&[&payload::encode(&order), &over, &name]), text)
     }
 
     pub fn decode(version: &'a Version) -> Option<Self> {
         let (order, rest) = postcard::take_from_bytes(&version.payload).ok()?;
+        let (over, rest) = match rest {
+            [OVER, rest @ ..] => postcard::take_from_bytes(rest).ok().map(|(over, rest)| (Some(over), rest))?,
+            _ => (None, rest),
+        };
         let (text, name) = match rest {
             [NAMED, rest @ ..] => {
-                let (count, text): (u64, _) = postcard::take_from_bytes(rest).ok()?;
-                (text, (u128::from(version.dot.actor.0) << u64::BITS | u128::from(count)).to_be_bytes())
+                let (count, text) = postcard::take_from_bytes(rest).ok()?;
+                (text, name_from(version.dot.actor, count))
             }
             _ if Shape::of(rest).is_container() => rest.split_last_chunk().map(|(text, name)| (text, *name))?,
             _ => (rest, [0; _]),
         };
-        Some(Self { order, text, name })
+        Some(Self { order, text, name, over })
+    }
+
+    /// The names of the texts whose value at its place it replaced, if it says.
+    pub fn over(&self) -> Option<impl Iterator<Item = Name> + use<>> {
+        let names: Names = postcard::from_bytes(self.over?).ok()?;
+        Some(names.into_iter().map(|(actor, count)| name_from(actor, count)))
     }
 
     /// The one that shows, of concurrent values.
@@ -83,7 +118,7 @@ pub struct Spot<'a> {
     pub assigned: &'a [Version],
     pub added: &'a [Version],
     absent: &'a [Version],
-    kept: &'a [Version],
+    pub kept: &'a [Version],
     pub is_float: bool,
 }
 

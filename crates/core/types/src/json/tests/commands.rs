@@ -231,7 +231,7 @@ fn an_edit_is_a_small_part_beside_the_untouched_text() {
     check(&mut cell, r#"JSON.SET d $.status "sent""#);
     let after = cell.units("d").remove(0);
     assert_eq!((after.parts.len(), &after.parts[0]), (2, &before.parts[0]));
-    assert_eq!(after.content_bytes() - before.content_bytes(), 17);
+    assert_eq!(after.content_bytes() - before.content_bytes(), 29);
 }
 
 #[test]

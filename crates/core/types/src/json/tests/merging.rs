@@ -116,7 +116,7 @@ fn only_a_concurrent_write_outlives_a_delete_of_the_key() {
 #[test]
 fn a_write_lies_on_top_of_a_new_text_if_it_fits() {
     let write = "JSON.SET d $.to.dock 2";
-    either_way(r#"JSON.SET d $ {"to":{"dock":0,"x":1}}"#, write, ".", r#"{"to":{"dock":2,"x":1}}"#, &[]);
+    either_way(r#"JSON.SET d $ {"to":{"dock":0,"x":1}}"#, write, ".", r#"{"to":{"dock":2,"x":1}}"#, &["$.to.dock=0"]);
     either_way(r#"JSON.SET d $ {"y":1}"#, write, ".", r#"{"y":1,"to":{"dock":2}}"#, &[]);
     either_way(r#"JSON.SET d $ {"to":5}"#, write, ".", r#"{"to":5}"#, &["$.to.dock=2"]);
     either_way("JSON.SET d $ []", write, ".", "[]", &["$.to.dock=2"]);
@@ -197,4 +197,16 @@ fn a_write_outlives_a_concurrent_expiry() {
     let mut cells = meet("EXPIRE d 10", "JSON.SET d $.to.dock 2");
     cells.iter_mut().for_each(|cell| cell.clock_ms += 60_000);
     expect(&mut cells, ".", r#"{"to":{"dock":2}}"#, &[]);
+}
+
+#[test]
+fn what_a_new_text_has_under_a_concurrent_edit_is_a_conflict() {
+    let (text, edited) = (r#"JSON.SET d $ {"n":7,"m":1}"#, r#"{"n":5,"m":1}"#);
+    either_way("JSON.SET d $.n 5", text, ".", edited, &["$.n=7"]);
+    either_way("JSON.SET d $.n 7", text, "n", "7", &[]);
+    either_way(r#"JSON.MERGE d $ {"x":{}}"#, "JSON.SET d $.x 1", "x", "1", &["$.x={}"]);
+    let mut cells = meet("JSON.SET d $.n 5", text);
+    check(&mut cells[0], "JSON.SET d $.n 6");
+    merge_all(&mut cells);
+    expect(&mut cells, "n", "6", &[]);
 }

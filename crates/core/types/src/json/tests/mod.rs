@@ -3,6 +3,7 @@
 mod commands;
 mod merging;
 mod random;
+mod saved;
 
 use crate::testing::Cell;
 
