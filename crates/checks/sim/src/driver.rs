@@ -134,7 +134,7 @@ impl World {
                 ReplicaEvent::TrimDue => self.run_within(cell, Task::TrimLog, disk_time),
                 ReplicaEvent::Relieved | ReplicaEvent::MemoryTaken => {}
                 ReplicaEvent::HealthChanged => {
-                    for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack] {
+                    for task in [Task::WriteLog, Task::PrepareLog, Task::WriteBack, Task::Mesh] {
                         self.run_soon(cell, task);
                     }
                 }
@@ -251,7 +251,13 @@ impl World {
         let (messages, pending_changed) = (std::mem::take(&mut step.messages), step.pending_changed);
         let is_synced = step.on_synced.is_some_and(|lsn| lsn <= process.replica.synced());
         let again = step.again.or(is_synced.then_some(now.uptime));
+        let flow = step.flow_changed.then(|| end.link.flow());
         end.waits[usize::from(half == Half::Receive)] = step;
+        let name = self.cells[peer].spec.name.clone();
+        if let Some((flow, mesh)) = flow.zip(self.process(cell).mesh.as_mut()) {
+            mesh.handle_flow(&name, flow, now);
+            self.run_soon(cell, Task::Mesh);
+        }
         pending_changed.then(|| self.run_soon(cell, Task::Ahead));
         self.run_again(cell, Task::of(half, peer), again);
         for (lane, bytes) in messages {

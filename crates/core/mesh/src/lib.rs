@@ -26,6 +26,7 @@ mod peers;
 mod petition;
 mod proposals;
 mod reach;
+mod relays;
 mod retired;
 mod rounds;
 mod seal;

@@ -95,6 +95,10 @@ impl FarEnd {
         self.batches_confirmed + self.flights.len() as u64
     }
 
+    pub fn batches_confirmed(&self) -> u64 {
+        self.batches_confirmed
+    }
+
     /// The unconfirmed frames of the batches from this number on.
     pub fn frames_from(&self, batch: u64) -> impl Iterator<Item = &SentFrame> {
         self.flights

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::budget::{Outrun, Share};
 use crate::far_end::FarEnd;
+use crate::flow::{Flow, Gauge};
 use crate::receipts::{self, Page, ReceiptSender};
 use crate::receive::{self, Receiver};
 use crate::send::{self, Sender};
@@ -62,6 +63,8 @@ pub struct Step {
     pub backlog: bool,
     /// Whether the spans that both ends want may have changed.
     pub pending_changed: bool,
+    /// Whether [`LinkSync::flow`] has changed.
+    pub flow_changed: bool,
 }
 
 impl Step {
@@ -87,6 +90,7 @@ pub struct LinkSync {
     sender: Mutex<Sender>,
     receipts: Mutex<ReceiptSender>,
     receiver: Mutex<Receiver>,
+    gauge: Mutex<Gauge>,
 }
 
 /// What history calls the frames from a cell. It outlasts a connection, so the next one echoes nothing of the last.
@@ -143,6 +147,7 @@ impl LinkSync {
             receipts,
             budget: budget.clone(),
             inbox: Mutex::default(),
+            gauge: Mutex::default(),
             source,
             config,
             peer,
@@ -284,7 +289,7 @@ impl LinkSync {
         if receipts.is_holding() {
             sender.read_history(replica);
             sender.let_writers_go();
-            return receipts.resume(replica, path, now.uptime);
+            return Ok(self.judge_flow(receipts.resume(replica, path, now.uptime)?, path, now));
         }
         let events = {
             let mut inbox = self.inbox.lock();
@@ -297,7 +302,19 @@ impl LinkSync {
             .any(|event| matches!(event, send::Event::Spans(_) | send::Event::Wanted(..) | send::Event::Stopped(_)));
         let step =
             receipts.precede(sender.poll(events, replica, path, now.uptime)?, replica, &self.peer, path, now.uptime)?;
-        Ok(Step { pending_changed: pending_changed || step.pending_changed, ..step })
+        Ok(self.judge_flow(Step { pending_changed: pending_changed || step.pending_changed, ..step }, path, now))
+    }
+
+    fn judge_flow(&self, mut step: Step, path: Path, now: Now) -> Step {
+        if self.config.is_in_core {
+            self.gauge.lock().judge(&self.peer.lock(), path, now.uptime, &mut step);
+        }
+        step
+    }
+
+    /// How this end's writes cross a link between core cells.
+    pub fn flow(&self) -> Flow {
+        self.gauge.lock().flow
     }
 
     /// Reads history and sends nothing. Call it every [`MIND_EVERY`](crate::MIND_EVERY) while a poll of the sending half
@@ -319,7 +336,8 @@ impl LinkSync {
             Half::Send => {
                 let (mut sender, mut receipts) = (self.sender.lock(), self.receipts.lock());
                 let step = if receipts.is_holding() { None } else { sender.poll_lightly(replica, path, now.uptime)? };
-                step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime)).transpose()
+                let step = step.map(|step| receipts.precede(step, replica, &self.peer, path, now.uptime));
+                Ok(step.transpose()?.map(|step| self.judge_flow(step, path, now)))
             }
             Half::Receive => self.receiver.lock().poll_lightly(replica, now),
         };

@@ -297,6 +297,7 @@ impl Driver {
     async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Input>) {
         let (mut synced, mut published) = (self.storage.watch_synced(), self.storage.watch_published());
         synced.mark_changed();
+        let (mut health, mut is_healthy) = (self.storage.watch_synced(), true);
         loop {
             let wake_at = self.mesh.wake_at().map(|uptime| self.clock.instant_at(uptime));
             let replica_moved = async {
@@ -305,10 +306,13 @@ impl Driver {
             };
             let mut inputs = Vec::new();
             tokio::select! {
+                () = self.syncer.flow_changed() => {}
+                _ = health.wait_for(|_| self.storage.replica().health().is_ok() != is_healthy) => {}
                 _ = queue.recv_many(&mut inputs, usize::MAX) => {}
                 () = sleep_until(wake_at.unwrap_or_else(Instant::now).into()), if wake_at.is_some() => {}
                 () = replica_moved, if self.mesh.watches_replica() => {}
             }
+            is_healthy = self.storage.replica().health().is_ok();
             // A step waits for merges under way when it changes what the replica accepts.
             let step = tokio::task::spawn_blocking(move || {
                 let began = Instant::now();
@@ -359,6 +363,7 @@ impl Driver {
             }
         }
         self.mesh.handle_backlog(self.syncer.backlog_time() > NOTABLE_BACKLOG);
+        self.syncing.iter().for_each(|(cell, connection)| self.mesh.handle_flow(cell, connection.link.flow(), now));
         if self.network.bytes_received() > 0 {
             self.mesh.handle_bytes_heard();
         }

@@ -40,6 +40,8 @@ struct Shared {
     changed: watch::Sender<()>,
     /// Tells reading ahead that a link, or what it syncs, has changed.
     pending_changed: Arc<Notify>,
+    /// Tells the mesh that writes cross a link better or worse than before.
+    flow_changed: Notify,
     ahead: std::sync::OnceLock<Arc<cellmesh_ahead::ReadAhead>>,
 }
 
@@ -85,6 +87,7 @@ impl Syncer {
             state: RwLock::default(),
             changed: watch::Sender::default(),
             pending_changed: Arc::default(),
+            flow_changed: Notify::new(),
             ahead: Default::default(),
         });
         network.add_handler(&[Lane::SyncControl, Lane::SyncBulk], Arc::new(Self(shared.clone())));
@@ -166,6 +169,10 @@ impl Syncer {
 
     pub(crate) fn pending_changed(&self) -> Arc<Notify> {
         self.0.pending_changed.clone()
+    }
+
+    pub(crate) async fn flow_changed(&self) {
+        self.0.flow_changed.notified().await;
     }
 
     /// Changes whenever a peer may have confirmed more, and when a link ends.
@@ -308,6 +315,7 @@ impl Shared {
                 .send(if lane == cellmesh_sync::SyncLane::Bulk { Lane::SyncBulk } else { Lane::SyncControl }, message);
         }
         step.pending_changed.then(|| self.pending_changed.notify_one());
+        step.flow_changed.then(|| self.flow_changed.notify_one());
         Ok(Some(step))
     }
 }

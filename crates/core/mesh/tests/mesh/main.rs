@@ -7,6 +7,7 @@ mod disks;
 mod expiry;
 mod moves;
 mod random;
+mod relays;
 mod routes;
 mod spread;
 mod stock;

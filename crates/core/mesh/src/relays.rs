@@ -1,0 +1,171 @@
+//! Finds out which homes pass writes on, so that no replica depends on one that does not.
+//!
+//! Each cell tells its peers its *standing*. That is empty while all is well, so a calm cluster says nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Spans, Tier};
+use cellmesh_map::{Map, Member, Range, Status};
+use cellmesh_replica::Lsn;
+use cellmesh_sync::Flow;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::local::Local;
+use crate::message::Message;
+
+/// A slow link counts as such for this much longer, since trouble comes in waves.
+const CALM_AFTER: Duration = Duration::from_secs(2);
+
+/// A log that takes longer than this to sync has stalled.
+const SYNC_TIME_MAX: Duration = Duration::from_secs(4);
+
+/// A way round a slow link that is itself slow for this long only doubles the load, and is given a rest.
+const TRIAL: Duration = Duration::from_secs(6);
+const REST: Duration = Duration::from_secs(30);
+
+/// The homes that a cell exchanges no writes with, each with the ranges where that is so.
+pub(crate) type Apart = BTreeMap<CellId, Spans>;
+
+/// What keeps a cell from passing writes on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// Whether its disk takes no merges.
+    pub is_blocked: bool,
+    /// For core cells: those of its links to other homes that are not sound. One that is missing is stuck.
+    flows: BTreeMap<CellId, Flow>,
+    /// For field cells.
+    apart: Apart,
+}
+
+impl Standing {
+    pub fn is_apart(&self, home: &CellId, range: &Range) -> bool {
+        self.apart.get(home).is_some_and(|spans| spans.overlaps(&range.span()))
+    }
+}
+
+/// What a cell has seen of one link, and what its ends have told each other.
+#[derive(Default)]
+pub(crate) struct Relay {
+    pub heard: Standing,
+    told: Standing,
+    flow: Flow,
+    /// When the flow last got better.
+    eased_at: Option<Duration>,
+    /// Since when it has been slow either way, and until when it is no way round another.
+    slow_since: Option<Duration>,
+    rests_until: Duration,
+}
+
+impl Relay {
+    pub fn handle_flow(&mut self, flow: Flow, now: Duration) {
+        if flow < std::mem::replace(&mut self.flow, flow) {
+            self.eased_at = Some(now);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Relays {
+    own: Standing,
+    /// A place in the log that was not synced, and since when.
+    unsynced: Option<(Lsn, Duration)>,
+}
+
+impl Relays {
+    /// Whether the replica's next sync may change the cell's standing.
+    pub fn watches_replica(&self) -> bool {
+        self.own.is_blocked && self.unsynced.is_some()
+    }
+
+    /// Works out a core cell's own standing.
+    pub fn review(&mut self, map: &Map, local: &mut Local) {
+        let (now, synced, appended) = (local.now.uptime, local.replica.synced(), local.replica.appended());
+        self.unsynced =
+            self.unsynced.filter(|(lsn, _)| synced < *lsn).or((synced < appended).then_some((appended, now)));
+        let has_stalled = self.unsynced.is_some_and(|(_, since)| local.has_passed(since + SYNC_TIME_MAX));
+        self.own = Standing { is_blocked: has_stalled || local.replica.health().is_err(), ..Standing::default() };
+        let homes = local.listed.iter().flat_map(|stretch| staying_homes(map.range_at(stretch.start)));
+        for home in BTreeSet::from_iter(homes.filter(|home| *home != local.name())) {
+            let flow = own_flow(map, home, local);
+            self.own.flows.extend((flow != Flow::Sound).then(|| (home.clone(), flow)));
+            let is_slow = self.flow(local.name(), home, local) != Flow::Sound;
+            let Some(relay) = local.peers.get_mut(home).map(|peer| &mut peer.relay) else { continue };
+            relay.slow_since = is_slow.then(|| relay.slow_since.unwrap_or(now));
+            if relay.slow_since.is_some_and(|since| now >= since + TRIAL) && now >= relay.rests_until {
+                relay.rests_until = now + REST;
+            }
+            let times = [relay.slow_since.map(|since| since + TRIAL), Some(relay.rests_until)];
+            times.into_iter().flatten().for_each(|at| _ = local.has_passed(at));
+        }
+    }
+
+    fn standing<'a>(&'a self, cell: &CellId, local: &'a Local) -> Option<&'a Standing> {
+        if cell == local.name() { Some(&self.own) } else { local.peers.get(cell).map(|peer| &peer.relay.heard) }
+    }
+
+    /// The worse of what two homes say of their link. It is stuck if this cell hears neither.
+    fn flow(&self, one: &CellId, other: &CellId, local: &Local) -> Flow {
+        let said = |by, of| Some(self.standing(by, local)?.flows.get(of).copied().unwrap_or_default());
+        said(one, other).max(said(other, one)).unwrap_or(Flow::Stuck)
+    }
+
+    /// Whether an earlier home than these two passes writes between them, as well as their own link would.
+    ///
+    /// That home is in turn joined to each of them, by the same rule. So no two homes that are linked stay apart.
+    pub fn is_relayed(&self, earlier: &[&Member], own: &Member, other: &Member, local: &Local) -> bool {
+        // A home that is being filled, or is handing over, is slow over any link.
+        let minds_slowness = own.status == Status::Active && other.status == Status::Active;
+        let is_resting = local.now.uptime < local.peers[&other.cell].relay.rests_until;
+        let worst = if minds_slowness && !is_resting { Flow::Sound } else { Flow::Slow };
+        earlier.iter().any(|hub| {
+            self.standing(&hub.cell, local).is_some_and(|standing| !standing.is_blocked)
+                && [own, other].iter().all(|end| self.flow(&hub.cell, &end.cell, local) <= worst)
+        })
+    }
+
+    /// The active homes that this one's writes do not reach, even through others.
+    pub fn homes_apart<'a>(&self, range: &'a Range, local: &Local) -> Vec<&'a CellId> {
+        let mut apart = staying_homes(range).filter(|home| *home != local.name()).collect_vec();
+        let mut reached = vec![local.name().clone()];
+        while let Some(from) = reached.pop() {
+            if self.standing(&from, local).is_none_or(|standing| !standing.is_blocked) {
+                reached.extend(apart.extract_if(.., |to| self.flow(&from, to, local) != Flow::Stuck).cloned());
+            }
+        }
+        apart.retain(|home| range.active_homes().contains(home));
+        apart
+    }
+
+    /// Tells each peer what has changed for it.
+    pub fn tell(&self, apart: &Apart, local: &mut Local) {
+        for cell in local.peers.keys().cloned().collect_vec() {
+            let (peer, is_blocked) = (&local.peers[&cell], self.own.is_blocked);
+            let standing = match peer.tier {
+                Tier::Core => self.own.clone(),
+                Tier::Field if !local.is_core() => Standing { apart: apart.clone(), ..Standing::default() },
+                Tier::Field => {
+                    let apart = apart.iter().map(|(home, spans)| (home.clone(), spans & &peer.attached_in.0));
+                    let apart = apart.filter(|(_, spans)| !spans.is_empty()).collect();
+                    Standing { is_blocked, apart, ..Standing::default() }
+                }
+            };
+            if standing != peer.relay.told {
+                local.send(&cell, &Message::Standing(standing.clone()));
+                local.peer_mut(&cell).relay.told = standing;
+            }
+        }
+    }
+}
+
+fn staying_homes(range: &Range) -> impl Iterator<Item = &CellId> {
+    range.members().iter().filter(|member| member.is_staying_home()).map(|member| &member.cell)
+}
+
+/// How this cell's writes get to the home. One whose hello is still on its way is taken on trust.
+fn own_flow(map: &Map, home: &CellId, local: &mut Local) -> Flow {
+    let peer = local.peers.get(home).filter(|peer| peer.disk.is_none() || local.is_trusted(map, home));
+    let Some(&Relay { flow, eased_at, .. }) = peer.map(|peer| &peer.relay) else { return Flow::Stuck };
+    if eased_at.is_some_and(|at| !local.has_passed(at + CALM_AFTER)) { flow.max(Flow::Slow) } else { flow }
+}

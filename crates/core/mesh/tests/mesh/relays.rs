@@ -1,0 +1,126 @@
+//! Writes flow between any two sound replicas that working links join, whatever state a third is in.
+
+use std::time::Duration;
+
+use cellmesh_map::CellSpec;
+use cellmesh_replica::memory::Fault;
+use cellmesh_sim::{SimLane, TaskKind};
+use itertools::Itertools;
+
+use crate::world::{World, field};
+
+const KEY: &str = "{east}stock";
+const A_WHILE: Duration = Duration::from_secs(15);
+
+/// Has each of these cells write, and returns how long it takes until all of them have all of that.
+#[track_caller]
+fn exchange(world: &mut World, cells: &[&str]) -> Duration {
+    assert!(cells.iter().all(|cell| world.write(cell, KEY)));
+    let count = world.oracle.operations().len();
+    world.run_until(|world| cells.iter().all(|cell| world.known_writes(cell, KEY) == count))
+}
+
+fn cut(world: &mut World, pairs: &[(&str, &str)]) {
+    world.cut.extend(pairs.iter().map(|(one, other)| ((*one).into(), (*other).into())));
+}
+
+/// How many links sync the key, each counted once.
+fn link_count(world: &World) -> usize {
+    world.running().map(|cell| world.partners(cell.spec.name.as_str(), KEY).len()).sum::<usize>() / 2
+}
+
+fn neighbors() -> [CellSpec; 2] {
+    [field("ship", &["{east}"]), CellSpec { neighbors: vec!["ship".into()], ..field("truck", &["{east}"]) }]
+}
+
+fn break_disk(world: &mut World, name: &str, fault: Fault) {
+    world.cell(name).set_fault(fault);
+    // A cell finds out with its next write to the disk.
+    let replica = world.cell(name).replica.clone();
+    let _ = replica.raise_own_entry().and_then(|_| replica.settle());
+}
+
+#[test]
+fn a_home_whose_disk_is_full_failed_or_stalled_holds_up_no_other_replica() {
+    for (bad, fault) in ["c0", "c1", "c2"].into_iter().cartesian_product([Fault::Full, Fault::FailingSync, Fault::None])
+    {
+        let mut world = World::new(3, 3, &[field("ship", &["{east}"]), field("truck", &["{east}"])]);
+        world.run_for(A_WHILE);
+        let (index, sound) =
+            (world.index(bad), ["c0", "c1", "c2", "ship", "truck"].into_iter().filter(|it| *it != bad));
+        let syncing = [TaskKind::WriteLog, TaskKind::WriteBack];
+        syncing.into_iter().for_each(|kind| world.hold(index, kind, fault == Fault::None));
+        break_disk(&mut world, bad, fault);
+        let sound = sound.collect_vec();
+        for _ in 0..3 {
+            exchange(&mut world, &sound);
+            world.run_for(A_WHILE);
+        }
+        let took = exchange(&mut world, &sound);
+        assert!(took < Duration::from_secs(2), "{bad} with {fault:?}: {took:?}");
+
+        syncing.into_iter().for_each(|kind| world.hold(index, kind, false));
+        world.cell(bad).set_fault(Fault::None);
+        (fault == Fault::FailingSync).then(|| world.restart(bad));
+        world.settle();
+        world.run_until(|world| link_count(world) == 4);
+    }
+}
+
+#[test]
+fn two_homes_go_round_a_third_that_is_paused_or_congested_within_a_second_or_two() {
+    for (slow, source, target) in ["c0", "c1", "c2"].into_iter().permutations(3).map(|it| (it[0], it[1], it[2])) {
+        for (from, to) in [(source, slow), (slow, target)] {
+            let mut world = World::new(3, 3, &[]);
+            world.run_for(A_WHILE);
+            let (from, to, until) = (world.index(from), world.index(to), world.now + A_WHILE);
+            world.hold_back(from, to, &[SimLane::SyncBulk, SimLane::SyncControl, SimLane::Control], until);
+            world.write(source, KEY);
+            let took = world.run_until(|world| world.known_writes(target, KEY) == 1);
+            assert!(took < Duration::from_secs(2), "from {source} to {target}: {took:?}");
+            world.run_for(2 * A_WHILE);
+            assert_eq!(link_count(&world), 2);
+        }
+    }
+}
+
+#[test]
+fn four_homes_stay_connected_under_every_partition_that_leaves_them_a_way() {
+    let homes = ["c0", "c1", "c2", "c3"];
+    let cuts = homes.into_iter().tuple_combinations::<(_, _)>().powerset().filter(|cuts| cuts.len() <= 3);
+    let isolates =
+        |cuts: &[(&str, &str)], home: &str| cuts.iter().filter(|it| it.0 == home || it.1 == home).count() == 3;
+    for cuts in cuts.filter(|cuts| !homes.iter().any(|home| isolates(cuts, home))) {
+        let mut world = World::new(4, 4, &[]);
+        cut(&mut world, &cuts);
+        exchange(&mut world, &homes);
+    }
+}
+
+#[test]
+fn a_field_cell_attaches_to_both_sides_of_a_split_core_but_only_once_to_each() {
+    for alone in ["c0", "c1", "c2"] {
+        let mut world = World::new(3, 3, &[field("ship", &["{east}"])]);
+        cut(&mut world, &["c0", "c1", "c2"].map(|other| (alone, other)));
+        exchange(&mut world, &["c0", "c1", "c2", "ship"]);
+        world.run_for(A_WHILE);
+        assert_eq!(world.partners("ship", KEY).len(), 2);
+        world.cut.clear();
+        world.run_until(|world| link_count(world) == 3);
+    }
+}
+
+#[test]
+fn neighbours_sync_exactly_while_no_home_joins_them() {
+    let mut world = World::new(2, 2, &neighbors());
+    cut(&mut world, &[("c0", "c1"), ("ship", "c1"), ("truck", "c0")]);
+    exchange(&mut world, &["c0", "c1", "ship", "truck"]);
+    world.cut.clear();
+    world.run_until(|world| link_count(world) == 3);
+
+    world.kill("c0");
+    world.run_for(A_WHILE);
+    assert_eq!(link_count(&world), 2);
+    break_disk(&mut world, "c1", Fault::Full);
+    exchange(&mut world, &["ship", "truck"]);
+}

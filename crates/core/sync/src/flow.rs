@@ -1,0 +1,64 @@
+//! Judges how well one core cell takes another's writes, so that homes can go round one that holds them up.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::far_end::FarEnd;
+use crate::{Path, Step};
+
+/// How long a batch may be unconfirmed, beyond a few round trips, before its link is slow.
+const SLOW_AFTER: Duration = Duration::from_millis(300);
+/// How long the peer may confirm nothing before the link is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(4);
+const ROUND_TRIPS: u32 = 4;
+/// A longer backlog makes a link slow, unless it is the peer's merging that holds it back.
+const BACKLOG_MS_MAX: u64 = 1000;
+
+/// How writes cross a link, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Flow {
+    /// They are confirmed at once, or there are none.
+    #[default]
+    Sound,
+    /// They wait.
+    Slow,
+    /// None has been confirmed for seconds.
+    Stuck,
+}
+
+#[derive(Default)]
+pub(crate) struct Gauge {
+    pub flow: Flow,
+    /// How many batches had been sent, and when, while the last of those is unconfirmed.
+    sent: VecDeque<(u64, Duration)>,
+    /// How many the peer has confirmed, and since when.
+    confirmed: (u64, Duration),
+}
+
+impl Gauge {
+    /// It must follow each poll of the sending half.
+    pub fn judge(&mut self, peer: &FarEnd, path: Path, now: Duration, step: &mut Step) {
+        let (sent, confirmed) = (peer.batches_sent(), peer.batches_confirmed());
+        if self.sent.back().is_none_or(|(count, _)| *count < sent) {
+            self.sent.push_back((sent, now));
+        }
+        while self.sent.pop_front_if(|(count, _)| *count <= confirmed).is_some() {}
+        if self.confirmed.0 < confirmed {
+            self.confirmed = (confirmed, now);
+        }
+        let has_backlog = peer.outgoing.milliseconds > BACKLOG_MS_MAX && !peer.load.has_batches_waiting;
+        let mut flow = if has_backlog { Flow::Slow } else { Flow::Sound };
+        if let Some(&(_, oldest)) = self.sent.front() {
+            // A peer that is busy merging would be no quicker over another link, for as long as it confirms anything.
+            let silent_since = oldest.max(self.confirmed.1);
+            let late_since = if peer.load.has_batches_waiting { silent_since } else { oldest };
+            for (since, worse) in [(late_since + SLOW_AFTER, Flow::Slow), (silent_since + STUCK_AFTER, Flow::Stuck)] {
+                let at = since + path.round_trip * ROUND_TRIPS;
+                if now >= at { flow = worse } else { step.again_at(at) }
+            }
+        }
+        step.flow_changed = std::mem::replace(&mut self.flow, flow) != flow;
+    }
+}
