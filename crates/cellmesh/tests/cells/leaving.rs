@@ -217,3 +217,58 @@ async fn an_upload_that_ends_after_a_crash_leaves_no_loss_when_the_disk_is_repla
     }
     Ok(())
 }
+
+async fn refuses_to_retire(cluster: &Cluster, asked: &str, cell: &str) -> Result<()> {
+    let reply = cluster.connect(asked).await?.show(command!["MESH", "RETIRE", cell]).await?;
+    ensure!(reply.contains("has saved writes that no other cell has"), "RETIRE {cell} gave {reply}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_running_home_is_not_retired_until_another_has_its_writes() -> Result<()> {
+    let cluster = start_unbalanced(5, 0, 2).await?;
+    let (_, homes, others) = placement(&cluster, "stock").await?;
+    cluster.kill(&homes[0]).await?;
+    cluster.run(&homes[1], "SET stock 100").await?;
+    refuses_to_retire(&cluster, &others[0], &homes[1]).await?;
+    cluster.kill(&homes[1]).await?;
+    refuses_to_retire(&cluster, &others[0], &homes[1]).await?;
+
+    cluster.serve(&homes[0]).await?;
+    cluster.serve(&homes[1]).await?;
+    cluster.wait_for_reply(&homes[0], "GET stock", "100").await?;
+    cluster.wait_for_reply(&others[0], command!["MESH", "RETIRE", &homes[1]], "OK").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_is_not_retired_while_it_alone_has_the_writes_of_another() -> Result<()> {
+    let crates = Crates { count: 1500, size_bytes: 5000 };
+    let cluster = start_unbalanced(3, 1, 3).await?;
+    for depot in ["core-2", "core-3"] {
+        cluster.relay.separate("field-1", depot, Cut::Reset);
+        cluster.relay.shape(depot, Shape { bytes_per_second: Some(50e3), ..SLOW });
+    }
+    crates.write(&cluster, "field-1").await?;
+    cluster.wait_for_reply("core-1", command!["EXISTS", Crates::key(crates.count - 1)], "1").await?;
+    cluster.wait_for_reply("core-2", "MESH RETIRE field-1", "OK").await?;
+    refuses_to_retire(&cluster, "core-2", "core-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_is_not_retired_while_it_refills_a_depot_that_lost_its_own_writes() -> Result<()> {
+    let crates = Crates { count: 1500, size_bytes: 5000 };
+    let cluster = start(1, 1).await?;
+    let old = cluster.back_up("core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    crates.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(50e3), ..SLOW });
+    cluster.restore("core-1", &old).await?;
+    let is_merging = || async {
+        let status: Value = cluster.connect("core-1").await?.run("MESH STATUS").await?.json()?;
+        ensure!(status["backlog_bytes"].as_u64() > Some(crates.total_bytes() / 4), "{status}");
+        Ok(())
+    };
+    cluster.wait_for("the refill to begin", is_merging).await?;
+    refuses_to_retire(&cluster, "core-1", "field-1").await
+}

@@ -111,6 +111,10 @@ impl Board {
                         .filter(|_| has_unsent_writes)
                         .map_or(0, |parting| parting.unsent_bytes.max(1)),
                     has_unsent_writes,
+                    has_sole_writes: self
+                        .sightings
+                        .links_of(name)
+                        .any(|(to, link)| is_core(to) && link.has_sole_writes),
                     ..Contact::default()
                 },
             };
@@ -137,7 +141,8 @@ impl Board {
     }
 }
 
-fn add(contact: &mut Contact, LinkState { is_merging, backlog }: LinkState) {
+fn add(contact: &mut Contact, LinkState { is_merging, backlog, has_sole_writes }: LinkState) {
+    contact.has_sole_writes |= has_sole_writes;
     contact.is_merging |= is_merging;
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);

@@ -20,7 +20,7 @@ impl Roster {
     }
 
     pub fn note_known_to(&mut self, cell: &CellId, known: &Knowledge, tree: &Tree, local: &Local) {
-        self.with_roster(|roster, around| roster.note_known(cell, known, around), tree, local);
+        self.with_roster(|roster, around| roster.note_confirmed(cell, known, around), tree, local);
     }
 
     pub fn on_message(&mut self, from: &CellId, message: Message, tree: &Tree, local: &Local) {

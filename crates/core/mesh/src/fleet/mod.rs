@@ -11,6 +11,7 @@ mod lost_disks;
 mod report;
 mod roster;
 mod rows;
+mod sole;
 mod table;
 mod telling;
 mod unsent;

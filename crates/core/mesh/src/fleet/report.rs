@@ -32,6 +32,8 @@ pub struct Contact {
     pub seconds_left: u64,
     /// Whether it is known to have writes that no home has.
     pub has_unsent_writes: bool,
+    /// Whether it has any cell's writes that no other home has, or said so just before it went dark.
+    pub has_sole_writes: bool,
 }
 
 /// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.
@@ -58,11 +60,12 @@ pub enum Objection {
 impl Fleet {
     /// Why the cell should not be retired yet.
     pub fn objection_to_retiring(&self, map: &Map, name: &CellId) -> Option<Objection> {
-        if self.cells.get(name).is_some_and(|contact| contact.has_unsent_writes) {
-            return Some(Objection::UnsentWrites(name.clone()));
-        }
+        let contact = self.cells.get(name).copied().unwrap_or_default();
         let is_draining = map.cell(name).is_some_and(is_drained) && map.ranges_of(name).next().is_some();
-        is_draining.then(|| Objection::StillDraining(name.clone()))
+        if is_draining && !contact.has_unsent_writes {
+            return Some(Objection::StillDraining(name.clone()));
+        }
+        (contact.has_unsent_writes || contact.has_sole_writes).then(|| Objection::UnsentWrites(name.clone()))
     }
 
     /// Whether a new home of the slot is filling, or an old one is handing over.

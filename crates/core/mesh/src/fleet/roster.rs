@@ -13,6 +13,7 @@ use super::board::{Board, Facts};
 use super::line::Line;
 use super::links::{LinkState, Parting};
 use super::lost_disks::dropped_between;
+use super::sole::SoleWrites;
 use super::unsent::{backlog_elsewhere, own_writes_lacked};
 use super::{Fate, Finding, Fleet, LinkBacklog, Loss, LostDisk, LostDisks, Message, Surroundings, telling};
 use crate::NotebookError;
@@ -49,6 +50,7 @@ pub(crate) struct Roster {
     linked: BTreeSet<CellId>,
     /// What a core cell has told this field cell.
     told_losses: Vec<Loss>,
+    sole_writes: SoleWrites,
     /// What the disk had at the last reading.
     reviewed: Arc<Knowledge>,
     is_changed: bool,
@@ -125,6 +127,14 @@ impl Roster {
     pub(super) fn note_known(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
         if let Some(line) = self.lines.get_mut(cell).filter(|_| around.own.is_core()) {
             line.note_known(cell, theirs, around);
+        }
+    }
+
+    /// The linked cell has confirmed all this, and no more, on its link.
+    pub(super) fn note_confirmed(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
+        self.note_known(cell, theirs, around);
+        if around.own.is_core() {
+            self.sole_writes.note_confirmed(cell, theirs, around);
         }
     }
 
@@ -231,10 +241,11 @@ impl Roster {
             (self.is_changed, self.look_at) = (false, uptime + NEWS_GAP);
             self.look(around);
         }
-        let may_have_arrived = self.board.unsent.is_waiting() && around.known != self.reviewed;
+        let has_news = (around.own.is_core() || self.board.unsent.is_waiting()) && around.known != self.reviewed;
+        let is_waiting = self.sole_writes.needs_reading() || self.lines.values().any(Line::needs_reading);
         let times = [
             self.is_changed.then_some(self.look_at),
-            (may_have_arrived || self.lines.values().any(Line::needs_reading)).then_some(self.read_at),
+            (has_news || is_waiting).then_some(self.read_at),
             around.own.is_core().then_some(self.save_at.max(self.look_at)),
         ];
         times.into_iter().flatten().min()
@@ -273,6 +284,7 @@ impl Roster {
         }
         self.board.unsent.review(around);
         self.is_changed |= self.board.unsent.has_news();
+        self.is_changed |= around.own.is_core() && self.sole_writes.take_reading(&self.reviewed, around);
         self.reviewed = around.known.clone();
     }
 
@@ -321,7 +333,11 @@ impl Roster {
     fn tell_links(&mut self, around: &Surroundings) {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
-        let direct = in_service.map(|(cell, line)| (cell.clone(), line.link()));
+        let direct = in_service.map(|(cell, line)| {
+            let is_core = around.map.cell(cell).is_some_and(Cell::is_core);
+            let has_sole_writes = if is_core { self.sole_writes.are_here } else { self.sole_writes.are_at(cell) };
+            (cell.clone(), LinkState { has_sole_writes, ..line.link() })
+        });
         let relayed =
             self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
