@@ -237,18 +237,18 @@ async fn every_voter_is_wiped_while_another_core_cell_that_has_the_data_is_dark(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn every_disk_is_wiped_and_the_cluster_starts_empty_once_all_have_met_or_an_operator_says_so() -> Result<()> {
+async fn every_disk_is_wiped_and_the_cluster_starts_empty_only_when_an_operator_says_so() -> Result<()> {
     let cluster = start(1, 1).await?;
-    cluster.run("core-1", "SET last 1").await?;
-    wipe_all(&cluster, &cluster.names()).await?;
-    cluster.wait_until_caught_up().await?;
-    assert_eq!(cluster.run("core-1", "INCR last").await?, "1");
-
-    cluster.kill("field-1").await?;
-    wipe_all(&cluster, &cluster.names_in(Tier::Core)).await?;
-    never_denies(&cluster, "last").await?;
-    cluster.run("core-1", "MESH RESTOREVOTERS").await?;
-    assert_eq!(run_when_ready(&cluster, "core-1", "EXISTS last").await?, "0");
+    for is_ship_running in [true, false] {
+        run_when_ready(&cluster, "core-1", "SET last 1").await?;
+        if !is_ship_running {
+            cluster.kill("field-1").await?;
+        }
+        wipe_all(&cluster, &if is_ship_running { cluster.names() } else { cluster.names_in(Tier::Core) }).await?;
+        never_denies(&cluster, "last").await?;
+        cluster.run("core-1", "MESH RESTOREVOTERS").await?;
+        assert_eq!(run_when_ready(&cluster, "core-1", "EXISTS last").await?, "0");
+    }
     Ok(())
 }
 

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use cellmesh_crdt::CellId;
 use cellmesh_map::{Map, Version};
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::AppendEntriesRequest;
 use openraft::{Config, EntryPayload, Snapshot, SnapshotPolicy};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -21,7 +23,7 @@ use crate::machine::Machine;
 use crate::message::{Answer, Envelope, Greeting, RaftRequest, Request};
 use crate::pace::{ANSWER_TIME_MAX, Pace, Wait};
 use crate::remote_voter::RemoteVoters;
-use crate::types::{MapState, Raft, VoterId};
+use crate::types::{MapState, Raft, Types, VoterId};
 use crate::{Options, Transport};
 
 /// How long a message waits for a Raft node that is starting.
@@ -177,7 +179,8 @@ impl Node {
         });
     }
 
-    /// Saves what this cell has heard of the other disks, if that is news to its own.
+    /// Saves what this cell has heard of the other disks, if that is news to its own. It must do so before a change
+    /// counts on this disk, or a restart would leave no witness of what the others promised.
     pub async fn save_stamps(&self) -> io::Result<()> {
         let ledger = self.ledger();
         let stamps = self.stamps(&ledger.saved());
@@ -249,7 +252,8 @@ impl Node {
             Request::Greet => Some(Answer::Greeting(self.greeting())),
             Request::Lead { command, elect } => self.lead(command, elect).await.map(Answer::Written),
             Request::Raft(id, request) if id == saved.id && envelope.group == saved.group => {
-                self.answer_raft(&ledger, request).await
+                let answer = self.answer_raft(&ledger, request).await;
+                self.save_stamps().await.ok().and(answer)
             }
             Request::Raft(..) => None,
         };
@@ -259,6 +263,13 @@ impl Node {
     async fn answer_raft(&self, ledger: &Arc<Ledger>, request: RaftRequest) -> Option<Answer> {
         let raft = self.raft_of(ledger).await?;
         match request {
+            RaftRequest::Append(request) if overrules(&request, &raft, &ledger.saved()) => {
+                tracing::warn!(
+                    "the other voters have forgotten changes to the map; the cell rejoins them as a learner"
+                );
+                self.start_over(Saved::estranged);
+                None
+            }
             RaftRequest::Append(request) => {
                 raft.append_entries(request).await.ok().map(|done| Answer::Append(done.into()))
             }
@@ -283,4 +294,14 @@ impl Node {
         let (is_first_start, canvassed) = (self.options.is_first_start, self.options.canvassed.borrow().clone());
         Greeting { id: saved.id.clone(), group: saved.group, voters, map_version, is_first_start, canvassed }
     }
+}
+
+/// Whether a leader has other entries in the place of some that this cell has applied, as when several disks went back
+/// together. openraft takes that for impossible, and would go on with a map that the log does not lead to.
+fn overrules(request: &AppendEntriesRequest<Types>, raft: &Raft, saved: &Saved) -> bool {
+    let applied = raft.metrics().borrow_watched().last_applied.as_ref().map(|applied| applied.index);
+    let mut theirs = request.prev_log_id.iter().chain(request.entries.iter().map(|entry| &entry.log_id));
+    saved.vote.as_ref().is_none_or(|vote| request.vote >= *vote)
+        && theirs
+            .any(|id| Some(id.index) <= applied && saved.entries.get(&id.index).is_some_and(|own| own.log_id != *id))
 }

@@ -92,7 +92,7 @@ impl Node {
         };
         let outcome = timeout(self.pace.of(WRITE_WAIT), writes).await.ok()?;
         self.news.notify_one();
-        outcome
+        self.save_stamps().await.ok().and(outcome)
     }
 
     /// The map that the log must have before any change, unless it has it already.

@@ -36,9 +36,13 @@ pub fn start(
     known: watch::Receiver<Option<Arc<Map>>>,
     canvassed: watch::Receiver<BTreeSet<CellId>>,
 ) -> Result<Arc<Consensus>> {
-    let first_cells =
-        settings.founders.iter().filter_map(|name| settings.cluster.cells.iter().find(|cell| cell.name == *name));
-    let specs = first_cells.map(spec_of).collect::<Result<Vec<_>>>()?;
+    let cells = &settings.cluster.cells;
+    let mut first_cells = Vec::from_iter(settings.founders.iter().filter_map(|name| settings.cluster.cell(name)));
+    // The first core cells may all have been replaced since.
+    if first_cells.iter().all(|cell| cell.tier == Tier::Field) {
+        first_cells.extend(cells.iter().filter(|cell| cell.tier == Tier::Core));
+    }
+    let specs = first_cells.into_iter().map(spec_of).collect::<Result<Vec<_>>>()?;
     let (copies, founders) = (settings.cluster.copies, first_voters(&specs));
     // Voters that all start on empty disks form the same cluster again, so the other cells' data can refill them.
     let cluster = ClusterId(xxh3_64(folder.credentials()?.authority_pem.trim().as_bytes()));
@@ -48,7 +52,7 @@ pub fn start(
         place,
         founders: founders.clone(),
         first_map: Box::new(move || Map::first(cluster, copies, &specs, &founders)),
-        cells: settings.cluster.cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
+        cells: cells.iter().map(|cell| (cell.name.clone(), cell.tier)).collect(),
         is_first_start: folder.is_first_start(),
         canvassed,
         known,

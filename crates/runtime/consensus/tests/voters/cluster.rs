@@ -20,13 +20,20 @@ struct Switchboard {
     running: Mutex<BTreeMap<CellId, Weak<Consensus>>>,
     calls: AtomicU64,
     round_trip: Mutex<Duration>,
+    /// The callers and callees that have no link.
+    cuts: Mutex<BTreeSet<(CellId, CellId)>>,
 }
 
-impl Transport for Switchboard {
+/// One cell's way to the others.
+struct Extension(CellId, Arc<Switchboard>);
+
+impl Transport for Extension {
     fn call(&self, cell: &CellId, request: Bytes) -> BoxFuture<'static, Option<Bytes>> {
-        self.calls.fetch_add(1, Ordering::Relaxed);
-        let callee = self.running.lock().get(cell).and_then(Weak::upgrade);
-        let round_trip = *self.round_trip.lock();
+        let Self(caller, board) = self;
+        board.calls.fetch_add(1, Ordering::Relaxed);
+        let is_cut = board.cuts.lock().contains(&(caller.clone(), cell.clone()));
+        let callee = board.running.lock().get(cell).and_then(Weak::upgrade).filter(|_| !is_cut);
+        let round_trip = *board.round_trip.lock();
         Box::pin(async move {
             if !round_trip.is_zero() {
                 tokio::time::sleep(round_trip).await;
@@ -94,7 +101,8 @@ impl Cluster {
             first_map,
             known,
         };
-        let consensus = Arc::new(Consensus::start(options, self.switchboard.clone()).unwrap());
+        let extension = Arc::new(Extension(me.clone(), self.switchboard.clone()));
+        let consensus = Arc::new(Consensus::start(options, extension).unwrap());
         let (mut committed, known) = (consensus.committed(), self.known.clone());
         tokio::spawn(async move {
             while committed.changed().await.is_ok() {
@@ -128,6 +136,15 @@ impl Cluster {
 
     pub fn set_round_trip(&self, round_trip: Duration) {
         *self.switchboard.round_trip.lock() = round_trip;
+    }
+
+    pub fn separate(&self, one: usize, other: usize) {
+        let [one, other] = [one, other].map(|cell| self.specs[cell].name.clone());
+        self.switchboard.cuts.lock().extend([(one.clone(), other.clone()), (other, one)]);
+    }
+
+    pub fn heal(&self) {
+        self.switchboard.cuts.lock().clear();
     }
 
     pub fn calls(&self) -> u64 {

@@ -99,23 +99,78 @@ async fn an_old_disk_does_not_help_to_a_majority() {
 }
 
 #[tokio::test]
-async fn a_copy_does_not_vote_while_the_only_witness_of_what_it_forgot_is_away() {
-    let mut cluster = Cluster::formed(3).await;
+async fn an_old_disk_does_not_vote_while_the_only_witness_of_what_it_forgot_is_away() {
+    // A snapshot of the whole device is in the same place as the original.
+    let waits = async |is_copy: bool| {
+        let mut cluster = Cluster::formed(3).await;
+        cluster.mark(0, 1).await.unwrap();
+        cluster.until_marked(1, 1).await;
+        cluster.stop(2).await;
+        let backup = std::fs::read(cluster.file(1)).unwrap();
+        cluster.mark(0, 2).await.unwrap();
+        cluster.stop(0).await;
+        cluster.stop(1).await;
+        std::fs::write(cluster.file(1), backup).unwrap();
+        cluster.places[1] += u64::from(is_copy);
+        cluster.start(1);
+        cluster.start(2);
+        assert!(matches!(cluster.mark(2, 3).await, Err(ProposeError::NoMajority)));
+        cluster.start(0);
+        cluster.mark(1, 3).await.unwrap();
+        cluster.until_marked(1, 3).await;
+    };
+    tokio::join!(waits(true), waits(false));
+}
+
+#[tokio::test]
+async fn a_witness_that_stops_at_once_still_knows_that_a_disk_is_old() {
+    let exposes = async |old: usize, witness: usize| {
+        let mut cluster = Cluster::formed(3).await;
+        cluster.mark(0, 1).await.unwrap();
+        cluster.until_marked(1, 1).await;
+        cluster.stop(2).await;
+        let snapshot = std::fs::read(cluster.file(old)).unwrap();
+        cluster.mark(0, 2).await.unwrap();
+        let witness_disk = std::fs::read(cluster.file(witness)).unwrap();
+        for (cell, disk) in [(old, snapshot), (witness, witness_disk)] {
+            cluster.stop(cell).await;
+            std::fs::write(cluster.file(cell), disk).unwrap();
+        }
+        // The old disk hears both others, and the third voter hears nothing of the witness.
+        cluster.separate(witness, 2);
+        (0..3).for_each(|cell| cluster.start_knowing(cell, watch::Sender::new(None).subscribe()));
+        sleep(Duration::from_secs(1)).await;
+        cluster.stop(witness).await;
+        let outcome = cluster.mark(2, 3).await;
+        assert!(outcome.is_err() || cluster.map_at(2).unwrap().priorities().count() == 3, "a change was undone");
+    };
+    tokio::join!(exposes(0, 1), exposes(1, 0));
+}
+
+#[tokio::test]
+async fn a_voter_whose_applied_entries_are_overruled_ends_with_the_map_of_the_others() {
+    let mut cluster = Cluster::formed(5).await;
     cluster.mark(0, 1).await.unwrap();
-    cluster.until_marked(1, 1).await;
-    cluster.stop(2).await;
-    let backup = std::fs::read(cluster.file(1)).unwrap();
-    cluster.mark(0, 2).await.unwrap();
-    cluster.stop(0).await;
-    cluster.stop(1).await;
-    std::fs::write(cluster.file(1), backup).unwrap();
-    cluster.places[1] += 1;
-    cluster.start(1);
-    cluster.start(2);
-    assert!(matches!(cluster.mark(2, 3).await, Err(ProposeError::NoMajority)));
-    cluster.start(0);
-    cluster.mark(1, 3).await.unwrap();
-    cluster.until_marked(1, 3).await;
+    for cell in 1..5 {
+        cluster.until_marked(cell, 1).await;
+    }
+    cluster.stop(3).await;
+    cluster.stop(4).await;
+    let snapshots = [1, 2].map(|cell| (cell, std::fs::read(cluster.file(cell)).unwrap()));
+    cluster.mark(0, 9).await.unwrap();
+    (1..5).for_each(|cell| cluster.separate(0, cell));
+    for (cell, snapshot) in snapshots {
+        cluster.stop(cell).await;
+        std::fs::write(cluster.file(cell), snapshot).unwrap();
+    }
+    // No check can tell when two of a majority go back together.
+    (1..5).for_each(|cell| cluster.start_knowing(cell, watch::Sender::new(None).subscribe()));
+    cluster.mark(3, 2).await.unwrap();
+    cluster.mark(3, 3).await.unwrap();
+    cluster.until_marked(3, 3).await;
+    cluster.heal();
+    cluster.mark(3, 4).await.unwrap();
+    cluster.until_marked(0, 4).await;
 }
 
 #[tokio::test]
@@ -230,21 +285,18 @@ async fn voters_a_satellite_hop_apart_form_elect_and_replace_a_disk() {
 }
 
 #[tokio::test]
-async fn voters_that_have_lost_every_map_wait_for_the_last_cell_or_for_an_operator() {
-    let waits = async |by_operator: bool| {
-        // The sixth core cell is no voter, and is out of reach.
-        let mut cluster = Cluster::new(6);
+async fn voters_that_have_lost_every_map_wait_for_an_operator() {
+    // The settings of the first cells need not name those that came later, so hearing them all proves nothing.
+    let waits = async |cells: usize, voters: usize, canvassed: &[&str]| {
+        let mut cluster = Cluster::new(cells);
         cluster.has_run = true;
-        (0..5).for_each(|cell| cluster.start(cell));
+        cluster.canvassed.send_replace(canvassed.iter().map(|&cell| cell.into()).collect());
+        (0..voters).for_each(|cell| cluster.start(cell));
         assert!(matches!(cluster.mark(0, 1).await, Err(ProposeError::NoMajority)));
         assert_eq!(cluster.map_at(0), None);
-        if by_operator {
-            assert_eq!(cluster.cell(1).restore_voters().await.unwrap().len(), 5);
-        } else {
-            cluster.canvassed.send_replace(["core-5".into()].into());
-        }
+        assert_eq!(cluster.cell(voters / 2).restore_voters().await.unwrap().len(), voters);
         cluster.mark(0, 1).await.unwrap();
-        cluster.until_marked(4, 1).await;
+        cluster.until_marked(voters - 1, 1).await;
     };
-    tokio::join!(waits(true), waits(false));
+    tokio::join!(waits(6, 5, &[]), waits(6, 5, &["core-5"]), waits(1, 1, &[]));
 }
