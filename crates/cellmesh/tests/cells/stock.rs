@@ -131,7 +131,8 @@ async fn wait_until_held_back(cluster: &Cluster, cell: &str, amount: u32) -> Res
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn what_a_lost_home_issued_to_a_dark_ship_is_not_issued_again_and_the_rest_is_once_that_is_back() -> Result<()> {
+async fn what_a_lost_home_issued_to_a_dark_ship_is_not_issued_again_and_the_rest_is_once_it_is_reclaimed() -> Result<()>
+{
     for is_wiped in [true, false] {
         let cluster = &start(3, 1).await?;
         let (home, other, backup) = issue_to_the_ship_alone(cluster).await?;
@@ -152,6 +153,8 @@ async fn what_a_lost_home_issued_to_a_dark_ship_is_not_issued_again_and_the_rest
 
         cluster.relay.heal();
         cluster.wait_for_reply_everywhere("STOCK.SHARES rice", "[*, 40]").await?;
+        assert!(is_short(cluster, &home, "STOCK.TAKE rice 40").await?);
+        assert_eq!(cluster.run(&other, format!("STOCK.RECLAIM rice {home}")).await?, "40");
         cluster.wait_for_reply(&home, "STOCK.TAKE rice 40", "0").await?;
         assert_eq!(cluster.run(&home, "MESH CONFLICTS rice").await?, "[]");
     }
@@ -159,7 +162,7 @@ async fn what_a_lost_home_issued_to_a_dark_ship_is_not_issued_again_and_the_rest
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed_or_that_home_is_back() -> Result<()> {
+async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed() -> Result<()> {
     let cluster = &start(3, 1).await?;
     cluster.wait_until_caught_up().await?;
     for key in ["rice", "oil"] {
@@ -180,6 +183,7 @@ async fn a_retired_homes_stock_passes_on_only_when_it_is_reclaimed_or_that_home_
     cluster.change_map("core-1", "MESH ADMIT core-3").await?;
     cluster.relay.heal();
     cluster.wait_for_reply("core-1", "STOCK.GET rice", "[40, 40]").await?;
+    assert_eq!(cluster.run("core-1", "STOCK.RECLAIM rice core-3").await?, "40");
     cluster.wait_for_reply("core-1", "STOCK.TAKE rice 40", "0").await
 }
 
@@ -210,7 +214,7 @@ async fn the_cores_share_is_issued_once_by_homes_that_are_cut_apart_and_follows_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_ship_issues_nothing_until_it_has_caught_up() -> Result<()> {
+async fn a_restored_ship_issues_its_old_share_only_once_that_is_reclaimed() -> Result<()> {
     let cluster = &start(3, 1).await?;
     cluster.run("field-1", "STOCK.ADD tents 50").await?;
     let backup = cluster.back_up("field-1").await?;
@@ -222,6 +226,10 @@ async fn a_restored_ship_issues_nothing_until_it_has_caught_up() -> Result<()> {
     assert!(reply(cluster, "field-1", "STOCK.TAKE tents 1").await?.starts_with("SHORT this cell's disk is a copy"));
 
     cluster.relay.heal();
+    cluster.wait_for_reply("field-1", "STOCK.GET tents", "[10, 10]").await?;
+    assert!(is_short(cluster, "field-1", "STOCK.TAKE tents 1").await?);
+    cluster.wait_for_reply("core-1", "STOCK.RECLAIM tents field-1", "10").await?;
+    cluster.wait_for_reply("core-1", "STOCK.GIVE tents field-1 10", "0").await?;
     cluster.wait_for_reply("field-1", "STOCK.GET tents", "[10, 10]").await?;
     cluster.wait_for_reply("field-1", "STOCK.TAKE tents 1", "9").await?;
     cluster.relay.isolate("field-1", Cut::Reset);

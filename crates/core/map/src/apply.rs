@@ -71,7 +71,7 @@ impl Map {
             Change::Remove(cell, claims) => self.remove(cell, claims),
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Restored(cell, claims) => self.note_restored(cell, claims),
-            Change::HeardOut(heard) => self.note_heard_out(heard),
+            Change::HeardOut(_) => {}
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }
         Ok(())

@@ -99,9 +99,9 @@ pub enum Change {
     RetireByForce(CellId),
     /// Puts all of the hash tag at this position in the slot that has its start, and pins it there.
     Join(Position),
-    /// A home runs on an old copy of its disk, and begins a new [term](crate::Range::term). Each claim has the old one.
+    /// A replica runs on an old copy of its disk, and begins a new [term](crate::Range::term). Each claim has the old one.
     Restored(CellId, Vec<Claim>),
-    /// A home has all that each of these cells knew of a range, once it had a map of the claim's version.
+    /// It changes nothing. A voter's stored log may have it.
     HeardOut(Vec<(CellId, Claim)>),
 }
 

@@ -139,6 +139,9 @@ impl Range {
     }
 
     pub(crate) fn remove(&mut self, cell: &CellId, version: Version) {
+        if self.member(cell).is_some_and(|member| !member.home) {
+            self.begin_term(cell, version);
+        }
         self.members.retain(|member| member.cell != *cell);
         (self.list_version, self.rebuilt) = (version, version);
     }

@@ -21,6 +21,7 @@ pub(crate) enum Petition {
     Remove(Vec<Claim>),
     Relist(Vec<Claim>),
     Pin(Vec<u16>),
+    Restored(Vec<Claim>),
 }
 
 impl Petition {
@@ -53,6 +54,7 @@ impl Petition {
             Self::Rejoin(claims) => Change::Rejoin(name.clone(), own(claims)),
             Self::Remove(claims) => Change::Remove(name.clone(), own(claims)),
             Self::Relist(claims) => Change::Relist(name.clone(), own(claims)),
+            Self::Restored(claims) => Change::Restored(name.clone(), own(claims)),
             Self::Pin(hash_slots) => {
                 let is_held =
                     |slot: &u16| *slot < HASH_SLOTS && is_granted(Position::of_hash_slots(*slot..=*slot).into());
@@ -71,6 +73,7 @@ impl Petition {
             Change::Rejoin(_, claims) => Self::Rejoin(claims),
             Change::Remove(_, claims) => Self::Remove(claims),
             Change::Relist(_, claims) => Self::Relist(claims),
+            Change::Restored(_, claims) => Self::Restored(claims),
             Change::Pin(hash_slots) => Self::Pin(hash_slots),
             _ => return None,
         })

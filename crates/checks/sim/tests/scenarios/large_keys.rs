@@ -189,7 +189,7 @@ fn a_fold_that_a_closing_missed_does_not_count_in_a_large_key() {
     cell = Cell::open(cell.disk.copy(), &indexed(1 << 30, 256), 2);
     cell.run("ZINCRBY z 3 folded", 1);
     cell.replica.open_round(&RING, 1).expect("the disk works");
-    cell.with_key("z", 1, |key| collect::anchor(key, b"\x04folded", 1));
+    cell.with_key("z", 1, |key| collect::anchor(key, b"\x04folded", 1, &|_| false));
     cell.with_key("z", 1, |key| {
         let stable = key.seen();
         collect::collect(key, b"\x04folded", 1, &stable);

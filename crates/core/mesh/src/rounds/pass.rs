@@ -200,12 +200,13 @@ impl Pass {
         let (unit, name) = (snapshot.load(stored, collect::concerns)?, &stored.unit.name);
         let closings = local.replica.closings_of(stored.position, &stored.key);
         let expiry = self.expiry.as_ref().filter(|(key, _)| *key == stored.key).map(|(_, expiry)| expiry);
-        let due_ms = collect::due_at_ms(&unit, expiry, &closings);
+        let is_retired = &|cell: &_| local.map().and_then(|map| map.cell(cell)).is_some_and(|cell| cell.is_retired());
+        let due_ms = collect::due_at_ms(&unit, expiry, &closings, is_retired);
         self.findings.needs_old_closings |= collect::needs_old_closings(&unit, &closings);
         earliest(&mut self.findings.round_due_ms, due_ms);
         match &self.work {
             _ if due_ms.is_none_or(|due_ms| due_ms > local.now.unix_ms) => Ok(()),
-            Work::Anchor { round } => write(&stored.key, |key| collect::anchor(key, name, *round), local),
+            Work::Anchor { round } => write(&stored.key, |key| collect::anchor(key, name, *round, is_retired), local),
             Work::Review { round } => write(&stored.key, |key| collect::review(key, name, *round), local),
             Work::Fold { round, stable } => {
                 write(&stored.key, |key| collect::collect(key, name, *round, &stable.at(&border_before(stored))), local)

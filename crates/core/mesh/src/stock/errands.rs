@@ -190,7 +190,7 @@ impl Shortages {
                 let has_met_home = errand.way.iter().any(|(cell, _)| is_home(cell));
                 let is_in_reach = |of: &Option<Holder>| match owner(range, of) {
                     Some(owner) => errand.has_been_at(&owner.cell),
-                    None => has_met_home && !matches!(of, Some(Holder::Field(_))),
+                    None => has_met_home && of.as_ref().is_none_or(Holder::is_home),
                 };
                 let in_reach = standing.others.iter().filter(|(of, _)| is_in_reach(of)).map(|(_, amount)| *amount);
                 let may_recover = self.stalled.iter().any(|cell| range.member(cell).is_some());
@@ -210,7 +210,7 @@ impl Shortages {
         let range = map.range_at(Position::of(&errand.key));
         let mut amounts = BTreeMap::<&CellId, u64>::new();
         for (of, amount) in standing.others.iter().filter(|(_, amount)| *amount > 0) {
-            let is_estate = !matches!(of, Some(Holder::Field(_)));
+            let is_estate = of.as_ref().is_none_or(Holder::is_home);
             let owner = owner(range, of).or_else(|| heir(range).filter(|_| is_estate));
             amounts.extend(owner.filter(|it| !errand.has_been_at(&it.cell)).map(|owner| (&owner.cell, *amount)));
         }
@@ -230,7 +230,7 @@ impl Shortages {
         if offer > 0 {
             probe!("stock: handed some over");
             // Homes halve their purses, so that they seldom have to ask. No client sees that.
-            let is_among_homes = local.is_core() && matches!(errand.recipient, Holder::Home(..));
+            let is_among_homes = local.is_core() && errand.recipient.is_home();
             let half = if is_among_homes { standing(&errand.key, Need::Amount(0), local).spendable / 2 } else { 0 };
             let (key, site, amount) = (&errand.key, &*local.view, offer.max(half));
             let hand_over = |locked: &mut dyn Key| stock::hand_over(locked, key, site, &errand.recipient, amount);

@@ -1,7 +1,6 @@
 //! The mesh's part in stock: it says who may take from which purse, and fetches stock from other cells.
 
 mod errands;
-mod lost_homes;
 mod proofs;
 mod site;
 
@@ -15,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::errands::Shortage;
 use self::errands::{Errand, Shortages, may_run_errand};
-use self::lost_homes::{Statement, Statements};
 pub use self::proofs::Proofs;
 use self::proofs::{Prover, tell_known};
 use crate::NotebookError;
@@ -34,19 +32,16 @@ pub(crate) enum Message {
     Seek(Errand),
     /// Hand over what you offered, and pass this back.
     Bring(Errand),
-    /// Pass these on to a home or, if you are one, tell the map once you know as much.
-    State(Vec<Statement>),
 }
 
 pub(crate) struct Stock {
     prover: Prover,
     shortages: Shortages,
-    statements: Statements,
 }
 
 impl Stock {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
-        Ok(Self { prover: Prover::open(replica)?, shortages: Shortages::default(), statements: Statements::default() })
+        Ok(Self { prover: Prover::open(replica)?, shortages: Shortages::default() })
     }
 
     pub fn proofs(&self) -> Arc<Proofs> {
@@ -54,7 +49,7 @@ impl Stock {
     }
 
     pub fn watches_replica(&self) -> bool {
-        self.prover.is_waiting() || !self.shortages.urgent.is_empty() || !self.statements.is_empty()
+        self.prover.is_waiting() || !self.shortages.urgent.is_empty()
     }
 
     /// Whether this cell must not leave the range yet, because the map does not know that its disk is a copy.
@@ -65,7 +60,6 @@ impl Stock {
     pub fn forget(&mut self, cell: &CellId) {
         self.prover.forget(cell);
         self.shortages.forget(cell);
-        self.statements.forget(cell);
     }
 
     pub fn handle_shortage(&mut self, shortage: Shortage) -> u64 {
@@ -90,38 +84,19 @@ impl Stock {
         self.shortages.urgent.retain(|(.., until)| *until > local.now.uptime);
         if let Some(map) = local.own_map() {
             self.prover.prove(&map, catch_up, local);
-            self.account_for_lost_homes(&map, proposals, local);
+            let ended = self.prover.terms_to_end(&map, local.name());
+            if !ended.is_empty() && !proposals.has_open(&Origin::Duty) {
+                proposals.propose_with_backoff(Change::Restored(local.name().clone(), ended), local);
+            }
         }
         if let Some(map) = local.map().cloned() {
             self.shortages.tend_shortages(&map, &self.prover, local);
         }
     }
 
-    fn account_for_lost_homes(&mut self, map: &Map, proposals: &mut Proposals, local: &mut Local) {
-        let (name, mut statements) = (local.name().clone(), std::mem::take(&mut self.statements));
-        statements.follow(map, &name, &local.replica);
-        let is_in_reach =
-            |cell: &CellId, version| local.is_trusted(map, cell) && local.peers[cell].version() >= version;
-        for (cell, mail) in statements.route(map, &name, is_in_reach) {
-            send_stock(&cell, Message::State(mail), local);
-        }
-        if local.is_core() && !proposals.has_open(&Origin::Duty) {
-            let restored = self.prover.terms_to_end(map, &name);
-            let heard = statements.covered(map, &name, &local.replica.published().knowledge);
-            let change = match (restored.is_empty(), heard.is_empty()) {
-                (false, _) => Some(Change::Restored(name, restored)),
-                (true, is_idle) => (!is_idle).then_some(Change::HeardOut(heard)),
-            };
-            change.map(|change| proposals.open(change, Origin::Duty, local));
-        }
-        self.statements = statements;
-    }
-
     /// The core cells that this one must reach for the sake of stock.
-    pub fn witnesses<'a>(&'a self, map: &'a Map, local: &'a Local) -> impl Iterator<Item = &'a CellId> {
-        let awaited =
-            self.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()));
-        awaited.chain(self.statements.homes_to_tell(map, local.name()))
+    pub fn witnesses<'a>(&'a self, map: &'a Map, _: &Local) -> impl Iterator<Item = &'a CellId> {
+        self.prover.proofs.awaited.iter().filter(|cell| map.cell(cell).is_some_and(|cell| cell.is_core()))
     }
 
     pub fn handle_link_stall(&mut self, cell: &CellId, is_stalled: bool) {
@@ -137,7 +112,6 @@ impl Stock {
         match message {
             Message::Ask(claims) => tell_known(&map, from, claims, local),
             Message::Known(answer) => self.prover.hear(from, answer),
-            Message::State(statements) if local.is_trusted(&map, from) => self.statements.hear(&map, from, statements),
             Message::Seek(errand) if may_run_errand(&map, from, &errand, local) => {
                 self.shortages.note_return(&errand);
                 self.shortages.seek(&map, errand, local);
@@ -146,7 +120,7 @@ impl Stock {
                 self.shortages.note_return(&errand);
                 self.shortages.bring_back(errand, local);
             }
-            Message::State(_) | Message::Seek(_) | Message::Bring(_) => {}
+            Message::Seek(_) | Message::Bring(_) => {}
         }
     }
 }

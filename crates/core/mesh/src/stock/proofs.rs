@@ -1,19 +1,20 @@
 //! Makes sure that a cell has every withdrawal from a purse before it takes from it.
 //!
-//! A cell that wrote them itself has them, unless its disk is a copy or new. An heir did not write them. Both ask each
-//! replica that may have some what it knows, and wait until they know as much. That is stricter than serving a range,
-//! for which one replica's word is enough.
+//! A cell that wrote them itself has them, unless its disk is a copy or new. The others may then lie in a backup, a
+//! courier's file or a dark cell, and turn up at any time. So it begins a new term, and with it a new purse, and nobody
+//! takes from the old one until an operator reclaims it.
 //!
-//! A home cannot wait for field cells, which may be dark for days. So a restored one begins a new term, and with it a
-//! new purse. The map notes the old one as [lost](LostHome), and nobody takes from that until they have all been heard.
+//! An heir did not write them. It asks each home what it knows, and waits until it knows as much. That is stricter than
+//! serving a range, for which one replica's word is enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellmesh_crdt::{Border, CellId, Knowledge, Position, RING, Spans, probe};
-use cellmesh_map::{Claim, LostHome, Map, Member, Range, Status, Version};
+use cellmesh_map::{Claim, Map, Member, Range, Status, Stretch, Version};
 use cellmesh_replica::{Note, Replica};
 use cellmesh_types::stock::Holder;
+use serde::{Deserialize, Serialize};
 
 use super::site::{heir, holder};
 use super::{Message, send_stock};
@@ -24,6 +25,7 @@ use crate::message::Bundle;
 use crate::notebook::{decode, encode};
 
 const UNPROVEN: &str = "mesh/stock-unproven";
+const INHERITED: &str = "mesh/stock-inherited";
 
 /// What a cell has made sure of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,11 +38,11 @@ pub struct Proofs {
 }
 
 /// A range's homes under one map. The heir has every withdrawal of all earlier ones, but for the lost.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Homes {
+    stretch: Stretch,
     pub version: Version,
     pub homes: Vec<Holder>,
-    pub lost: Vec<LostHome>,
 }
 
 enum Answer {
@@ -56,20 +58,22 @@ struct Inquiry {
 
 pub(super) struct Prover {
     pub proofs: Arc<Proofs>,
-    saved: Spans,
+    saved: Arc<Proofs>,
     was_in_doubt: bool,
     /// By the first position of their range.
     inquiries: BTreeMap<Position, Inquiry>,
-    /// The same for the terms that this home must end.
+    /// The same for the terms that this cell must end.
     ending: BTreeMap<Position, Version>,
 }
 
 impl Prover {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
-        let saved: Spans =
-            replica.note(UNPROVEN.as_bytes())?.map(|note| decode(&note, UNPROVEN)).transpose()?.unwrap_or_default();
-        let proofs = Arc::new(Proofs { unproven: saved.clone(), ..Proofs::default() });
-        Ok(Self { proofs, saved, was_in_doubt: false, inquiries: BTreeMap::new(), ending: BTreeMap::new() })
+        let unproven = replica.note(UNPROVEN.as_bytes())?.map(|note| decode(&note, UNPROVEN)).transpose()?;
+        let inherited = replica.note(INHERITED.as_bytes())?.map(|note| decode(&note, INHERITED)).transpose()?;
+        let (unproven, inherited) = (unproven.unwrap_or_default(), inherited.unwrap_or_default());
+        let proofs = Arc::new(Proofs { unproven, inherited, awaited: BTreeSet::new() });
+        let (inquiries, ending) = Default::default();
+        Ok(Self { saved: proofs.clone(), proofs, was_in_doubt: false, inquiries, ending })
     }
 
     pub fn is_unproven(&self, range: &Range) -> bool {
@@ -84,11 +88,9 @@ impl Prover {
         self.ending.iter().filter_map(claim).collect()
     }
 
-    /// Whether the purse of this term can have no withdrawals on field cells alone. If it can, it is to be replaced.
+    /// Whether the term has ended in which this disk was found to be a copy. If not, it is to be ended.
     fn has_new_purse(&mut self, range: &Range, own: &Member) -> bool {
-        !own.home
-            || range.members().iter().all(|member| member.home)
-            || *self.ending.entry(range.stretch.start).or_insert(range.term(own)) != range.term(own)
+        *self.ending.entry(range.stretch.start).or_insert(range.term(own)) != range.term(own)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -112,18 +114,21 @@ impl Prover {
     }
 
     fn save(&mut self, replica: &Replica) {
-        let note = || Note { name: UNPROVEN.into(), value: Some(encode(&self.proofs.unproven).into()) };
-        if self.saved != self.proofs.unproven && replica.put_notes(vec![note()]).is_ok() {
-            self.saved = self.proofs.unproven.clone();
+        let Proofs { unproven, inherited, .. } = &*self.proofs;
+        let notes = || {
+            let values = [(UNPROVEN, encode(unproven)), (INHERITED, encode(inherited))];
+            values.map(|(name, value)| Note { name: name.into(), value: Some(value.into()) }).into()
+        };
+        if (unproven, inherited) != (&self.saved.unproven, &self.saved.inherited) && replica.put_notes(notes()).is_ok()
+        {
+            self.saved = self.proofs.clone();
         }
     }
 
     /// Notes where the disk may lack its own writes.
     pub fn note_doubts(&mut self, local: &Local) {
-        let entry = local.map().and_then(|map| map.cell(local.name()));
-        // A home on a new disk is listed anew, and so has a new purse.
-        let had_other_disk = entry.is_some_and(|it| it.announced > 0 && it.disk != Some(local.notebook.state.disk));
-        let is_in_doubt = local.is_suspect() || (had_other_disk && !local.is_core());
+        // The map gives a new disk a new purse by itself.
+        let is_in_doubt = local.is_suspect();
         let is_news = !std::mem::replace(&mut self.was_in_doubt, is_in_doubt) && is_in_doubt;
         for span in if is_news { Spans::from_iter([RING.clone()]) } else { local.replica.damaged() } {
             let proofs = Arc::make_mut(&mut self.proofs);
@@ -144,7 +149,7 @@ impl Prover {
             proofs.unproven = before.unproven.clone();
         }
         for range in map.ranges_over(&before.unproven).filter(|_| !local.is_suspect()).collect::<Vec<_>>() {
-            let leaving = range.member(local.name()).filter(|own| own.status == Status::Leaving);
+            let leaving = range.member(local.name()).filter(|own| own.home && own.status == Status::Leaving);
             if leaving.is_some_and(|own| !self.has_new_purse(range, own)) {
                 proofs.unproven.insert(range.span());
             }
@@ -154,11 +159,10 @@ impl Prover {
             let (start, version) = (range.stretch.start, range.list_version.max(range.wiped));
             let (is_unproven, is_heir) = (before.unproven.overlaps(&range.span()), heir(range) == Some(own));
             // Its listing is older than any that the proof leaves out, so the proof still holds for those.
-            let mut inherited = before
-                .inherited
-                .get(&start)
-                .filter(|homes| is_heir && homes.homes.contains(&holder(range, own)))
-                .cloned();
+            let earlier_proof = before.inherited.range(..=start).next_back().map(|(_, homes)| homes);
+            let mut inherited = earlier_proof
+                .filter(|it| is_heir && it.stretch.encloses(range.stretch) && it.homes.contains(&holder(range, own)))
+                .map(|homes| Homes { stretch: range.stretch, ..homes.clone() });
             if is_unproven || (is_heir && inherited.as_ref().is_none_or(|homes| homes.version < version)) {
                 let claim = Claim { stretch: range.stretch, version };
                 let inquiry = earlier.remove(&start).filter(|inquiry| inquiry.claim == claim);
@@ -180,15 +184,12 @@ impl Prover {
                         true
                     }
                 });
-                // A lost home may have passed a field cell's withdrawals to these alone.
-                let unheard = range.lost_homes().iter().flat_map(|lost| &lost.awaited);
-                awaited.extend(unheard.filter(|cell| is_unproven && !own.home && range.member(cell).is_some()));
                 let is_current = awaited.is_empty() && catch_up.serves(range.stretch);
                 if is_current && (!is_unproven || self.has_new_purse(range, own)) {
                     probe!("stock: a cell made sure of its purses");
                     let homes =
                         range.members().iter().filter(|member| member.home).map(|home| holder(range, home)).collect();
-                    inherited = is_heir.then_some(Homes { version, homes, lost: range.lost_homes().to_vec() });
+                    inherited = is_heir.then_some(Homes { stretch: range.stretch, version, homes });
                 } else {
                     self.inquiries.insert(start, inquiry);
                     if is_unproven {
@@ -212,15 +213,12 @@ impl Prover {
     }
 }
 
-/// The replicas that may have withdrawals of this one's that no other has.
+/// The replicas that may have withdrawals from an estate, or a later map than this one's disk.
 fn witnesses<'a>(map: &'a Map, range: &'a Range, own: &'a Member) -> impl Iterator<Item = &'a CellId> {
     let others = || range.members().iter().filter(|it| it.cell != own.cell);
     let has_other_home = others().any(|member| member.home);
-    let is_neighbor = move |cell: &CellId| map.are_neighbors(&own.cell, cell);
     let has_started = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.announced > 0);
-    let is_witness = move |it: &&Member| {
-        (it.home || is_neighbor(&it.cell) || (own.home && !has_other_home)) && has_started(&it.cell)
-    };
+    let is_witness = move |it: &&Member| (it.home || (own.home && !has_other_home)) && has_started(&it.cell);
     others().filter(is_witness).map(|member| &member.cell)
 }
 

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Position};
 use cellmesh_map::{CellSpec, Change, Range};
-use cellmesh_mesh::Shortage;
+use cellmesh_mesh::{RoundsConfig, Shortage};
 use cellmesh_replica::Access;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_types::stock::Need;
 use cellmesh_types::testing::show;
 use cellmesh_types::{Command, conflicts};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rand::prelude::*;
 
 use crate::world::{World, field};
@@ -77,6 +77,32 @@ impl World {
                 .any(|home| home.as_str() != core && self.view(home.as_str()).serves(range.stretch.start))
         };
         self.map.ranges().all(has_other_copy)
+    }
+
+    /// An operator frees all that is held back.
+    fn reclaim_all(&mut self) {
+        let home = self.homes(KEY).remove(0);
+        CORES.iter().chain(&FIELDS).for_each(|cell| _ = self.run(&home, &format!("STOCK.RECLAIM K {cell}")));
+        self.heal();
+    }
+
+    fn heir(&self) -> String {
+        let homes = self.map.range_at(Position::of(KEY.as_bytes())).members().iter().filter(|member| member.home);
+        homes.min_by_key(|member| member.since).unwrap().cell.to_string()
+    }
+
+    /// The heir adds 100, and gives them to the cell.
+    fn supply(&mut self, cell: &str) -> String {
+        let heir = self.heir();
+        self.run(&heir, "STOCK.ADD K 100");
+        self.run(&heir, &format!("STOCK.GIVE K {cell} 100"));
+        self.heal();
+        heir
+    }
+
+    fn change(&mut self, change: Change) {
+        self.map.apply(&change).unwrap();
+        self.run_for(Duration::from_secs(10));
     }
 
     fn heal(&mut self) {
@@ -159,6 +185,9 @@ fn no_purse_is_ever_overdrawn_and_all_that_is_left_can_be_taken_anywhere() {
         let mut world = cluster(1 + seed as usize % 3);
         let total = play(&mut world, random, seed % 2 == 1);
         world.heal();
+        if total.is_none() {
+            world.reclaim_all();
+        }
         let takers = world.homes(KEY).into_iter().chain(FIELDS.map(String::from)).collect_vec();
         let taker = takers.choose(random).unwrap();
         let seen = world.run(taker, "STOCK.GET K").unwrap();
@@ -171,7 +200,7 @@ fn no_purse_is_ever_overdrawn_and_all_that_is_left_can_be_taken_anywhere() {
 }
 
 #[test]
-fn a_restored_ship_waits_for_the_neighbor_that_has_its_last_take() {
+fn a_restored_ship_takes_nothing_from_a_purse_whose_last_take_a_dark_neighbor_has() {
     let mut world = cluster(3);
     world.run("camp", "STOCK.ADD K 50");
     world.heal();
@@ -183,11 +212,138 @@ fn a_restored_ship_waits_for_the_neighbor_that_has_its_last_take() {
     world.restore("camp", backup);
     for _ in 0..2 {
         world.run_until(|world| world.serves("camp", KEY));
-        assert!(world.take("camp", 40).ends_with("caught up with: truck"));
+        assert!(world.take("camp", 40).starts_with("SHORT 50 are held back, because camp"));
         world.restart("camp");
     }
     world.heal();
-    assert_eq!(world.run("camp", "STOCK.TAKE K 10").unwrap(), "0");
+    world.reclaim_all();
+    assert_eq!(world.take("camp", 10), "0");
+}
+
+#[test]
+fn takes_that_were_lost_with_a_disk_and_turn_up_later_overdraw_nothing() {
+    for (is_ship, is_restored, has_ships) in iproduct!([true, false], [true, false], [true, false]) {
+        let mut world = if has_ships || is_ship { cluster(3) } else { World::new(3, 3, &[]) };
+        let cell = &if is_ship { "ship".into() } else { world.heir() };
+        world.supply(cell);
+        let backup = world.backup(cell);
+        world.dark.insert(cell.as_str().into());
+        world.tick();
+        assert_eq!(world.run(cell, "STOCK.TAKE K 70").unwrap(), "30");
+        let first_disk = world.backup(cell);
+        match is_restored {
+            true => world.restore(cell, backup),
+            false => world.start_on(cell, MemoryDisk::default()),
+        }
+        world.heal();
+        assert!(world.take(cell, 100).starts_with("SHORT 100 are held back"), "at {cell}, restored: {is_restored}");
+        world.run(cell, "STOCK.ADD K 5");
+        assert_eq!(world.take(cell, 5), "100", "new stock is not held back");
+        world.heal();
+        world.restore(cell, first_disk);
+        world.heal();
+        world.reclaim_all();
+        assert_eq!(world.take(cell, 30), "0");
+        assert_eq!(world.overdrafts(cell), [""; 0]);
+    }
+}
+
+#[test]
+fn a_reclaimed_share_waits_for_a_home_that_has_its_last_take() {
+    let mut world = cluster(3);
+    let heir = world.supply("ship");
+    let aside = world.homes(KEY).into_iter().find(|home| *home != heir).unwrap();
+    world.dark.extend(["ship", &aside].map(CellId::from));
+    world.tick();
+    world.run("ship", "STOCK.TAKE K 60");
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.run(&aside, "STOCK.GET K").unwrap(), "[40, 0]");
+    world.kill("ship");
+    world.change(Change::Retire("ship".into()));
+    assert_eq!(world.run(&heir, "STOCK.RECLAIM K ship").unwrap(), "100");
+    assert!(world.take(&heir, 100).starts_with("SHORT"));
+    world.heal();
+    assert_eq!(world.take(&heir, 40), "0");
+}
+
+#[test]
+fn a_ship_that_holds_a_key_again_leaves_its_old_purse_to_a_reclaim_under_an_old_map() {
+    let mut world = cluster(3);
+    let (heir, east) = (world.supply("ship"), "{east}".parse().unwrap());
+    world.change(Change::Release("ship".into(), east));
+    world.heal();
+    world.dark.insert(heir.as_str().into());
+    world.tick();
+    world.change(Change::Hold("ship".into(), east));
+    world.run_until(|world| world.serves("ship", KEY));
+    assert_eq!(world.run(&heir, "STOCK.RECLAIM K ship").unwrap(), "100");
+    assert_eq!(world.run(&heir, "STOCK.TAKE K 100").unwrap(), "0");
+    assert!(world.take("ship", 100).starts_with("SHORT"));
+}
+
+#[test]
+fn an_heir_that_restarts_takes_from_an_estate_while_another_home_is_down() {
+    let mut world = cluster(3);
+    let (former, slot) = (world.heir(), world.map.slot_at(Position::of(KEY.as_bytes())).clone());
+    world.supply(&former);
+    let new = CORES.into_iter().find(|core| !slot.homes.contains(&(*core).into())).unwrap();
+    world.change(Change::Move { slot: slot.id, from: former.as_str().into(), to: new.into() });
+    world.heal();
+    world.kill(new);
+    let heir = world.heir();
+    world.restart(&heir);
+    world.run_until(|world| world.serves(&heir, KEY));
+    assert_eq!(world.take(&heir, 1), "99");
+}
+
+#[test]
+fn a_snapshot_takes_nothing_again_that_a_neighbor_in_reach_has_heard_of() {
+    let mut world = cluster(3);
+    world.supply("camp");
+    let snapshot = world.backup("camp");
+    world.cut.extend(iproduct!(["camp", "truck"], CORES).map(|(field, core)| (field.into(), core.into())));
+    world.tick();
+    world.run("camp", "STOCK.TAKE K 100");
+    world.run_for(Duration::from_secs(20));
+    assert_eq!(world.run("truck", "STOCK.GET K").unwrap(), "[0, 0]");
+    world.cut.retain(|(field, _)| field.as_str() == "truck");
+    world.start_on("camp", snapshot);
+    world.run_until(|world| world.serves("camp", KEY));
+    assert!(world.run("camp", "STOCK.TAKE K 100").unwrap().starts_with("SHORT"));
+}
+
+/// A plain restart leaves the same bytes and brings the same messages, and after that the ship must issue.
+#[test]
+#[should_panic(expected = "issued twice")]
+fn a_snapshot_whose_later_takes_are_out_of_reach_issues_nothing_twice() {
+    let mut world = cluster(3);
+    world.supply("ship");
+    let snapshot = world.backup("ship");
+    world.run("ship", "STOCK.TAKE K 100");
+    world.heal();
+    world.dark.insert("ship".into());
+    world.start_on("ship", snapshot);
+    world.run_until(|world| world.serves("ship", KEY));
+    world.run("ship", "STOCK.TAKE K 100");
+    world.heal();
+    assert_ne!(world.overdrafts("truck"), ["ship=-100"], "issued twice");
+}
+
+/// The core sees the same whether the lost ship has issued all or nothing.
+#[test]
+#[should_panic(expected = "issued twice")]
+fn a_reclaim_of_a_share_that_was_issued_from_unheard_issues_nothing_twice() {
+    let mut world = cluster(3);
+    let heir = world.supply("ship");
+    world.dark.insert("ship".into());
+    world.tick();
+    world.run("ship", "STOCK.TAKE K 100");
+    world.change(Change::Retire("ship".into()));
+    world.run(&heir, "STOCK.RECLAIM K ship");
+    world.take(&heir, 100);
+    world.change(Change::Admit("ship".into()));
+    world.heal();
+    assert_ne!(world.overdrafts("truck"), ["ship=-100"], "issued twice");
 }
 
 #[test]
@@ -216,5 +372,33 @@ fn a_restored_home_that_is_the_last_current_one_goes_on_serving() {
     let backup = world.backup(to);
     world.restore(to, backup);
     world.heal();
+    world.reclaim_all();
     assert_eq!(world.take(to, 50), "0");
+}
+
+#[test]
+fn takes_of_a_ship_that_was_retired_for_longer_than_the_horizon_count() {
+    let mut world = cluster(3);
+    let rounds = RoundsConfig::for_horizon(Duration::from_secs(3));
+    world.limits.mesh.as_mut().unwrap().rounds = rounds;
+    let heir = world.supply("ship");
+    world.run("ship", "STOCK.TAKE K 10");
+    world.heal();
+    world.dark.insert("ship".into());
+    world.tick();
+    world.run("ship", "STOCK.TAKE K 90");
+    world.change(Change::Retire("ship".into()));
+    // It gives the round something to fold.
+    for core in world.homes(KEY) {
+        world.run(&core, "STOCK.ADD K 1");
+        world.run(&core, &format!("STOCK.GIVE K {heir} 1"));
+        world.restart(&core);
+        world.settle();
+    }
+    let rounds = |world: &World| world.map.range_at(Position::of(KEY.as_bytes())).rounds.clone();
+    world.run_until(|world| rounds(world).latest > 0 && !rounds(world).is_open);
+    world.run_for(Duration::from_secs(5));
+    world.change(Change::Admit("ship".into()));
+    world.heal();
+    assert_eq!(world.run(&heir, "STOCK.GET K").unwrap(), "[3, 3]");
 }

@@ -6,13 +6,16 @@
 mod losers;
 mod numbers;
 
-use cellmesh_crdt::{Blob, Closing, Dot, Key, Part, Unit, Vector};
+use cellmesh_crdt::{Blob, CellId, Closing, Dot, Key, Part, Unit, Vector};
 
 pub use self::losers::CONFLICT_KEPT_MS;
 use crate::expiry::{self, Expiry};
 use crate::kind::for_each_unit;
 use crate::number::{self, Item, Number, Role};
 use crate::payload::Buffer;
+
+/// Tells the cells that no round waits for, and that may yet be admitted again.
+pub type IsRetired<'a> = &'a dyn Fn(&CellId) -> bool;
 
 /// What a round may take for granted: every replica has seen these writes, and has gone on to this round.
 struct Stable<'a> {
@@ -77,19 +80,19 @@ pub fn needs_old_closings(unit: &Unit, closings: &[Closing]) -> bool {
 /// From when on a new round would shrink the unit, by a clock in milliseconds, if it ever would.
 ///
 /// `expiry` is the key's unit of deadlines, if it has one.
-pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing]) -> Option<u64> {
+pub fn due_at_ms(unit: &Unit, expiry: Option<&Unit>, closings: &[Closing], is_retired: IsRetired) -> Option<u64> {
     let setting = Setting { closings, expiry: &expiry.map(|unit| Expiry::read(unit, u64::MAX)).unwrap_or_default() };
     let everything = Stable { round: u64::MAX, has: &|_| true };
     let mut plan = Plan::default();
-    numbers::anchor(unit, &setting, everything.round, &mut plan);
+    numbers::anchor(unit, &setting, everything.round, is_retired, &mut plan);
     numbers::collect(unit, closings, &everything, &mut plan);
     let now = (!plan.puts.is_empty() || !plan.removals.is_empty()).then_some(0);
     now.or_else(|| losers::find(unit, setting.expiry, &everything).map(|loser| loser.due_at_ms).min())
 }
 
 /// Anchors each number that a fold of this round would shrink. Every replica's runs of earlier rounds must be here.
-pub fn anchor(key: &mut dyn Key, unit_name: &[u8], round: u64) {
-    change(key, unit_name, round, |unit, setting, plan| numbers::anchor(unit, setting, round, plan));
+pub fn anchor(key: &mut dyn Key, unit_name: &[u8], round: u64, is_retired: IsRetired) {
+    change(key, unit_name, round, |unit, setting, plan| numbers::anchor(unit, setting, round, is_retired, plan));
 }
 
 /// Takes back the anchors that would not expire with their numbers. Every deadline that had not seen them must be

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use cellmesh_crdt::{Blob, Closing, Dot, Unit, probe};
 
-use super::{Plan, Setting, Stable};
+use super::{IsRetired, Plan, Setting, Stable};
 use crate::expiry::Expiry;
 use crate::number::{self, Amount, Cut, Fold, Item, Number, Role, Run, Terms, Void};
-use crate::{Kind, payload};
+use crate::{Kind, payload, stock};
 
 /// The unit's numbers, less those that show a conflict: these wait for someone to assign or delete them.
 fn undoubted<'a>(unit: &'a Unit, closings: &'a [Closing]) -> impl Iterator<Item = (&'a [u8], Number<'a>)> {
@@ -36,9 +36,11 @@ fn fate_of_fold(number: &Number, round: u64, expiry: &Expiry) -> Option<Dot> {
     items.map(|item| common_fate(item, expiry)).reduce(Option::and)?.filter(|_| is_whole)
 }
 
-pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, plan: &mut Plan) {
+pub(super) fn anchor(unit: &Unit, setting: &Setting, round: u64, is_retired: IsRetired, plan: &mut Plan) {
     let Setting { closings, expiry } = setting;
-    for (place, number) in undoubted(unit, closings) {
+    // A retired cell may go on taking from its purse, and a fold would set those takes aside.
+    let may_fold = |place| stock::holder_at(unit, place).is_none_or(|holder| !is_retired(holder.cell()));
+    for (place, number) in undoubted(unit, closings).filter(|(place, _)| may_fold(place)) {
         let Some(fate) = fate_of_fold(&number, round, expiry) else { continue };
         let has_cut = old_runs(&number, round).any(|run| run.highest(Role::Cut, unit).is_some());
         // Replacing an anchor would void any fold that rests on it.

@@ -73,8 +73,8 @@ fn give(keys: &mut Keys, args: Args) -> Outcome {
 }
 
 fn reclaim(keys: &mut Keys, args: Args) -> Outcome {
-    let map_version = keys.site().check_gone(args[0], &cell(args[1]))?;
-    with_till(keys, args[0], |till| Ok(reply(till.reclaim(&cell(args[1]), map_version))))
+    let gone = keys.site().check_gone(args[0], &cell(args[1]))?;
+    with_till(keys, args[0], |till| Ok(reply(till.reclaim(&cell(args[1]), gone))))
 }
 
 fn get(keys: &mut Keys, args: Args) -> Outcome {

@@ -4,10 +4,10 @@
 //! numbers of one unit, and a frame is never cut inside a unit. So whoever sees a withdrawal sees what paid for it, and
 //! no purse is below zero at any replica.
 //!
-//! A field cell has one purse. The core's share is the sum of many: each home has its own for as long as it is listed,
-//! so homes that are cut from each other never issue the same stock. The purses of former homes and the reclaimed ones
-//! of field cells are *estates*, which one home at a time inherits. An estate that a lost home may have taken from
-//! unheard is *held back*. A [`Site`] says who is who.
+//! Each replica has a purse for each *term*, which ends when it leaves the range or loses a disk. The core's share is the
+//! sum of many, so homes that are cut from each other never issue the same stock. The purses of former homes and the
+//! reclaimed ones of field cells are *estates*, which one home at a time inherits. A purse that a cell may have taken
+//! from unheard is *held back* until an operator reclaims it. A [`Site`] says who is who.
 
 mod commands;
 mod ledger;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::commands::{COMMANDS, OPERATORS_COMMANDS, check_deletion, protect};
 use self::ledger::Till;
-pub(crate) use self::ledger::{is_visible, overdrafts};
+pub(crate) use self::ledger::{holder_at, is_visible, overdrafts};
 use crate::entry::Entry;
 use crate::kind::Kind;
 
@@ -28,16 +28,41 @@ const UNIT: &[u8] = &[Kind::Stock.tag()];
 pub enum Holder {
     /// A home, with the version of the map that listed it for the key.
     Home(CellId, u64),
-    /// A field cell.
+    /// A field cell in its first term.
     Field(CellId),
+    /// A field cell, with the version of the map that ended its previous term.
+    Renewed(CellId, u64),
 }
 
 impl Holder {
+    /// A field cell in this term. The first is 0.
+    pub fn of_field(cell: CellId, term: u64) -> Self {
+        if term == 0 { Self::Field(cell) } else { Self::Renewed(cell, term) }
+    }
+
     /// Its name.
     pub fn cell(&self) -> &CellId {
-        let (Self::Home(cell, _) | Self::Field(cell)) = self;
+        let (Self::Home(cell, _) | Self::Field(cell) | Self::Renewed(cell, _)) = self;
         cell
     }
+
+    /// Whether it is a home.
+    pub fn is_home(&self) -> bool {
+        matches!(self, Self::Home(..))
+    }
+
+    fn term(&self) -> u64 {
+        if let Self::Home(_, term) | Self::Renewed(_, term) = self { *term } else { 0 }
+    }
+}
+
+/// What a map says of a cell whose share may be reclaimed.
+#[derive(Clone, Copy, Debug)]
+pub struct Gone {
+    /// The map's version.
+    pub map_version: u64,
+    /// The field cell's present or next term. It is 0 if the map has ended none, though the cell has left.
+    pub term: u64,
 }
 
 /// What stock needs to know of the cell that runs a command. An error is the text of a reply.
@@ -48,8 +73,14 @@ pub trait Site {
     /// Refuses while this cell may have forgotten what it took.
     fn check_memory(&self, key: &[u8]) -> Result<(), String>;
 
-    /// Whether this cell, and no other, may take from the former holder's purse.
-    fn inherits(&self, key: &[u8], former: &Holder) -> bool;
+    /// Whether this cell, and no other, may take from the former holder's purse. `ended_by` is a version of the map by
+    /// which a field cell's term had ended, if one is known.
+    fn inherits(&self, key: &[u8], former: &Holder, ended_by: Option<u64>) -> bool;
+
+    /// A field cell's present or next term.
+    fn field_term(&self, _key: &[u8], _cell: &CellId) -> u64 {
+        0
+    }
 
     /// The lost homes whose withdrawals from that purse may be yet to arrive. `reclaimed_at` gives the version of the map
     /// under which a cell's share of the key was last reclaimed, or 0.
@@ -60,8 +91,8 @@ pub trait Site {
     /// Who gets what is given to the cell with this name.
     fn recipient(&self, key: &[u8], cell: &CellId) -> Result<Holder, String>;
 
-    /// Refuses a cell that may still be issuing from its share, or else gives the version of the map.
-    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<u64, String>;
+    /// Refuses a cell that may still be issuing from all of its share.
+    fn check_gone(&self, key: &[u8], cell: &CellId) -> Result<Gone, String>;
 }
 
 /// A cell that knows no map, and so has no part in any stock.
@@ -82,7 +113,7 @@ impl Site for Nowhere {
         Self::refuse()
     }
 
-    fn inherits(&self, _: &[u8], _: &Holder) -> bool {
+    fn inherits(&self, _: &[u8], _: &Holder, _: Option<u64>) -> bool {
         false
     }
 
@@ -90,7 +121,7 @@ impl Site for Nowhere {
         Self::refuse()
     }
 
-    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<u64, String> {
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<Gone, String> {
         Self::refuse()
     }
 }

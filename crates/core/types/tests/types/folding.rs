@@ -30,7 +30,7 @@ impl Round {
                 keeper.known = keeper.known.with(Dot { actor: Actor::ROUND, sequence: self.number });
             }
             1 => {
-                keeper.with_key("k", |key| collect::anchor(key, unit, self.number));
+                keeper.with_key("k", |key| collect::anchor(key, unit, self.number, &|_| false));
                 self.stable = keeper.known.clone();
             }
             2 => keeper.with_key("k", |key| collect::review(key, unit, self.number)),

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::CellId;
 use cellmesh_types::collect::census;
-use cellmesh_types::stock::{Holder, Site};
+use cellmesh_types::stock::{Gone, Holder, Site};
 
 use crate::folding::run_round;
 use crate::script::play;
@@ -19,7 +19,7 @@ impl Site for Ship {
         Ok(())
     }
 
-    fn inherits(&self, _: &[u8], _: &Holder) -> bool {
+    fn inherits(&self, _: &[u8], _: &Holder, _: Option<u64>) -> bool {
         false
     }
 
@@ -27,8 +27,8 @@ impl Site for Ship {
         Ok(Holder::Field(cell.clone()))
     }
 
-    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<u64, String> {
-        Ok(1)
+    fn check_gone(&self, _: &[u8], _: &CellId) -> Result<Gone, String> {
+        Ok(Gone { map_version: 1, term: 0 })
     }
 }
 
@@ -80,6 +80,15 @@ fn a_share_that_two_cells_reclaim_moves_once_and_later_takes_come_out_of_it() {
         "{SHARED}; a: STOCK.RECLAIM k b = 40; c: STOCK.RECLAIM k b = 40; a: STOCK.RECLAIM k b = 0; b: STOCK.TAKE k 15; \
          all: STOCK.SHARES k = [*, 25, a, 60]; b: STOCK.TAKE k 1 = {SHORT}; b: STOCK.ADD k 3 = 3"
     ));
+}
+
+#[test]
+fn a_deletion_strands_nothing_that_a_reclaimed_cell_adds_meanwhile() {
+    play(
+        "a: STOCK.ADD k 5; a: STOCK.GIVE k b 5; merge; b: STOCK.TAKE k 4; merge; a: STOCK.RECLAIM k b = 1; \
+         b: STOCK.TAKE k 1; merge; b: STOCK.ADD k 40 = 40; a: DEL k = 1; merge; b: STOCK.TAKE k 1 = 39; \
+         merge; a: STOCK.RECLAIM k b = 39",
+    );
 }
 
 #[test]
