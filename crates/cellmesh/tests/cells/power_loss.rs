@@ -124,6 +124,7 @@ async fn what_a_tool_reports_as_done_outlives_the_power() -> Result<()> {
         &["provision", &file, "--out", "new/cells"][..],
         &["backup", "--dir", &ship, "--to", "backups/monday"],
         &["courier", "pack", "from-ship", "--dir", &ship],
+        &["export", "all.csv", "--backup", "backups/monday"],
     ];
     for arguments in tools {
         let output = machine.program(NO_FUSE).args(arguments).current_dir(&drive).output().await?;

@@ -5,11 +5,12 @@ use std::path::Path;
 use std::process::Output;
 
 use anyhow::{Result, ensure};
-use cellmesh_harness::{Cluster, Command, Cut, Shape};
+use cellmesh_harness::{Cluster, Command, Cut, Shape, command};
 use itertools::Itertools;
 use rand::distr::{Alphanumeric, SampleString};
 
-use crate::{cellmesh, start};
+use crate::data::run_all;
+use crate::{cellmesh, plan, start};
 
 const CELL: &str = "core-1";
 
@@ -155,6 +156,15 @@ async fn a_table_of_counts_becomes_counters() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
+    export_behind_a_backlog(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_of_what_changed_behind_a_backlog_has_every_key() -> Result<()> {
+    export_behind_a_backlog(true).await
+}
+
+async fn export_behind_a_backlog(has_cursor: bool) -> Result<()> {
     const KEYS: usize = 400;
     let (cluster, folder) = (start(1, 1).await?, tempfile::tempdir()?);
     cluster.relay.isolate("field-1", Cut::Reset);
@@ -168,8 +178,10 @@ async fn an_export_behind_a_backlog_has_every_key() -> Result<()> {
         Ok(())
     };
     cluster.wait_for("the first keys", has_begun).await?;
-    let said = transfer(&cluster, "export", &folder.path().join("all.jsonl"), &[]).await?;
-    assert_eq!(said, format!("exported {KEYS} rows\n"));
+    let cursor = format!("@{}", folder.path().join("cursor").display());
+    let (options, rows) = if has_cursor { (&["--since", &cursor][..], 2 * KEYS) } else { (&[][..], KEYS) };
+    let said = transfer(&cluster, "export", &folder.path().join("all.jsonl"), options).await?;
+    assert_eq!(said, format!("exported {rows} rows\n"));
     Ok(())
 }
 
@@ -187,6 +199,154 @@ async fn an_export_names_the_dark_cells() -> Result<()> {
             Ok(())
         };
         cluster.wait_for("the dark cell's name", named).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stock_that_two_cells_import_apart_is_there_once() -> Result<()> {
+    let (cluster, folder) = (start(2, 1).await?, tempfile::tempdir()?);
+    let file = folder.path().join("stock.csv");
+    fs::write(&file, "key,type,value\nblankets,stock,100\n")?;
+    for cell in cluster.names() {
+        cluster.relay.isolate(&cell, Cut::Reset);
+    }
+    for cell in cluster.names() {
+        let imported = run(&cluster, &cell, "import", &file, &[]).await?;
+        ensure!(imported.status.success(), "{imported:?}");
+    }
+    cluster.relay.heal();
+    cluster.wait_for_reply_everywhere("STOCK.SHARES blankets", "[*, 0, field-1, 100]").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_export_shortens_the_life_of_no_live_key() -> Result<()> {
+    const SOON: &str = "4000000000000";
+    const LATE: &str = "5000000000000";
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    for key in ["renewed", "endless", "longer", "shorter", "freed"] {
+        cluster.run(CELL, command!["SADD", key, "live"]).await?;
+    }
+    cluster.run(CELL, "SET note live").await?;
+    cluster.run(CELL, "JSON.SET form $ 1").await?;
+    for (key, deadline) in [("renewed", LATE), ("longer", LATE), ("shorter", SOON), ("freed", SOON), ("form", SOON)] {
+        cluster.run(CELL, command!["PEXPIREAT", key, deadline]).await?;
+    }
+    let file = folder.path().join("monday.csv");
+    let rows = format!(
+        "key,type,member,value,expires_at_ms\nrenewed,set,old,,1000\nnote,string,,old,1000\nendless,set,old,,{SOON}\n\
+         longer,set,old,,{SOON}\nshorter,set,old,,{LATE}\nfreed,set,old,,\nform,json,,2,\ngone,set,a,,{SOON}\ngone,set,b,,{SOON}\n"
+    );
+    fs::write(&file, rows)?;
+    assert_eq!(transfer(&cluster, "import", &file, &[]).await?, "imported 7 rows; 2 more had expired\n");
+    let lives = ["renewed", "longer", "shorter"].map(|key| (key, LATE)).into_iter();
+    for (key, deadline) in
+        lives.chain(["note", "endless", "freed", "form"].map(|key| (key, "-1"))).chain([("gone", SOON)])
+    {
+        assert_eq!(cluster.run(CELL, command!["PEXPIRETIME", key]).await?, deadline, "{key}");
+    }
+    assert_eq!(cluster.run(CELL, "SMEMBERS renewed").await?, "[live]");
+    assert_eq!(cluster.run(CELL, "GET note").await?, "live");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_gives_each_value_its_own_deadline() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let file = folder.path().join("all.jsonl");
+    let writes = ["held EX 600", "confirmed"].iter().cartesian_product(0..200);
+    let writes = writes.map(|(value, key)| Command::from(format!("SET order:{key} {value}").as_str())).collect_vec();
+    let mut writer = cluster.connect(CELL).await?;
+    let write = async {
+        loop {
+            writer.pipeline(&writes).await?;
+        }
+    };
+    let export = async {
+        for _ in 0..30 {
+            transfer(&cluster, "export", &file, &[]).await?;
+            for row in fs::read_to_string(&file)?.lines() {
+                ensure!(row.contains("held") == row.contains("expires_at_ms"), "{row}");
+            }
+        }
+        Ok(())
+    };
+    tokio::select! { failure = write => failure, outcome = export => outcome }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_key_is_too_large_or_too_odd_to_export() -> Result<()> {
+    const ODD: &str = r#"{"$serde_json::private::RawValue":"1"}"#;
+    let mut plan = plan(1, 0);
+    plan.serve_arguments.extend(["--memory", "128MiB"].map(String::from));
+    let (cluster, folder) = (Cluster::start(plan).await?, tempfile::tempdir()?);
+    cluster.run(CELL, command!["JSON.SET", "odd", "$", ODD]).await?;
+    // Together they pass the largest reply of a cell with this much memory.
+    for photo in 0..70 {
+        run_all(&cluster, CELL, [command!["HSET", "photos", photo.to_string(), "x".repeat(1 << 20)]]).await?;
+    }
+    for format in ["csv", "jsonl"] {
+        let file = folder.path().join(format!("odd.{format}"));
+        transfer(&cluster, "export", &file, &["--match", "odd"]).await?;
+        transfer(&cluster, "import", &file, &["--prefix", format]).await?;
+        assert_eq!(cluster.run(CELL, command!["JSON.GET", format!("{format}odd")]).await?, ODD);
+    }
+    assert_eq!(transfer(&cluster, "export", &folder.path().join("all.jsonl"), &[]).await?, "exported 73 rows\n");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_number_of_json_has_one_reading_and_a_line_that_a_cell_would_refuse_stops_all() -> Result<()> {
+    let (cluster, folder) = (start(1, 0).await?, tempfile::tempdir()?);
+    let (file, comma) = (folder.path().join("in.jsonl"), ["--decimal-mark", "comma"]);
+    fs::write(&file, "{\"id\":\"a\",\"kg\":1.125}\n{\"id\":\"b\",\"kg\":\"1.125\"}\n")?;
+    transfer(&cluster, "import", &file, &[&["--key-column", "id", "--numbers", "kg"][..], &comma].concat()).await?;
+    assert_eq!(cluster.run(CELL, "JSON.MGET a b .kg").await?, "[1.125, 1125]");
+    let rows = [r#""key":"c","type":"counter","value":1.125"#, r#""key":"z","type":"zset","member":"m","score":1.125"#];
+    fs::write(&file, rows.map(|row| format!("{{{row}}}\n")).concat())?;
+    transfer(&cluster, "import", &file, &comma).await?;
+    for read in ["GET c", "ZSCORE z m"] {
+        assert_eq!(cluster.run(CELL, read).await?, "1.125");
+    }
+    let deep =
+        format!(r#""key":"k","type":"json","value":"{}{}","encoding":"base64""#, "W1tb".repeat(50), "XV1d".repeat(50));
+    let long = format!(r#""key":"{}","type":"set","member":"m""#, "k".repeat(70_000));
+    let late = r#""key":"k","type":"set","member":"m","expires_at_ms":9999999999999999999"#;
+    for row in
+        [r#""key":"k","type":"json","value":1e999"#, r#""key":"k","type":"json","value":"\ud800""#, &deep, &long, late]
+    {
+        fs::write(&file, format!("{{\"key\":\"first\",\"type\":\"string\",\"value\":\"1\"}}\n{{{row}}}\n"))?;
+        let refusal = transfer(&cluster, "import", &file, &[]).await.unwrap_err().to_string();
+        assert!(refusal.contains("nothing of") && refusal.contains("line 2"), "{refusal}");
+    }
+    assert_eq!(cluster.run(CELL, "EXISTS first").await?, "0");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exports_of_what_changed_keep_a_copy_of_stock_equal_whatever_its_size() -> Result<()> {
+    let (cluster, folder) = (start(1, 1).await?, tempfile::tempdir()?);
+    let (file, cursor) = (folder.path().join("day.jsonl"), format!("@{}", folder.path().join("cursor").display()));
+    let carry = async || {
+        transfer(&cluster, "export", &file, &["--match", "old:*", "--since", &cursor]).await?;
+        transfer(&cluster, "import", &file, &["--prefix", "copy:"]).await
+    };
+    run_all(&cluster, CELL, ["STOCK.ADD old:rice 100", "SET old:oil 7"].map(Command::from)).await?;
+    carry().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    run_all(&cluster, CELL, ["STOCK.TAKE old:rice 60", "DEL old:oil", "STOCK.ADD old:oil 7"].map(Command::from))
+        .await?;
+    let (most, twice) = (i64::MAX.to_string(), (2 * i128::from(i64::MAX)).to_string());
+    for cell in [CELL, "field-1"] {
+        cluster.run(cell, command!["STOCK.ADD", "old:sand", &most]).await?;
+    }
+    cluster.run("field-1", command!["STOCK.GIVE", "old:sand", CELL, &most]).await?;
+    cluster.relay.heal();
+    cluster.wait_for_reply(CELL, "STOCK.SHARES old:sand", &format!("[*, {twice}]")).await?;
+    carry().await?;
+    for (key, total) in [("rice", "40"), ("oil", "7"), ("sand", &twice)] {
+        let shares = cluster.run(CELL, command!["STOCK.SHARES", format!("copy:old:{key}")]).await?;
+        assert_eq!(shares, format!("[*, {total}]"));
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ use crate::arguments::{self, Args};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
 use crate::kind::Kind;
+use crate::memory_key::MemoryKey;
 use crate::stock::{self, Nowhere, Site};
 use crate::{commands, index};
 
@@ -180,6 +181,22 @@ impl Command {
             }
         };
         outcome.unwrap_or_else(Reply::from)
+    }
+
+    /// Runs a read of one key as a part of another command on that key. `args` starts with the key.
+    pub(crate) fn run_within(&self, keys: &mut Keys, args: Args) -> Outcome {
+        match self.handler {
+            Handler::One(handler) => keys.with(args[0], |entry| handler(entry, &args[1..])),
+            Handler::Many(_, handler) => handler(keys, args),
+        }
+    }
+
+    /// The error that a write of one key would get if that key were new. It knows no cell, so it is not for stock.
+    pub fn rehearse(&self, args: &[&[u8]]) -> Result<(), String> {
+        match self.run(args, &mut [&mut MemoryKey::blank()]) {
+            Reply::Error(text) => Err(text.into()),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses a write that may not have one of its keys, before it has changed any.

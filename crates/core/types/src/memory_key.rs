@@ -40,6 +40,12 @@ impl MemoryKey {
         }
     }
 
+    /// An empty key of no cell.
+    pub(crate) fn blank() -> Self {
+        let (seen, closings, clock_ms, hybrid_time_ms, names_made) = Default::default();
+        Self::new(Surroundings { actor: Actor::from_random(0), seen, closings, clock_ms, hybrid_time_ms, names_made })
+    }
+
     /// An empty key that reads and removes as `key` does.
     pub(crate) fn beside(key: &mut dyn Key) -> Self {
         let (actor, closings, clock_ms) = (key.actor(), key.closings(), key.clock_ms());

@@ -4,19 +4,17 @@ use std::fmt;
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
-use cellmesh_resp::Reply;
+use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-use crate::connection::{self, Connection, Request};
+use crate::batch::Batch;
+use crate::connection::Connection;
 use crate::repeats::Repeats;
 use crate::table::{Numbers, TableOptions};
+use crate::write::{Life, Write};
 use crate::{Format, records, row};
-
-const BATCH_REQUESTS_MAX: usize = 2_000;
-const BATCH_BYTES_MAX: usize = 4 << 20;
 
 /// What to import, and how to read it.
 #[derive(clap::Args)]
@@ -50,12 +48,18 @@ pub struct Imported {
     rows: u64,
     /// The rows that a later one replaced.
     replaced: u64,
+    /// The rows whose deadline had passed.
+    expired: u64,
 }
 
 impl fmt::Display for Imported {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(out, "imported {} rows", self.rows)?;
-        if self.replaced > 0 { write!(out, "; {} more were replaced by a later row", self.replaced) } else { Ok(()) }
+        let left_out = [(self.replaced, "were replaced by a later row"), (self.expired, "had expired")];
+        left_out
+            .into_iter()
+            .filter(|(count, _)| *count > 0)
+            .try_for_each(|(count, why)| write!(out, "; {count} more {why}"))
     }
 }
 
@@ -64,12 +68,14 @@ pub fn import(options: &ImportOptions, connection: &mut dyn Connection) -> Resul
     let name = options.file.display();
     let replaced = options.check().with_context(|| format!("nothing of {name} was imported"))?;
     let mut batch = Batch::default();
-    let written = options.read("importing", |line, requests| {
-        requests.into_iter().for_each(|request| batch.add(line, request));
+    let written = options.read("importing", |line, write| {
+        batch.add(line, write);
         if batch.is_full() { batch.send(connection) } else { Ok(()) }
     });
     let written = written.and_then(|row_count| {
-        batch.send(connection).map(|()| Imported { rows: row_count.saturating_sub(replaced), replaced })
+        batch.send(connection)?;
+        let expired = batch.expired_count;
+        Ok(Imported { rows: row_count.saturating_sub(replaced + expired), replaced, expired })
     });
     written.with_context(|| format!("only a part of {name} was imported, and it is safe to import it again"))
 }
@@ -80,14 +86,14 @@ impl ImportOptions {
         self.table.check()?;
         let add = if self.table.key_column.is_some() { Repeats::add_own } else { Repeats::add_exported };
         let mut repeats = Repeats::new(self.keep_last);
-        self.read("checking", |line, requests| {
-            add(&mut repeats, line, &requests[0]).with_context(|| format!("line {line}"))
+        self.read("checking", |line, write| {
+            write.check().and_then(|()| add(&mut repeats, line, &write.request)).with_context(|| format!("line {line}"))
         })?;
         Ok(repeats.count)
     }
 
-    /// Gives `take` each row's line and commands, of which the first writes its value, and returns the number of rows.
-    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Vec<Request>) -> Result<()>) -> Result<u64> {
+    /// Gives `take` each row's line and write, and returns the number of rows.
+    fn read(&self, step: &'static str, mut take: impl FnMut(u64, Write) -> Result<()>) -> Result<u64> {
         let format = Format::choose(self.format, &self.file)?;
         let file = File::open(&self.file)?;
         let metadata = file.metadata()?;
@@ -107,41 +113,13 @@ impl ImportOptions {
         let mut row_count = 0;
         records::read(text, format, &columns, |record| {
             row_count += 1;
-            let requests = match key_column {
-                Some(column) => self.table.request(&record, column, &self.prefix, self.numbers).map(|one| vec![one]),
-                None => row::requests(&record, &self.prefix, self.numbers),
+            let write = match key_column {
+                Some(column) => (self.table.request(&record, column, &self.prefix, self.numbers))
+                    .map(|request| Write { request, life: Life::Settled }),
+                None => row::write_of(&record, &self.prefix, self.numbers),
             };
-            take(record.line, requests.with_context(|| format!("line {}", record.line))?)
+            take(record.line, write.with_context(|| format!("line {}", record.line))?)
         })?;
         Ok(row_count)
-    }
-}
-
-#[derive(Default)]
-struct Batch {
-    requests: Vec<Request>,
-    lines: Vec<u64>,
-    bytes: usize,
-}
-
-impl Batch {
-    fn add(&mut self, line: u64, request: Request) {
-        self.bytes += request.iter().map(Vec::len).sum::<usize>();
-        self.requests.push(request);
-        self.lines.push(line);
-    }
-
-    fn is_full(&self) -> bool {
-        self.requests.len() >= BATCH_REQUESTS_MAX || self.bytes >= BATCH_BYTES_MAX
-    }
-
-    fn send(&mut self, connection: &mut dyn Connection) -> Result<()> {
-        let Self { requests, lines, .. } = std::mem::take(self);
-        for (line, reply) in lines.into_iter().zip(connection::send(connection, &requests)?) {
-            if let Reply::Error(text) = reply {
-                bail!("line {line}: {text}");
-            }
-        }
-        Ok(())
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! An import only assigns, so running it again, or sending a command twice, doubles nothing.
 
+mod batch;
 mod connection;
 mod darkness;
 mod export;
@@ -12,6 +13,7 @@ mod row;
 mod since;
 mod spreadsheet;
 mod table;
+mod write;
 
 use std::path::Path;
 

@@ -3,13 +3,15 @@
 use anyhow::{Context, Result, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
+use cellmesh_types::stock::OPENING_MAX;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use crate::connection::{Request, request};
+use crate::connection::request;
 use crate::records::{Cell, Record, is_named};
 use crate::spreadsheet;
 use crate::table::Numbers;
+use crate::write::{Life, Write};
 
 pub(crate) const COLUMNS: [&str; 8] = ["key", "type", "member", "to", "score", "value", "expires_at_ms", "encoding"];
 
@@ -96,7 +98,10 @@ impl<'a> Row<'a> {
     /// One for each of [`COLUMNS`]. If any bytes of the row are not text, all that could be are in base64.
     fn cells(&self) -> [Option<String>; COLUMNS.len()] {
         let is_text = |bytes: &[u8]| str::from_utf8(bytes).is_ok() && !bytes.contains(&0);
-        let is_encoded = ![Some(self.key), self.member, self.to, self.value].into_iter().flatten().all(is_text);
+        // `serde_json` reserves one member's name, so a document that has it cannot stand in a line of JSON.
+        let is_reserved = |value: &[u8]| self.kind == Kind::Json && serde_json::from_slice::<&RawValue>(value).is_err();
+        let is_encoded = ![Some(self.key), self.member, self.to, self.value].into_iter().flatten().all(is_text)
+            || self.value.is_some_and(is_reserved);
         let plain = |bytes: &[u8]| String::from_utf8_lossy(bytes).into_owned();
         let text = |bytes: &[u8]| if is_encoded { BASE64.encode(bytes) } else { plain(bytes) };
         [
@@ -132,8 +137,8 @@ impl<'a> Row<'a> {
     }
 }
 
-/// The commands that put a row on its way in into the store.
-pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Vec<Request>> {
+/// What a row on its way in writes.
+pub(crate) fn write_of(record: &Record, key_prefix: &str, numbers: Numbers) -> Result<Write> {
     let type_name = record.text("type")?.context("it has no type (for a table of your own, give --key-column)")?;
     let is_counter = is_named(&type_name, "counter");
     let kind = Kind::parse(&type_name).or(is_counter.then_some(Kind::String)).with_context(|| {
@@ -163,24 +168,27 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
         if matches!(score.trim(), "inf" | "+inf" | "-inf") {
             Ok(score.trim().to_owned())
         } else {
-            numbers.read(&score, record)
+            numbers.read_column("score", record)
         }
     };
 
     let (key, member, value) = ([key_prefix.as_bytes(), &bytes("key")?].concat(), bytes("member")?, bytes("value")?);
     ensure!(record.get("key").is_some(), "it has no key");
-    let write = match (kind, record.cells.get("value")) {
+    let request = match (kind, record.cells.get("value")) {
         (Kind::String, _) if is_counter => request(&[b"SET", &key, numbers.count("value", record)?.as_bytes()]),
         (Kind::String, _) => request(&[b"SET", &key, &value]),
         (Kind::Json, Some(Cell::Json(json))) if !is_encoded => {
             request(&[b"JSON.SET", &key, b"$", json.get().as_bytes()])
         }
-        (Kind::Json, _) => request(&[b"JSON.SET", &key, b"$", checked_json(&value)?]),
+        (Kind::Json, _) => request(&[b"JSON.SET", &key, b"$", &value]),
         (Kind::Deleted | Kind::Replaced, _) => request(&[b"DEL", &key]),
         (Kind::Hash, _) => request(&[b"HSET", &key, &member, &value]),
         (Kind::Stock, _) => {
             let total = if is_encoded { String::from_utf8(value)? } else { numbers.count("value", record)? };
-            ensure!(total.parse::<i64>().is_ok_and(|total| total >= 0), "stock is a whole number, and not negative");
+            ensure!(
+                total.parse().is_ok_and(|total| (0..=OPENING_MAX).contains(&total)),
+                "stock is a whole number from 0 to {OPENING_MAX}"
+            );
             ensure!(record.get("expires_at_ms").is_none(), "stock cannot expire");
             request(&[b"STOCK.ADD", &key, total.as_bytes(), b"NX"])
         }
@@ -191,18 +199,23 @@ pub(crate) fn requests(record: &Record, key_prefix: &str, numbers: Numbers) -> R
             ensure!(!weight.starts_with('-'), "an edge's score must not be negative");
             let mut add = request(&[b"EDGE.ADD", &key, &member, &bytes("to")?, weight.as_bytes()]);
             if !value.is_empty() {
-                add.push(checked_json(&value)?.to_vec());
+                add.push(value);
             }
             add
         }
     };
-    let Some(deadline) = record.text("expires_at_ms")? else { return Ok(vec![write]) };
-    let deadline_ms: u64 =
-        deadline.trim().parse().with_context(|| format!("{deadline:?} is not milliseconds since 1970"))?;
-    Ok(vec![write, request(&[b"PEXPIREAT", &key, deadline_ms.to_string().as_bytes()])])
-}
-
-fn checked_json(text: &[u8]) -> Result<&[u8]> {
-    serde_json::from_slice::<&RawValue>(text).context("its value is not JSON")?;
-    Ok(text)
+    let life = match (kind, record.text("expires_at_ms")?) {
+        (Kind::Deleted | Kind::Replaced | Kind::Stock, _) | (Kind::String, None) => Life::Settled,
+        (_, None) => Life::Endless,
+        (_, Some(deadline)) => {
+            let deadline_ms = deadline.trim().parse().ok().filter(|deadline_ms| *deadline_ms >= 0);
+            let deadline_ms = deadline_ms.with_context(|| format!("{deadline:?} is not milliseconds since 1970"))?;
+            if matches!(kind, Kind::String | Kind::Json) {
+                Life::Until(deadline_ms)
+            } else {
+                Life::AtLeast(deadline_ms)
+            }
+        }
+    };
+    Ok(Write { request, life })
 }

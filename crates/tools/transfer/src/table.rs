@@ -55,7 +55,7 @@ impl TableOptions {
         for (name, cell) in &record.cells {
             let json = match cell {
                 _ if self.numbers.iter().any(|column| is_named(name, column)) && record.get(name).is_some() => {
-                    RawValue::from_string(numbers.read(&cell.text()?, record)?)?
+                    RawValue::from_string(numbers.read_cell(cell, &cell.text()?, record)?)?
                 }
                 Cell::Text(text) => to_raw_value(text)?,
                 Cell::Json(json) => json.clone(),
@@ -93,14 +93,27 @@ impl Numbers {
     /// The number in a column, spelled so that `INCRBY` takes it if it is whole.
     pub(crate) fn count(self, column: &str, record: &Record) -> Result<String> {
         let cell = record.text(column)?.with_context(|| format!("it has no count in the column {column:?}"))?;
-        let number = self.read(&cell, record)?;
+        let number = self.read_column(column, record)?;
         ensure!(!number.contains(['e', 'E']), "the count {cell:?} may have been rounded; write out all its digits");
         let short = if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { &number };
         Ok(if short == "-0" { "0" } else { short }.to_owned())
     }
 
+    /// The number in a column, in JSON's spelling.
+    pub(crate) fn read_column(self, column: &str, record: &Record) -> Result<String> {
+        let (cell, text) =
+            record.get(column).zip(record.text(column)?).with_context(|| format!("it has no {column}"))?;
+        self.read_cell(cell, &text, record)
+    }
+
+    /// A number of JSON has one reading, whatever mark the file's text has.
+    fn read_cell(self, cell: &Cell, text: &str, record: &Record) -> Result<String> {
+        let is_text = !matches!(cell, Cell::Json(json) if !json.get().starts_with('"'));
+        Self { decimal_mark: self.decimal_mark.filter(|_| is_text) }.read(text, record)
+    }
+
     /// The number in JSON's spelling. One that could be read in two ways is refused.
-    pub(crate) fn read(self, cell: &str, record: &Record) -> Result<String> {
+    fn read(self, cell: &str, record: &Record) -> Result<String> {
         const ADVICE: &str = "give --decimal-mark point or --decimal-mark comma";
         let text = cell.trim();
         let (sign, digits) =

@@ -6,7 +6,7 @@ use cellmesh_crdt::{Blob, Now, Position, hash_tag};
 use cellmesh_map::Stretch;
 use cellmesh_resp::Reply;
 use cellmesh_types::check_pattern;
-pub(super) use walk::Walk;
+pub(super) use walk::{Walk, wait_for_backlog};
 
 use super::{SYNTAX, error, integer, keyword};
 use crate::connection::{Next, ReadMode, Session};

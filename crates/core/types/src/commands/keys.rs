@@ -12,6 +12,7 @@ use crate::value::{self, ASSIGNMENT};
 
 pub(super) const COMMANDS: &[Command] = &[
     Command::read("type", 2, |entry, _| Ok(Reply::status(entry.kind().map_or("none", Kind::name)))),
+    Command::read_many("key.read", -3, KeyLayout::First, read_any),
     Command::read_many("exists", -2, KeyLayout::AllBut(0), count_existing),
     Command::read_many("touch", -2, KeyLayout::AllBut(0), count_existing),
     Command::write_many("del", -2, KeyLayout::AllBut(0), delete),
@@ -20,6 +21,23 @@ pub(super) const COMMANDS: &[Command] = &[
     Command::write_many("rename", 3, KeyLayout::Two, |keys, args| rename(keys, args, true).map(|_| Reply::OK)),
     Command::write_many("renamenx", 3, KeyLayout::Two, |keys, args| rename(keys, args, false).map(Reply::from)),
 ];
+
+/// A key's type, its deadline and its value or a page of its members, all as of one moment.
+fn read_any(keys: &mut Keys, args: Args) -> Outcome {
+    let Some(kind) = keys.with(args[0], Entry::kind) else { return Ok(Reply::Null) };
+    let mut run = |name: &str, args| Command::find(name.as_bytes()).expect("it is in the table").run_within(keys, args);
+    let deadline = run("pexpiretime", &args[..1])?;
+    let contents = match kind {
+        Kind::String => run("get", &args[..1]),
+        Kind::Document => run("json.get", &args[..1]),
+        Kind::Stock => run("stock.shares", &args[..1]),
+        Kind::Hash => run("hscan", args),
+        Kind::Ranked => run("zscan", args),
+        Kind::Set => run("sscan", args),
+        Kind::Graph => run("edge.scan", args),
+    }?;
+    Ok(Reply::Array(vec![Reply::status(kind.name()), deadline, contents]))
+}
 
 fn count_existing(keys: &mut Keys, names: Args) -> Outcome {
     Ok(Reply::count(names.iter().filter(|name| keys.with(name, Entry::exists)).count()))

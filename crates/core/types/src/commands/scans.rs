@@ -11,11 +11,14 @@ use crate::arguments::{Args, integer, keyword, value_of};
 use crate::edge::{self, Edge};
 use crate::entry::Entry;
 use crate::failure::{Failure, Outcome};
-use crate::kind::{Kind, for_each_unit, member_of};
+use crate::kind::{Kind, for_each_unit, member_of, scan_prefix};
 use crate::{glob_matches, index, value};
 
-/// As in Redis, a collection this small comes in one page whatever the count.
+/// As in Redis, a collection this small comes in one page whatever the count, unless its members are large.
 const ONE_PAGE_MEMBERS_MAX: usize = 128;
+
+/// A page ends once it has this much, so that large members cannot make it too large to send.
+const PAGE_BYTES: usize = 4 << 20;
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -29,7 +32,7 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     let options = Options::parse(if size == 0 { &[] } else { &args[1..] }, kind)?;
     let (closings, mut found, mut next_cursor) = (entry.closings(), Vec::with_capacity(2 * DEFAULT_COUNT), 0);
     let describe = |unit: &Unit| options.describe(kind, unit, &closings, &mut found);
-    if had_pages || size > ONE_PAGE_MEMBERS_MAX {
+    if had_pages || size > ONE_PAGE_MEMBERS_MAX || fills_a_page(entry, kind) {
         next_cursor = page(entry, kind, cursor, options.count, describe);
     } else if kind == Kind::Ranked {
         for item in
@@ -44,21 +47,31 @@ pub(super) fn scan(entry: &mut Entry, args: Args, kind: Kind) -> Outcome {
     Ok(Reply::Array(vec![Reply::bulk(itoa::Buffer::new().format(next_cursor)), Reply::Array(found)]))
 }
 
+fn fills_a_page(entry: &mut Entry, kind: Kind) -> bool {
+    let mut bytes = 0;
+    scan_prefix(entry, &[kind.tag()], |unit| {
+        bytes += unit.content_bytes();
+        if bytes < PAGE_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    bytes >= PAGE_BYTES
+}
+
 /// Scans give numbers as text, in either protocol.
 fn number(float: f64) -> Reply {
     Reply::bulk(format_double(float))
 }
 
-/// Visits this many units, and returns the next cursor.
+/// Visits this many units or a page's bytes, and returns the next cursor.
 fn page(entry: &mut Entry, kind: Kind, cursor: u64, count: usize, mut visit: impl FnMut(&Unit)) -> u64 {
     let (from, mut left, mut next) = (index::resume(entry.shown(), kind, cursor), count, None);
+    let mut bytes = 0;
     entry.scan(&from, &mut |unit| {
         let is_member = Kind::of(unit) == Some(kind);
-        if !is_member || left == 0 {
+        if !is_member || left == 0 || bytes >= PAGE_BYTES {
             next = is_member.then(|| unit.name.clone());
             return ControlFlow::Break(());
         }
-        left -= 1;
+        (left, bytes) = (left - 1, bytes + unit.content_bytes());
         visit(unit);
         ControlFlow::Continue(())
     });

@@ -3,6 +3,7 @@
 //! Stored text has no spaces, no repeated keys, and one spelling for each number and string. So a read can return it
 //! as it is, and a key can be found by comparing bytes.
 
+use std::collections::HashMap;
 use std::{fmt, io};
 
 use serde::Serialize;
@@ -31,10 +32,6 @@ impl Canonical {
         let mut reader = serde_json::Deserializer::from_str(input);
         writer.deserialize(&mut reader)?;
         reader.end()?;
-        if writer.may_repeat_keys {
-            // The last value of a repeated key takes the place of the first, which a single pass has already written.
-            writer.text = spell(&serde_json::from_str::<serde_json::Value>(input)?);
-        }
         Ok(Self { text: writer.text, depth: writer.depth_max })
     }
 }
@@ -68,9 +65,16 @@ struct Writer {
     text: Vec<u8>,
     depth: usize,
     depth_max: usize,
-    /// The hashes of the keys of every object that is still open.
-    key_hashes: Vec<u64>,
-    may_repeat_keys: bool,
+    /// The members of every object that is still open.
+    members: Vec<Member>,
+}
+
+/// Where in the text a member starts, where its key ends, and where the comma after it does.
+struct Member {
+    key_hash: u64,
+    start: usize,
+    key_end: usize,
+    end: usize,
 }
 
 impl Writer {
@@ -82,6 +86,22 @@ impl Writer {
         self.text.push(bracket);
         self.depth += 1;
         self.depth_max = self.depth_max.max(self.depth);
+    }
+
+    /// The last value of a repeated key takes the place of the first. The open object starts with this member.
+    fn drop_repeated_keys(&mut self, first: usize) {
+        let members = &mut self.members[first..];
+        members.sort_unstable_by_key(|member| member.key_hash);
+        if members.windows(2).all(|pair| pair[0].key_hash != pair[1].key_hash) {
+            return;
+        }
+        members.sort_unstable_by_key(|member| member.start);
+        let key = |member: &Member| &self.text[member.start..member.key_end];
+        let mut last: HashMap<_, _> = members.iter().map(|member| (key(member), member.start..member.end)).collect();
+        let kept = members.iter().filter_map(|member| last.remove(key(member))).flat_map(|span| &self.text[span]);
+        let kept = Vec::from_iter(kept.copied());
+        self.text.truncate(members[0].start);
+        self.text.extend(kept);
     }
 
     fn close(&mut self, bracket: u8) {
@@ -149,19 +169,17 @@ impl<'de> Visitor<'de> for &mut Writer {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         self.open(b'{');
-        let first_hash = self.key_hashes.len();
-        let mut key_start = self.text.len();
+        let (first, mut start) = (self.members.len(), self.text.len());
         while members.next_key_seed(&mut *self)?.is_some() {
-            self.key_hashes.push(xxh3_64(&self.text[key_start..]));
+            let (key_hash, key_end) = (xxh3_64(&self.text[start..]), self.text.len());
             self.text.push(b':');
             members.next_value_seed(&mut *self)?;
             self.text.push(b',');
-            key_start = self.text.len();
+            self.members.push(Member { key_hash, start, key_end, end: self.text.len() });
+            start = self.text.len();
         }
-        let hashes = &mut self.key_hashes[first_hash..];
-        hashes.sort_unstable();
-        self.may_repeat_keys |= hashes.windows(2).any(|pair| pair[0] == pair[1]);
-        self.key_hashes.truncate(first_hash);
+        self.drop_repeated_keys(first);
+        self.members.truncate(first);
         self.close(b'}');
         Ok(())
     }

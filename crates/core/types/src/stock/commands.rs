@@ -6,7 +6,7 @@ use cellmesh_crdt::CellId;
 use cellmesh_resp::Reply;
 
 use super::ledger::{self, Till};
-use super::{Need, Site, UNIT};
+use super::{Need, OPENING_MAX, Site, UNIT};
 use crate::arguments::{Args, integer, keyword};
 use crate::command::{Command, KeyLayout, Keys};
 use crate::entry::Entry;
@@ -45,19 +45,31 @@ fn reply(amount: i128) -> Reply {
 }
 
 fn add(keys: &mut Keys, args: Args) -> Outcome {
-    let (amount, only_if_new) = match args {
-        [_, text] => (amount(text)?, false),
-        [_, text, option] if *keyword(option) == *b"nx" => (amount(text)?, true),
+    let amount = match args {
+        [_, text] => amount(text)?,
+        [key, text, option] if *keyword(option) == *b"nx" => return begin(keys, key, text),
         _ => return Err(Failure::SYNTAX),
     };
     with_till(keys, args[0], |till| {
-        if only_if_new && till.exists() {
-            return Ok(Reply::Null);
-        }
         if till.total() + i128::from(amount) > i64::MAX.into() {
             return Err(Failure::new("ERR increment or decrement would overflow"));
         }
         till.add(amount);
+        Ok(reply(till.share()))
+    })
+}
+
+fn begin(keys: &mut Keys, key: &[u8], text: &[u8]) -> Outcome {
+    let large = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
+    let amount = match large.filter(|large| (i128::from(i64::MAX) + 1..=OPENING_MAX).contains(large)) {
+        Some(large) => large,
+        None => amount(text)?.into(),
+    };
+    with_till(keys, key, |till| {
+        if till.exists() {
+            return Ok(Reply::Null);
+        }
+        till.begin_with(amount);
         Ok(reply(till.share()))
     })
 }

@@ -23,6 +23,9 @@ use crate::kind::Kind;
 
 const UNIT: &[u8] = &[Kind::Stock.tag()];
 
+/// The most that a key can begin with. Merging takes a total past 64 bits, and an import must be able to bring that back.
+pub const OPENING_MAX: i128 = 1 << 96;
+
 /// Who has a purse. It is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Holder {

@@ -47,6 +47,19 @@ fn each_cell_issues_only_its_own_share() {
 }
 
 #[test]
+fn of_concurrent_openings_the_latest_counts() {
+    let both = "a: STOCK.ADD k 100 NX = 100; wait 1; b: STOCK.ADD k 100 NX = 100";
+    play(&format!("{both}; c: STOCK.ADD k 5; all: STOCK.SHARES k = [*, 0, b, 100, c, 5]; all: CONFLICTS k = [a=100]"));
+    play(&format!(
+        "{both}; a: STOCK.TAKE k 30 = 70; merge; a: STOCK.TAKE k 1 = {SHORT}; b: STOCK.TAKE k 71 = {SHORT}; \
+         b: STOCK.TAKE k 70 = 30; all: STOCK.SHARES k = [*, 0, a, -30, b, 30]"
+    ));
+    play(
+        "a: STOCK.ADD k 9 NX; a: STOCK.TAKE k 4; a: DEL k = 1; a: STOCK.ADD k 2 NX = 2; all: STOCK.SHARES k = [*, 0, a, 2]",
+    );
+}
+
+#[test]
 fn no_other_write_changes_stock() {
     let writes = ["SET k 1", "MSET j 1 k 1", "EXPIRE k 1", "RENAME k j", "RENAME o k", "COPY k j", "SUNIONSTORE k j"];
     for write in writes {

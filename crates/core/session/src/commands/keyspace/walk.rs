@@ -67,11 +67,8 @@ impl Walk {
                 }
             }?;
             if page.is_put_off {
-                if port.now().uptime + RETRY >= port.deadline() {
-                    return Err(BEHIND_A_BACKLOG.to_owned().into());
-                }
+                wait_for_backlog(port).await?;
                 steps.push_front((stretch, None));
-                port.sleep(RETRY).await;
                 continue;
             }
             port.renew_deadline();
@@ -124,4 +121,13 @@ impl Walk {
         let outcomes = port.run_all(jobs.collect()).await;
         chosen.iter_mut().zip(outcomes).for_each(|((_, page), outcome)| *page = Some(outcome.into_value()));
     }
+}
+
+/// Pauses before a strict step that was put off is tried again, unless the command's time is up.
+pub(in crate::commands) async fn wait_for_backlog(port: &Port) -> Result<(), Failure> {
+    if port.now().uptime + RETRY >= port.deadline() {
+        return Err(BEHIND_A_BACKLOG.to_owned().into());
+    }
+    port.sleep(RETRY).await;
+    Ok(())
 }

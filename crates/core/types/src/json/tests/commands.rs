@@ -283,3 +283,10 @@ fn a_much_edited_array_keeps_its_length_and_order_through_edits_and_merges() {
     }
     assert_eq!(here.run("JSON.GET d .log"), format!("{model:?}").replace(' ', ""));
 }
+
+#[test]
+fn a_repeated_key_is_dropped_whatever_the_other_members_are_called() {
+    let input = r#"{"a":1,"x":{"$serde_json::private::RawValue":"[1]","b":[{"c":1,"c":2}],"b":3},"a":{"d":4,"d":5}}"#;
+    let text = crate::json::canonical::Canonical::parse(input.as_bytes()).unwrap().text;
+    assert_eq!(str::from_utf8(&text).unwrap(), r#"{"a":{"d":5},"x":{"$serde_json::private::RawValue":"[1]","b":3}}"#);
+}
