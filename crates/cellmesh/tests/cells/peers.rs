@@ -82,6 +82,27 @@ async fn a_cell_starts_serves_and_dials_while_the_address_of_its_link_is_gone() 
     cluster.wait_for_reply("core-1", "GET stock", "5").await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn cells_link_again_when_their_settings_give_the_only_depot_a_new_address() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    for cell in ["field-1", "core-1"] {
+        cluster.kill(cell).await?;
+        let folder = CellFolder::new(cluster.folder(cell));
+        let mut settings = folder.settings()?;
+        for entry in &mut settings.cluster.cells {
+            entry.via.clear();
+            if let Some(old) = entry.peer.as_ref().filter(|_| entry.name.as_str() == "core-1") {
+                let new = format!("127.254.254.254:{}", old.port()).parse().map_err(anyhow::Error::msg)?;
+                (entry.peer, entry.listen) = (Some(new), None);
+            }
+        }
+        fs::write(folder.path().join("cell.toml"), toml::to_string(&settings)?)?;
+        cluster.serve(cell).await?;
+    }
+    assert_eq!(run_when_ready(&cluster, "field-1", "SET stock 5").await?, "OK");
+    cluster.wait_for_reply("core-1", "GET stock", "5").await
+}
+
 /// Makes `depot.test` resolve to two addresses.
 const RESOLVER: &str = r#"
 #define _GNU_SOURCE

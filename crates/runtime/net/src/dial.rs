@@ -88,9 +88,23 @@ pub(crate) async fn dial(
     }
 }
 
+/// Tries all of the peer's addresses at once, so that one which is out of date neither delays the dial nor fails it.
 pub(crate) async fn attempt(network: Arc<Shared>, peer: CellId) -> Result<Secured, NetError> {
-    let address = network.address_of(&peer).ok_or_else(|| NetError::Refused("it has no address to dial".into()))?;
-    let (turn, mut found) = (network.take_address_turn(&peer), resolve(&address).await?);
+    let (turn, mut tries) = (network.take_address_turn(&peer), JoinSet::new());
+    for address in network.addresses_of(&peer) {
+        tries.spawn(connect(network.clone(), peer.clone(), address, turn));
+    }
+    let mut result = Err(NetError::Refused("it has no address to dial".into()));
+    while result.is_err()
+        && let Some(Ok(next)) = tries.join_next().await
+    {
+        result = next;
+    }
+    result
+}
+
+async fn connect(network: Arc<Shared>, peer: CellId, address: String, turn: usize) -> Result<Secured, NetError> {
+    let mut found = resolve(&address).await?;
     // A name server may turn them too.
     found.sort_unstable();
     let first = turn.checked_rem(found.len()).unwrap_or(0);

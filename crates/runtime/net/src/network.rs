@@ -1,6 +1,6 @@
 //! The cell's whole view of its peers: who is wanted, who is linked, who may come in, and who handles each lane.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -103,6 +103,8 @@ pub(crate) struct Shared {
     tls: RwLock<Tls>,
     via: BTreeMap<CellId, Address>,
     addresses: RwLock<BTreeMap<CellId, String>>,
+    /// Those of the settings, which may be newer or older than the others.
+    listed_addresses: RwLock<BTreeMap<CellId, String>>,
     admission: RwLock<Admission>,
     handlers: RwLock<Handlers>,
     peers: RwLock<BTreeMap<CellId, PeerEntry>>,
@@ -129,6 +131,7 @@ impl Network {
             tls: RwLock::new(tls),
             via,
             addresses: RwLock::default(),
+            listed_addresses: RwLock::default(),
             admission: RwLock::new(Box::new(|_| Ok(()))),
             handlers: RwLock::default(),
             peers: RwLock::default(),
@@ -182,6 +185,11 @@ impl Network {
     /// Says where a cell is dialed from now on, as `host:port`.
     pub fn set_address(&self, cell: &CellId, address: impl ToString) {
         self.0.addresses.write().insert(cell.clone(), address.to_string());
+    }
+
+    /// Says where the settings have a cell. It is dialed there too, since only a link can tell which address is newer.
+    pub fn list_address(&self, cell: &CellId, address: impl ToString) {
+        self.0.listed_addresses.write().insert(cell.clone(), address.to_string());
     }
 
     /// Sets the rule for which of the cluster's certificates get a link, and closes the links that it shuts out. The
@@ -247,8 +255,13 @@ impl Shared {
         self.tls.read().clone()
     }
 
-    pub(crate) fn address_of(&self, cell: &CellId) -> Option<String> {
-        self.via.get(cell).map(Address::to_string).or_else(|| self.addresses.read().get(cell).cloned())
+    pub(crate) fn addresses_of(&self, cell: &CellId) -> BTreeSet<String> {
+        match self.via.get(cell) {
+            Some(address) => [address.to_string()].into(),
+            None => {
+                [&self.addresses, &self.listed_addresses].iter().flat_map(|it| it.read().get(cell).cloned()).collect()
+            }
+        }
     }
 
     /// Each dial starts at the next of a name's addresses, until one works.

@@ -72,7 +72,8 @@ impl Sweep {
     /// Makes a plan if there is none: by priority, and then the furthest behind first. So on a link that is cut
     /// again and again, what was never reached comes before what has merely changed since.
     pub fn plan(&mut self, mine: &Knowledge, theirs: impl Fn(&Span) -> Knowledge, priorities: &Priorities) {
-        if self.next().is_some() {
+        self.tidy();
+        if !self.plan.is_empty() {
             return;
         }
         let mut legs = Vec::new();
@@ -85,15 +86,15 @@ impl Sweep {
         self.plan = legs.into_iter().map(|(_, leg)| leg).collect();
     }
 
-    /// The span to walk next, and its priority.
-    pub fn next(&mut self) -> Option<(Span, i64)> {
-        loop {
-            let leg = self.plan.front()?;
-            match within(&self.unswept, &leg.span).into_iter().next() {
-                Some(span) => return Some((span, leg.priority)),
-                None => self.plan.pop_front(),
-            };
-        }
+    /// The span to walk next of those with a priority up to a ceiling, and that priority.
+    pub fn next(&self, ceiling: i64) -> Option<(Span, i64)> {
+        let mut legs = self.plan.range(self.plan.partition_point(|leg| leg.priority > ceiling)..);
+        legs.find_map(|leg| Some((within(&self.unswept, &leg.span).into_iter().next()?, leg.priority)))
+    }
+
+    /// Forgets the first legs, as far as they are walked.
+    pub fn tidy(&mut self) {
+        while self.plan.pop_front_if(|leg| !self.unswept.overlaps(&leg.span)).is_some() {}
     }
 
     /// A new replica needs past removals only to serve others. So it gets them while they are a small part of the data,

@@ -163,3 +163,51 @@ fn a_link_that_waits_for_its_turn_keeps_its_place_in_history() {
     net.catch_up();
     assert_eq!(net.counters(0, 1).chunks_sent, 0);
 }
+
+fn count_keys(net: &Net, cell: usize, prefix: &str, keys: usize) -> usize {
+    let unit = |index| net.cells[cell].replica.unit(format!("{prefix}:{index}").as_bytes(), &[0; 4]);
+    (0..keys).filter(|index| unit(*index).is_ok_and(|unit| unit.is_some())).count()
+}
+
+/// Writes half as much again as a link of 250 kB/s carries.
+fn overfill(net: &mut Net, prefix: &str, seconds: u64) {
+    for tenth in 0..10 * seconds {
+        fill(net, 0, &format!("{prefix}:{tenth}"), 19, 2000);
+        net.run(Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn every_backlog_ends_behind_more_urgent_writes_that_fill_the_link() {
+    for history_bytes in [NO_HISTORY, LONG_HISTORY] {
+        let mut net = Net::new(2, history_bytes);
+        net.connect(0, 1);
+        net.catch_up();
+        net.cut(0, 1);
+        fill(&mut net, 0, "{long}", 2000, 2000);
+        fill(&mut net, 0, "{mid}", 50, 2000);
+        fill(&mut net, 0, "{low}", 50, 2000);
+        fill(&mut net, 0, "{stock}", 500, 2000);
+        net.bytes_per_second = 250_000;
+        net.connect(0, 1);
+        net.link(0, 1).set_priorities(&[(tag("stock"), 3), (tag("long"), 2), (tag("mid"), 1)]);
+        overfill(&mut net, "{stock}", 30);
+        assert_eq!(["{mid}", "{low}"].map(|prefix| count_keys(&net, 1, prefix, 50)), [50, 50], "{history_bytes}");
+    }
+}
+
+#[test]
+fn a_backlog_ends_behind_another_link_that_fills_their_line() {
+    let mut net = Net::new(3, NO_HISTORY);
+    (net.config.shares_line, net.bytes_per_second) = (true, 250_000);
+    fill(&mut net, 0, "{stock}", 2000, 2000);
+    for (home, name) in [(2, "stock"), (1, "low")] {
+        (name == "low").then(|| fill(&mut net, 0, "{low}", 50, 2000));
+        net.connect(0, home);
+        [(0, home), (home, 0)].into_iter().for_each(|(from, to)| net.link(from, to).set_spans([tag(name)].into()));
+        net.link(0, home).set_priorities(&[(tag("stock"), 1)]);
+        net.run(Duration::from_secs(1));
+    }
+    overfill(&mut net, "{stock}", 30);
+    assert_eq!(count_keys(&net, 1, "{low}", 50), 50);
+}

@@ -140,6 +140,20 @@ async fn a_field_cell_speaks_before_its_welcome_but_not_again_after_a_refusal() 
 }
 
 #[tokio::test]
+async fn a_cell_is_reached_whether_the_settings_or_the_map_have_its_present_address() {
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for (is_listed_right, is_silent) in [(true, true), (true, false), (false, true), (false, false)] {
+        let cluster = Cluster::new();
+        let (mut ship, a, b) = (cluster.start("ship").await, cluster.start("a").await, cluster.start("b").await);
+        let old = if is_silent { silent.local_addr().unwrap() } else { b.address };
+        ship.network.list_address(&a.name, if is_listed_right { a.address } else { old });
+        ship.network.set_address(&a.name, if is_listed_right { old } else { a.address });
+        let _want = ship.network.want(&a.name);
+        assert!(matches!(ship.next().await, Event::Up(_)));
+    }
+}
+
+#[tokio::test]
 async fn only_the_right_cell_of_the_same_cluster_gets_a_link() {
     let cluster = Cluster::new();
     let (ship, b, stranger) = (cluster.start("ship").await, cluster.start("b").await, Cluster::new().start("a").await);
