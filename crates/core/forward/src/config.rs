@@ -7,6 +7,8 @@ use std::time::Duration;
 pub struct Config {
     /// How long a reply may wait for other cells. go-redis sends a request again after 3 s, and redis-py after 5 s.
     pub wait_max: Duration,
+    /// How long a forwarded write may take to start before it has to be sent again, on a link that is short and idle.
+    pub write_lease: Duration,
     /// The least time between two questions to a peer: what it knows of a range, or whether it is still there. It is
     /// also what writes under way between two homes get to arrive, before they count as out of reach.
     pub ask_interval: Duration,
@@ -25,6 +27,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             wait_max: Duration::from_millis(2600),
+            write_lease: Duration::from_secs(1),
             ask_interval: Duration::from_millis(100),
             dial_wait: Duration::from_secs(1),
             start_wait: Duration::from_secs(5),

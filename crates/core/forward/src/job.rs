@@ -18,6 +18,12 @@ pub trait Work: Serialize + DeserializeOwned {
     /// Whether it goes over many keys, which may take a replica seconds.
     fn is_walk(&self) -> bool;
 
+    /// Whether it only adds to numbers, so that it ends the same before and after other such work.
+    fn is_sum(&self) -> bool;
+
+    /// Whether its replica may have to ask other cells before it can start.
+    fn is_slow_to_start(&self) -> bool;
+
     /// Whether these bytes can be its reply.
     fn fits(&self, reply: &[u8]) -> bool;
 }
@@ -38,6 +44,8 @@ pub enum Ticket {
     Reply(u64, usize),
     /// A step of a task, and one of that step's jobs.
     Task(u64, usize),
+    /// It only says that the router has taken a [`Letter::GiveUp`](crate::Letter::GiveUp).
+    GivenUp,
     /// Nothing waits for its outcome.
     Nobody,
 }
@@ -132,6 +140,8 @@ pub enum Failure {
     OutOfReach,
     #[error("BEHIND the cell that holds the key is too far behind with earlier writes")]
     Busy,
+    #[error("BEHIND an earlier write to this key was given up, and may still run")]
+    Fenced,
     #[error("BEHIND the link to the cell that holds the key broke")]
     Interrupted,
     #[error("NOTREADY no cell in reach is ready to answer for this key yet")]

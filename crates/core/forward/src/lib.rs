@@ -7,6 +7,8 @@
 //!
 //! If no cell in reach has some of what is owed, the cell ends the sessions that may have seen it, and owes it no more.
 //!
+//! A write has a *lease*, after which its replica does not start it. If it is given up, later writes to its keys wait that out.
+//!
 //! | type | how many | job |
 //! | --- | --- | --- |
 //! | [`Forwarder`] | one per cell | sends the requests of the cell's sessions, also those that its own replica must hold |
@@ -24,4 +26,4 @@ pub use config::Config;
 pub use job::{Failure, Goal, Job, Login, Outcome, Ticket, Work, Written, decode_value};
 pub use serving::{Asked, Batch, Inbox, Outbox};
 pub use table::Table;
-pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, limit_requests};
+pub use wire::{Answer, Ask, Direction, Run, STREAMS, Sight, WireError, greeting, limit_requests};

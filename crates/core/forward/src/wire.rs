@@ -1,12 +1,14 @@
 //! The bytes of the forwarding lane.
 //!
-//! A message is a version, a direction, a stream and then any number of items. Each ask that gets an answer has a
+//! A message is a version, a direction, a stream and then any number of items. Asks first have the end of their lease. Each ask that gets an answer has a
 //! number, which is free again after it. The asks of one stream arrive in order. Streams may run side by side.
 //!
 //! A message of answers has its replies between the header and the items, back to back and after their length in all.
 //! So they are written where they stay, and read as pieces of one buffer.
 
-use cellmesh_crdt::{Blob, Dot, Knowledge, Vector};
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, Dot, Knowledge, Now, Vector};
 use cellmesh_map::Stretch;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,7 @@ use crate::SessionId;
 const VERSION: u8 = 3;
 const HEADER_BYTES: usize = 3;
 const REPLIES_START: usize = HEADER_BYTES + size_of::<u32>();
+const ORDERS_START: usize = HEADER_BYTES + size_of::<u64>();
 
 /// How many threads of a home one link can keep busy.
 pub const STREAMS: usize = QUICK_STREAMS + 2;
@@ -81,6 +84,8 @@ pub(crate) enum Order<W> {
     },
     /// Those of these requests that have not run are to be sent back.
     Withdraw(FlightId),
+    /// Writes from now on are to have a later time than this.
+    After(u64),
 }
 
 /// What a replica does in its turn.
@@ -104,6 +109,8 @@ pub struct Run<W> {
     pub(crate) flight: u32,
     /// Whether it may be held, or is refused unless it can run at once.
     pub may_wait: bool,
+    /// For a write, how many milliseconds longer than its message's lease it may take to start.
+    pub(crate) grace_ms: Option<u16>,
     /// Whether it is a write that waits for the need only if it also reads.
     pub is_spared: bool,
     /// The index of its user, if the asking cell is not trusted to have checked that.
@@ -123,6 +130,20 @@ pub(crate) enum Item {
     Answer(u64, Answer),
     /// The replica has no memory for a larger request.
     RequestBytesMax(usize),
+    Clock(Reading),
+}
+
+/// What a replica's clocks showed before its message left.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Reading {
+    pub uptime: Duration,
+    pub unix_ms: u64,
+}
+
+impl From<Now> for Item {
+    fn from(Now { uptime, unix_ms }: Now) -> Self {
+        Self::Clock(Reading { uptime, unix_ms })
+    }
 }
 
 /// How an ask ended.
@@ -160,13 +181,26 @@ pub struct Sight {
 pub(crate) fn start_asks(message: &mut Vec<u8>, stream: usize) {
     if message.is_empty() {
         message.extend([VERSION, 0, stream as u8]);
+        message.resize(ORDERS_START, 0);
     }
+}
+
+/// Gives a message of asks the uptime of its replica from which on its writes must not start.
+pub(crate) fn set_lease(message: &mut [u8], end: Duration) {
+    message[HEADER_BYTES..ORDERS_START].copy_from_slice(&(end.as_millis() as u64).to_le_bytes());
 }
 
 /// The start of a message of answers, to append replies to.
 pub(crate) fn start_answers(capacity: usize) -> Vec<u8> {
     let mut message = Vec::with_capacity(capacity);
     message.extend([VERSION, 1, 0, 0, 0, 0, 0]);
+    message
+}
+
+/// The first message on a link. The peer sends no write until it has that.
+pub fn greeting(now: Now) -> Vec<u8> {
+    let mut message = start_answers(0);
+    push(&mut message, &Item::from(now));
     message
 }
 
@@ -187,13 +221,14 @@ pub(crate) fn push(message: &mut Vec<u8>, item: &impl Serialize) {
     postcard::to_io(item, message).expect("a vector takes any bytes");
 }
 
-/// Passes on each item of a message of asks, with its stream.
+/// Passes on each item of a message of asks, with its stream and the end of its lease.
 pub(crate) fn read_asks<W: DeserializeOwned>(
     message: &[u8],
-    mut take: impl FnMut(usize, Order<W>),
+    mut take: impl FnMut(usize, Duration, Order<W>),
 ) -> Result<(), WireError> {
     let Direction::Asks(stream) = Direction::of(message)? else { return Err(WireError::Header) };
-    read(&message[HEADER_BYTES..], |order| take(stream, order))
+    let (end_ms, orders) = message[HEADER_BYTES..].split_first_chunk().ok_or(WireError::Header)?;
+    read(orders, |order| take(stream, Duration::from_millis(u64::from_le_bytes(*end_ms)), order))
 }
 
 /// The items of a message of answers, each with its reply.

@@ -9,6 +9,9 @@ use cellmesh_resp::is_one_reply;
 use crate::access::User;
 use crate::work::Work;
 
+const SUMS: [&str; 9] =
+    ["incr", "incrby", "incrbyfloat", "decr", "decrby", "hincrby", "hincrbyfloat", "zincrby", "json.numincrby"];
+
 pub(crate) type Job = cellmesh_forward::Job<Work>;
 pub(crate) type Letter = cellmesh_forward::Letter<Work>;
 
@@ -23,6 +26,18 @@ impl cellmesh_forward::Work for Work {
 
     fn is_walk(&self) -> bool {
         matches!(self, Self::Scan(_) | Self::Changes(_) | Self::Median(_))
+    }
+
+    fn is_sum(&self) -> bool {
+        let mut commands = self.commands().map(|(command, _)| command).filter(|command| command.is_write).peekable();
+        commands.peek().is_some() && commands.all(|command| command.is_of_stock() || SUMS.contains(&command.name))
+    }
+
+    fn is_slow_to_start(&self) -> bool {
+        // This is asked of every write, so only one with that word is parsed.
+        let may_name_stock = |request: &Blob| request.windows(6).take(24).any(|it| it.eq_ignore_ascii_case(b"stock."));
+        !matches!(self, Self::Command(request) if !may_name_stock(request))
+            && self.commands().any(|(command, _)| command.is_of_stock())
     }
 
     fn fits(&self, reply: &[u8]) -> bool {

@@ -2,8 +2,9 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge, Position, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Fleet, ProposalError, Shortage};
 use serde_json::{Map, Value};
@@ -29,6 +30,11 @@ pub trait Host: Send + Sync {
 
     /// Gives up, at every cell, the writes that went with this cell's lost disks.
     fn accept_loss(&self, _cell: &CellId) {}
+
+    /// A new reading of the uptime, during a turn that began at this time. Unless the host has a clock, turns take none.
+    fn uptime(&self, turn: Now) -> Duration {
+        turn.uptime
+    }
 
     /// The fields of `MESH STATUS` that describe links and backlogs.
     fn status(&self) -> Map<String, Value>;

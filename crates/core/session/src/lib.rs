@@ -26,7 +26,7 @@ mod service;
 mod work;
 
 pub use access::{Account, Passwords, RulesError, Users};
-pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, limit_requests};
+pub use cellmesh_forward::{Direction, LinkFacts, STREAMS, Transmits, WireError, greeting, limit_requests};
 pub use commands::Entrance;
 pub use config::Config;
 pub use connection::Connection;

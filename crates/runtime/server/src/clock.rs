@@ -4,13 +4,15 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use cellmesh_crdt::Now;
+use rustix::time::{ClockId, clock_gettime};
 
 const UNCORRECTED: i64 = i64::MIN;
 
 /// Gives every driver the same origin for [`Now::uptime`].
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    started: Instant,
+    /// The time since the machine started, when the cell did.
+    started: Duration,
     shift_ms: i64,
     /// The time at uptime zero by the core cells' clocks, or `UNCORRECTED`.
     origin_ms: &'static AtomicI64,
@@ -21,7 +23,7 @@ impl Clock {
     pub fn start() -> Self {
         // A process runs one cell, and this way every driver can copy the clock.
         let origin_ms = Box::leak(Box::new(AtomicI64::new(UNCORRECTED)));
-        Self { started: Instant::now(), origin_ms, shift_ms: planted_shift_seconds().saturating_mul(1000) }
+        Self { started: since_boot(), origin_ms, shift_ms: planted_shift_seconds().saturating_mul(1000) }
     }
 
     /// Reads both clocks, with the mesh's correction if the wall clock is far off.
@@ -38,16 +40,24 @@ impl Clock {
     /// Reads both of the machine's clocks. A wall clock before 1970 reads as 1970.
     pub(crate) fn uncorrected(&self) -> Now {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now {
-            uptime: self.started.elapsed(),
-            unix_ms: (since_1970.as_millis() as u64).saturating_add_signed(self.shift_ms),
-        }
+        Now { uptime: self.uptime(), unix_ms: (since_1970.as_millis() as u64).saturating_add_signed(self.shift_ms) }
+    }
+
+    /// Reads only the uptime.
+    pub(crate) fn uptime(&self) -> Duration {
+        since_boot() - self.started
     }
 
     /// The moment at which the uptime reaches a deadline, for a timer.
     pub fn instant_at(&self, uptime: Duration) -> Instant {
-        self.started + uptime
+        let elapsed = self.uptime();
+        Instant::now() + uptime - elapsed
     }
+}
+
+/// Unlike an [`Instant`], this goes on while the machine sleeps, as other cells' clocks do. Leases rest on that.
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since the machine started is not negative")
 }
 
 /// Tests cannot set the machine's clock, so a build with planted faults takes a wrong one from the environment.

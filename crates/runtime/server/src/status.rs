@@ -3,9 +3,10 @@
 use std::fs::read_to_string;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_ahead::ReadAhead;
-use cellmesh_crdt::{CellId, Knowledge, Position, Vector};
+use cellmesh_crdt::{CellId, Knowledge, Now, Position, Vector};
 use cellmesh_map::Change;
 use cellmesh_mesh::{Finding, Fleet, Loss, LostDisk, ProposalError, Shortage};
 use cellmesh_net::{Network, PeerStatus};
@@ -136,6 +137,10 @@ impl Host for CellHost {
     fn fetch_stock(&self, shortage: Shortage) -> Pending<Option<Vector>> {
         let mesh = self.mesh.clone();
         Box::pin(async move { mesh.fetch_stock(shortage).await })
+    }
+
+    fn uptime(&self, _: Now) -> Duration {
+        self.clock.uptime()
     }
 
     fn hurry(&self) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellmesh_crdt::{CellId, Spans};
-use cellmesh_session::{Home, LinkFacts};
+use cellmesh_session::{Home, LinkFacts, greeting};
 use cellmesh_sync::{LinkSync, Pace, Step};
 use strum::EnumCount;
 
@@ -158,6 +158,9 @@ impl World {
             let mut plan = self.plan_link(cell, peer);
             adjust(cell, &mut plan);
             self.open_end(cell, peer, plan);
+        }
+        for (cell, peer) in [(one, other), (other, one)] {
+            self.receive_forwarded(cell, peer, &greeting(self.clock(peer)));
         }
     }
 

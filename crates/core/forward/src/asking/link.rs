@@ -11,9 +11,11 @@ use itertools::Itertools;
 use rangemap::RangeMap;
 use slab::Slab;
 
+use super::fences::{self, Fence, Fences};
+use super::lease::Leases;
 use super::session::Request;
 use crate::wire::{self, FlightId, Order};
-use crate::{Ask, Failure, Login, Run, STREAMS, Work};
+use crate::{Ask, Config, Failure, Login, Run, STREAMS, Work};
 
 /// The id of the link to this cell's own replica.
 pub(super) const OWN_LINK: u64 = u64::MAX;
@@ -41,7 +43,11 @@ pub(super) struct LinkForwarder<W> {
     pub shown: Knowledge,
     /// What the peer has said that it has memory for.
     pub request_bytes_max: Option<usize>,
+    pub leases: Leases,
     streams: [Stream; STREAMS],
+    /// The messages that have their lease, and the numbers of the writes that have none yet.
+    sealed: Vec<Vec<u8>>,
+    unsealed_writes: Vec<usize>,
     /// The unanswered asks by number.
     sent: Slab<Sent<W>>,
     abandoned_count: usize,
@@ -54,6 +60,8 @@ struct Stream {
     /// The message being filled.
     outgoing: Vec<u8>,
     logins: BTreeSet<u16>,
+    /// The time that it has been told its writes are to be later than.
+    after_ms: u64,
     /// Where its requests have a need, and which edition of it.
     needs: RangeMap<Border, u64>,
 }
@@ -62,14 +70,39 @@ pub(super) enum Sent<W> {
     Request(Request<W>),
     /// For a round of the check of the range that starts there.
     Probe(Position, u64),
-    /// It was given up, and keeps its number in case the answer still comes.
-    Abandoned,
+    /// It was given up, and keeps its number in case the answer still comes. A write has its fences, and whether it is a sum.
+    Abandoned(Vec<Option<Position>>, bool),
 }
 
 impl<W: Work> LinkForwarder<W> {
     pub fn new(facts: LinkFacts) -> Self {
-        let (shown, streams, sent) = Default::default();
-        Self { facts, shown, request_bytes_max: None, streams, sent, abandoned_count: 0, quiet_since: None }
+        let (shown, request_bytes_max, leases, streams, sealed, unsealed_writes, sent) = Default::default();
+        Self {
+            facts,
+            shown,
+            request_bytes_max,
+            leases,
+            streams,
+            sealed,
+            unsealed_writes,
+            sent,
+            abandoned_count: 0,
+            quiet_since: None,
+        }
+    }
+
+    /// Whether a write can be given a lease.
+    #[inline]
+    pub fn takes_writes(&self) -> bool {
+        self.leases.knows_clock() || self.facts.id == OWN_LINK
+    }
+
+    /// Has a stream's next writes get a later time than this.
+    #[inline]
+    pub fn tell_time_to_pass(&mut self, stream: usize, time_ms: u64) {
+        if std::mem::replace(&mut self.streams[stream].after_ms, time_ms) < time_ms {
+            self.push(stream, &Order::After(time_ms));
+        }
     }
 
     /// Fails for a request that the peer has no memory for.
@@ -104,12 +137,14 @@ impl<W: Work> LinkForwarder<W> {
             session: request.session,
             flight,
             may_wait: request.may_wait,
+            grace_ms: request.job.is_write.then_some(request.grace.as_millis() as u16),
             is_spared,
             login: user.map(Login::index),
             resp3: request.protocol == Protocol::Resp3,
             work: &request.job.work,
         };
         self.push(stream, &Order::Ask(Ask::Run(run)));
+        self.unsealed_writes.extend(request.job.is_write.then(|| self.sent.vacant_key()));
         self.sent.insert(Sent::Request(request));
     }
 
@@ -170,16 +205,44 @@ impl<W: Work> LinkForwarder<W> {
         self.quiet_since = (self.sent.len() > self.abandoned_count).then_some(now);
     }
 
+    /// Ends the messages that are being filled, and gives them their lease.
+    fn seal(&mut self, config: &Config, now: Duration) {
+        let bytes = self.streams.iter().map(|stream| stream.outgoing.len()).sum();
+        if bytes == 0 {
+            return;
+        }
+        let lease = self.leases.grant(bytes, self.facts.round_trip, config, now);
+        let end = if self.facts.id == OWN_LINK { lease.ends_at } else { self.leases.peer_uptime_at(lease.ends_at) };
+        for stream in self.streams.iter_mut().filter(|stream| !stream.outgoing.is_empty()) {
+            wire::set_lease(&mut stream.outgoing, end);
+            self.sealed.push(take(&mut stream.outgoing));
+        }
+        for number in self.unsealed_writes.drain(..) {
+            if let Some(Sent::Request(request)) = self.sent.get_mut(number) {
+                request.lease = lease;
+            }
+        }
+    }
+
     /// Takes the messages that have been filled.
-    pub fn take_messages(&mut self) -> impl Iterator<Item = Vec<u8>> {
-        self.streams.iter_mut().map(|stream| take(&mut stream.outgoing)).filter(|message| !message.is_empty())
+    pub fn take_messages(&mut self, config: &Config, now: Duration) -> impl Iterator<Item = Vec<u8>> {
+        self.seal(config, now);
+        self.sealed.drain(..)
     }
 
     /// Takes the ask that an answer names.
     #[inline]
-    pub fn take(&mut self, number: u64) -> Option<Sent<W>> {
+    pub fn take(&mut self, number: u64, now: Duration) -> Option<Sent<W>> {
         let sent = self.sent.try_remove(usize::try_from(number).ok()?)?;
-        self.abandoned_count -= usize::from(matches!(sent, Sent::Abandoned));
+        self.abandoned_count -= usize::from(matches!(sent, Sent::Abandoned(..)));
+        if let Sent::Request(request) = &sent
+            && request.job.is_write
+        {
+            self.leases.note_answer(request.lease, now);
+        }
+        if self.sent.is_empty() {
+            self.leases.note_idle();
+        }
         if self.sent.is_empty() && self.sent.capacity() > IDLE_ASKS_MAX {
             self.sent = Slab::new();
         }
@@ -193,12 +256,28 @@ impl<W: Work> LinkForwarder<W> {
             .filter_map(|(_, sent)| if let Sent::Request(request) = sent { Some(request) } else { None })
     }
 
-    /// Expects no answer to these asks, and returns their requests in order.
-    pub fn abandon(&mut self, is_chosen: impl Fn(&Sent<W>) -> bool) -> Vec<Request<W>> {
-        let chosen = self.sent.iter_mut().filter(|(_, sent)| !matches!(sent, Sent::Abandoned) && is_chosen(sent));
-        let requests = chosen.filter_map(|(_, sent)| {
+    /// Expects no answer to these asks, fences the writes among them, and returns their requests in order.
+    pub fn abandon(
+        &mut self,
+        is_chosen: impl Fn(&Sent<W>) -> bool,
+        (fences, config): (&mut Fences, &Config),
+        now: Duration,
+    ) -> Vec<Request<W>> {
+        self.seal(config, now);
+        let chosen = self.sent.iter_mut().filter(|(_, sent)| !matches!(sent, Sent::Abandoned(..)) && is_chosen(sent));
+        let requests = chosen.filter_map(|(number, sent)| {
             self.abandoned_count += 1;
-            if let Sent::Request(request) = std::mem::replace(sent, Sent::Abandoned) { Some(request) } else { None }
+            let Sent::Request(request) = std::mem::replace(sent, Sent::Abandoned(Vec::new(), false)) else {
+                return None;
+            };
+            if request.job.is_write {
+                let (places, is_sum) = (fences::places(&request.job), request.job.work.is_sum());
+                let ends_at = request.lease.ends_at + request.grace;
+                let fence = Fence { ends_at, end_ms: self.leases.peer_unix_ms_at(ends_at), is_sum };
+                fences.raise(&places, (self.facts.id, number as u64), fence);
+                *sent = Sent::Abandoned(places, is_sum);
+            }
+            Some(request)
         });
         requests.sorted_unstable_by_key(|request| request.order).collect()
     }

@@ -4,6 +4,8 @@
 
 mod check;
 mod debt;
+mod fences;
+mod lease;
 mod ledger;
 mod link;
 mod mailbox;

@@ -9,8 +9,10 @@ use std::time::Duration;
 use cellmesh_crdt::{CellId, Knowledge, Tier};
 
 use super::Census;
+use super::fences::Fences;
 use super::ledger::{Reports, Stamp};
-use super::link::{LinkForwarder, OWN_LINK};
+use super::link::{LinkForwarder, OWN_LINK, Sent};
+use super::session::Request;
 use crate::{Config, LinkFacts, SessionId, Transmits, Work};
 
 /// TCP, TLS and the cells' greeting, with one to spare.
@@ -45,6 +47,7 @@ pub(super) struct Destinations<W> {
     pub is_field: bool,
     /// The stamp of the last report.
     pub stamp: Stamp,
+    pub fences: Fences,
     list: Vec<Remote<W>>,
     indexes: BTreeMap<CellId, PeerIndex>,
     pub census: Arc<Census>,
@@ -69,7 +72,8 @@ impl<W> IndexMut<PeerIndex> for Destinations<W> {
 impl<W: Work> Destinations<W> {
     pub fn new(cell: CellId, tier: Tier, config: Config, census: Arc<Census>) -> Self {
         let (list, indexes, is_field) = (Vec::new(), BTreeMap::new(), tier == Tier::Field);
-        let mut peers = Self { config, is_field, stamp: 0, list, indexes, census, wants_changed: false, counter: 0 };
+        let (stamp, fences, wants_changed, counter) = Default::default();
+        let mut peers = Self { config, is_field, stamp, fences, list, indexes, census, wants_changed, counter };
         peers.index_of(&cell);
         peers[HERE].link =
             Some(LinkForwarder::new(LinkFacts { id: OWN_LINK, peer: cell, tier, round_trip: Duration::ZERO }));
@@ -117,6 +121,12 @@ impl<W: Work> Destinations<W> {
         link.as_mut().or(silent_link.as_mut())
     }
 
+    /// Expects no answer to these asks on a link in use, and returns their requests in order.
+    pub fn abandon(&mut self, peer: PeerIndex, is_chosen: impl Fn(&Sent<W>) -> bool, now: Duration) -> Vec<Request<W>> {
+        let link = self.list[peer].link.as_mut();
+        link.map(|link| link.abandon(is_chosen, (&mut self.fences, &self.config), now)).unwrap_or_default()
+    }
+
     /// Notes that the peer's answers from now on may show this.
     pub fn record(&mut self, peer: PeerIndex, report: Knowledge) {
         self.any_link(peer).into_iter().for_each(|link| link.shown.join(&report));
@@ -145,7 +155,7 @@ impl<W: Work> Destinations<W> {
             if let Some(link) = &mut peer.link {
                 let id = link.facts.id;
                 link.nudge(self.config.ask_interval, now).into_iter().for_each(&mut wake_by);
-                transmits.messages.extend(link.take_messages().map(|message| (id, message)));
+                transmits.messages.extend(link.take_messages(&self.config, now).map(|message| (id, message)));
             }
             self.wants_changed |= peer.want.take_if(|want| now >= want.last_used + self.config.link_idle_max).is_some();
             peer.want.inspect(|want| wake_by(want.last_used + self.config.link_idle_max));

@@ -12,6 +12,7 @@ use cellmesh_map::Stretch;
 use cellmesh_resp::Protocol;
 use smallvec::SmallVec;
 
+use super::lease::Lease;
 use super::ledger::Stamp;
 use super::link::Sent;
 use super::peers::{Destinations, HERE, PeerIndex};
@@ -38,6 +39,10 @@ pub(super) struct Request<W> {
     pub is_overdue: bool,
     /// Whether it was sent to the server of its routes.
     pub is_usual: bool,
+    /// For a write that has left: the lease of its message, and how much longer it has.
+    pub lease: Lease,
+    pub grace: Duration,
+    pub has_come_back: bool,
 }
 
 impl<W: Work> Request<W> {
@@ -161,6 +166,19 @@ impl<W: Work> Session<W> {
             self.fail(&request, failure);
             return None;
         }
+        if request.job.is_write {
+            let is_fenced = peers.fences.hold_up(&request.job);
+            if is_fenced && !request.may_wait {
+                self.fail(&request, Failure::Fenced);
+                return None;
+            }
+            if is_fenced || (request.may_wait && peers[peer].link.as_ref().is_some_and(|link| !link.takes_writes())) {
+                is_fenced.then(|| probe!("session: a write waits for one that was given up"));
+                return Some(request);
+            }
+            let is_slow = request.has_come_back || peer == HERE || request.job.work.is_slow_to_start();
+            request.grace = peers.config.wait_max.saturating_sub(peers.config.write_lease) * u32::from(is_slow);
+        }
         let stream = request.stream();
         if self.flight.unanswered_count == 0 {
             // It stays behind a request that was given up.
@@ -192,7 +210,10 @@ impl<W: Work> Session<W> {
         indexes.iter().for_each(|index| routes.tell_need(*index, (peer, flight.stream), peers, now));
         peers.want(peer, now);
         let user = peers.is_field.then_some(&*self.user);
-        peers[peer].link.as_mut().expect("a way has a link").send(request, (flight.stream, flight.id), is_spared, user);
+        let passed_ms = peers.fences.passed_ms;
+        let link = peers[peer].link.as_mut().expect("a way has a link");
+        link.tell_time_to_pass(flight.stream, passed_ms);
+        link.send(request, (flight.stream, flight.id), is_spared, user);
         None
     }
 
@@ -225,11 +246,14 @@ impl<W: Work> Session<W> {
     }
 
     /// Forgets its requests, but for its questions, which hold up nothing.
-    pub fn forget_requests(&mut self, peers: &mut Destinations<W>) {
+    pub fn forget_requests(&mut self, peers: &mut Destinations<W>, now: Duration) {
         self.withdraw(peers);
         self.queue.clear();
         let is_its = |sent: &Sent<W>| matches!(sent, Sent::Request(it) if it.session == self.id && !it.is_question());
-        self.flight.unanswered_count -= peers.links().flat_map(|(_, link)| link.abandon(is_its)).count();
+        if self.flight.unanswered_count > 0 {
+            let abandoned = self.flight.peers.iter().map(|peer| peers.abandon(*peer, is_its, now).len());
+            self.flight.unanswered_count -= abandoned.sum::<usize>();
+        }
     }
 
     /// None of its requests that has not started ever will.
@@ -262,8 +286,8 @@ impl<W: Work> Session<W> {
     }
 
     /// Queues a request that did not run, in its old place.
-    pub fn put_back(&mut self, request: Request<W>) {
-        self.flight.is_closed = true;
+    pub fn put_back(&mut self, mut request: Request<W>) {
+        (self.flight.is_closed, request.has_come_back) = (true, true);
         self.queue.insert(self.queue.partition_point(|queued| queued.order < request.order), request);
     }
 

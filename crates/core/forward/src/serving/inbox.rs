@@ -27,6 +27,8 @@ pub struct Asked<W> {
     pub stream: usize,
     /// The uptime at which it came.
     pub arrived_at: Duration,
+    /// For a write, the uptime from which on it must not start. Its cell may then let later writes to its keys run.
+    pub starts_by: Option<Duration>,
 }
 
 /// The asks of one link, or of some of its streams.
@@ -42,6 +44,10 @@ pub struct Inbox<W> {
     /// What each stream's requests need.
     needs: [Knowledge; STREAMS],
     refused_flights: BTreeSet<FlightId>,
+    /// The same, oldest first.
+    refusals: VecDeque<FlightId>,
+    /// The time that writes are to be later than, unless it has been taken.
+    after_ms: Option<u64>,
     /// The numbers of withdrawn requests that have yet to be sent back.
     withdrawn: Vec<u64>,
 }
@@ -56,14 +62,32 @@ impl<W: Work> Inbox<W> {
     /// An inbox that keeps no request for longer than this. By then its client has had an error, and only a link that
     /// has failed can have kept the withdrawal from coming.
     pub fn new(wait_max: Duration) -> Self {
-        let (queue, held, held_keys, rewound_at, needs, refused_flights, withdrawn) = Default::default();
-        Self { wait_max, queue, held, held_keys, holds_token: false, rewound_at, needs, refused_flights, withdrawn }
+        let (queue, held, held_keys, holds_token, rewound_at, needs) = Default::default();
+        let (refused_flights, refusals, after_ms, withdrawn) = Default::default();
+        Self {
+            wait_max,
+            queue,
+            held,
+            held_keys,
+            holds_token,
+            rewound_at,
+            needs,
+            refused_flights,
+            refusals,
+            after_ms,
+            withdrawn,
+        }
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
-        wire::read_asks(message, |stream, order| match order {
-            Order::Ask(ask) => self.queue.push_back(Asked { ask, stream, arrived_at: now.uptime }),
+        wire::read_asks(message, |stream, lease_end, order| match order {
+            Order::Ask(ask) => {
+                let grace_ms = if let Ask::Run(run) = &ask { run.grace_ms } else { None };
+                let starts_by = grace_ms.map(|grace_ms| lease_end + Duration::from_millis(grace_ms.into()));
+                self.queue.push_back(Asked { ask, stream, arrived_at: now.uptime, starts_by });
+            }
+            Order::After(time_ms) => self.after_ms = self.after_ms.max(Some(time_ms)),
             Order::Need { stretch, floor, rest } => {
                 self.needs[stream].set(stretch.span(), floor);
                 self.needs[stream].join(&rest.within(&stretch.span()));
@@ -90,6 +114,11 @@ impl<W: Work> Inbox<W> {
     /// Takes the numbers of the requests that have been withdrawn.
     pub fn take_withdrawn(&mut self) -> Vec<u64> {
         std::mem::take(&mut self.withdrawn)
+    }
+
+    /// Takes the time that the next writes are to be later than, if the peer has named a new one.
+    pub fn take_time_to_pass(&mut self) -> Option<u64> {
+        self.after_ms.take()
     }
 
     /// Gives the held requests another turn, and returns how many they are. If it is too soon, it returns when to try again.
@@ -123,8 +152,8 @@ impl<W: Work> Inbox<W> {
 
     /// Whether a request is too old to start, or follows one that was sent back. Then it is to be sent back too.
     #[inline]
-    pub fn is_spoiled(&mut self, run: &Run<W>, arrived_at: Duration, now: Now) -> bool {
-        if now.uptime >= arrived_at + self.wait_max {
+    pub fn is_spoiled(&mut self, asked: &Asked<W>, run: &Run<W>, now: Now) -> bool {
+        if now.uptime >= self.time_to_spoil(asked) {
             self.refuse(run);
         }
         self.refused_flights.contains(&run.flight())
@@ -132,10 +161,12 @@ impl<W: Work> Inbox<W> {
 
     /// Notes that a request is sent back.
     pub fn refuse(&mut self, run: &Run<W>) {
-        if self.refused_flights.len() >= REFUSED_FLIGHTS_MAX {
-            self.refused_flights.pop_first();
+        if self.refused_flights.insert(run.flight()) {
+            self.refusals.push_back(run.flight());
         }
-        self.refused_flights.insert(run.flight());
+        if self.refusals.len() > REFUSED_FLIGHTS_MAX {
+            self.refusals.pop_front().inspect(|oldest| _ = self.refused_flights.remove(oldest));
+        }
     }
 
     /// Whether any request is held.
@@ -164,8 +195,13 @@ impl<W: Work> Inbox<W> {
         self.held.push(asked);
     }
 
-    /// The uptime at which the oldest held request is spoiled.
+    /// The uptime at which the first of the held requests is spoiled.
     pub fn spoils_at(&self) -> Option<Duration> {
-        self.held.first().map(|asked| asked.arrived_at + self.wait_max)
+        self.held.iter().map(|asked| self.time_to_spoil(asked)).min()
+    }
+
+    #[inline]
+    fn time_to_spoil(&self, asked: &Asked<W>) -> Duration {
+        (asked.arrived_at + self.wait_max).min(asked.starts_by.unwrap_or(Duration::MAX))
     }
 }

@@ -94,6 +94,7 @@ impl Outbox {
             return;
         }
         wire::end_replies(&mut message);
+        wire::push(&mut message, &Item::from(now));
         let spans = self.spans_to_report(&batch, replica, table, reads_ahead);
         if let Some((report, lsn)) = self.report(&batch, spans, replica) {
             batch.lsn = batch.lsn.max(lsn);

@@ -1,4 +1,4 @@
-//! Commands over all keys of the cluster. They walk the ring range by range, and a cursor is a position on it.
+//! Commands over all keys of the cluster. They walk the ring range by range, and a cursor names a position on it.
 
 mod walk;
 
@@ -10,7 +10,7 @@ pub(super) use walk::{Walk, wait_for_backlog};
 
 use super::{SYNTAX, error, integer, keyword};
 use crate::connection::{Next, ReadMode, Session};
-use crate::work::{Filter, Purpose};
+use crate::work::{CURSOR_STEP, Filter, Purpose};
 
 const DEFAULT_COUNT: usize = 10;
 
@@ -59,14 +59,20 @@ pub(super) fn scan_page(
     options: &[&[u8]],
     is_held_only: bool,
 ) -> Result<Next, Reply> {
-    let walk = Walk { is_held_only, ..Walk::parse(cursor, options, DEFAULT_COUNT)? };
+    let walk = Walk::parse(cursor, options, DEFAULT_COUNT)?;
+    // A cursor that no page gave starts the scan again, which misses no key.
+    let walk = Walk { from: Position(walk.from.0.checked_mul(CURSOR_STEP).unwrap_or(0)), is_held_only, ..walk };
     let walk = if is_held_only { walk } else { walk.of(session) };
     // As in Redis, the right to `SCAN` is the right to all keys' names.
     let (mode, reader) = (session.ahead.mode, session.user.clone().filter(|_| is_held_only));
     Ok(session.task(async move |port| {
         let mut page = walk.run(&port, mode).await?;
         page.keys.retain(|key| reader.as_ref().is_none_or(|user| user.may_read(key)));
-        Ok(Reply::Array(vec![Reply::bulk(page.next.unwrap_or_default().0.to_string()), list(page.keys)]).into())
+        Ok(Reply::Array(vec![
+            Reply::bulk((page.next.unwrap_or_default().0 / CURSOR_STEP).to_string()),
+            list(page.keys),
+        ])
+        .into())
     }))
 }
 

@@ -60,8 +60,6 @@ impl Reads {
 #[derive(Debug, Default)]
 pub(crate) struct Ahead {
     pub mode: ReadMode,
-    /// Whether the session may have been shown a fetched key, so that its `LOCAL` reads must show those too.
-    pub is_seen: bool,
     /// The connection's waker, kept only while the cell reads ahead.
     pub waker: Option<Waker>,
     /// Whether the last command waits for a fetch.
@@ -97,7 +95,6 @@ impl Session {
     /// Says what becomes of a read of these keys, unless it can run now.
     #[inline]
     pub fn read_ahead(&mut self, keys: &[&[u8]], now: Now) -> Option<Next> {
-        self.ahead.is_seen |= self.ahead.mode != ReadMode::Local;
         self.ahead.waker.as_ref()?;
         let since = self.ahead.waits_since().unwrap_or(now.uptime);
         match self.fetch(keys, since, now) {

@@ -69,6 +69,8 @@ pub(crate) struct Session {
     is_table_stale: bool,
     /// Whether a command that was to run here went to the router, so that later ones must follow it there.
     pub(super) is_diverted: bool,
+    /// Whether it has given up writes that the router has yet to fence. Until then their keys must not become local.
+    pub(super) awaits_fences: bool,
     pub(super) streak: Streak,
     pub(super) deadline: Deadline,
     /// Where the command at hand starts in the turn's input.
@@ -87,7 +89,7 @@ pub(crate) struct Session {
     /// Whether it may have seen something that is out of reach now, so that only the router can say what it may run.
     pub(super) has_ended: bool,
     /// It exists once the router knows the session.
-    mailbox: Option<Arc<Mailbox>>,
+    pub(super) mailbox: Option<Arc<Mailbox>>,
     pub(super) is_closing: bool,
 }
 
@@ -111,6 +113,7 @@ impl Session {
             table: service.executor.table.load_full(),
             is_table_stale: false,
             is_diverted: false,
+            awaits_fences: false,
             streak: Streak::default(),
             deadline: Deadline::new(service.config.forward.wait_max),
             command_offset: 0,
@@ -177,7 +180,7 @@ impl Session {
     pub(super) fn can_take_command(&self) -> bool {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
         // A session that went on following a diverted command might never come back.
-        let follows_diverted = self.is_diverted && !self.is_settled();
+        let follows_diverted = self.is_diverted && (self.awaits_fences || !self.is_settled());
         !(self.is_closing || self.task.is_some() || self.is_table_stale || follows_diverted || is_full)
     }
 
@@ -193,7 +196,7 @@ impl Session {
         let latest = self.service.executor.table.load();
         self.is_table_stale = !Arc::ptr_eq(&latest, &self.table);
         self.has_ended = self.service.forwarder.has_ended(self.id, self.mailbox.as_deref());
-        if self.is_settled() {
+        if self.is_settled() && !self.awaits_fences {
             self.is_diverted = false;
             if std::mem::take(&mut self.is_table_stale) {
                 self.table = Arc::clone(&latest);
@@ -352,7 +355,6 @@ impl Session {
         let executor = &self.service.executor;
         let is_local = self.is_local(&job.positions);
         let is_remote = !is_local || matches!(job.goal, Goal::Ask(_));
-        self.ahead.is_seen = true;
         if job.is_write {
             self.deadline.note_write();
             self.task.iter_mut().for_each(|task| task.basis.is_write = true);
@@ -385,6 +387,10 @@ impl Session {
     }
 
     fn deliver(&mut self, ticket: Ticket, outcome: Outcome) {
+        if ticket == Ticket::GivenUp {
+            self.awaits_fences = false;
+            return;
+        }
         let mut needed = Lsn::default();
         match &outcome {
             Outcome::Done { lsn, written, .. } => {
@@ -399,7 +405,7 @@ impl Session {
         match (ticket, &mut self.task) {
             (Ticket::Reply(number, index), _) => self.replies.fill(number, index, outcome.into_reply(), needed),
             (Ticket::Task(step, index), Some(task)) if step == self.task_step => task.deliver(index, outcome, needed),
-            (Ticket::Task(..) | Ticket::Nobody, _) => {}
+            (Ticket::Task(..) | Ticket::GivenUp | Ticket::Nobody, _) => {}
         }
     }
 }

@@ -109,6 +109,7 @@ impl Session {
             }
             Some(Alarm::GiveUp) => {
                 probe!("session: a connection answers for what has not come");
+                self.awaits_fences |= self.mailbox.is_some() && !self.is_settled();
                 self.replies.give_up(self.service.executor.replica.synced(), self.protocol);
                 self.task.iter().filter(|task| task.has_deadline()).for_each(Task::give_up);
                 self.service.forwarder.post(Letter::GiveUp(self.id));

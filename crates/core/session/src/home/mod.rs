@@ -74,7 +74,9 @@ impl Home {
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Asks`. After an error the link must be closed.
     pub fn handle_asks(&mut self, message: &[u8], now: Now) -> Result<(), WireError> {
-        self.inbox.handle_asks(message, now)
+        self.inbox.handle_asks(message, now)?;
+        self.inbox.take_time_to_pass().inspect(|time_ms| self.service.executor.replica.pass_time(*time_ms, now));
+        Ok(())
     }
 
     /// Whether to give it the next messages.
@@ -147,13 +149,13 @@ impl Home {
             Ask::Probe(number, stretch) => return self.probe(*number, *stretch, batch),
             Ask::Login(..) => return,
         };
-        if self.inbox.is_spoiled(run, asked.arrived_at, now) {
+        if self.inbox.is_spoiled(&asked, run, now) {
             return batch.answers.push((run.number, Answer::SentBack));
         }
         // Fetches are shared out among the connections of all cells.
         let reader = self.peer_hash ^ run.session;
         let result = match readiness::check((&asked, run), reader, &self.inbox, &self.service.executor, waker, now) {
-            Readiness::Ready(keys) => self.run(run, &keys, batch, (reader, waker), now),
+            Readiness::Ready(keys) => self.run((run, asked.starts_by), &keys, batch, (reader, waker), now),
             Readiness::Never(stop) => Err(stop),
             Readiness::Waits | Readiness::Lacks if !run.may_wait => Err(Failure::Behind.to_string().into()),
             Readiness::Waits => return self.hold(asked),
@@ -169,9 +171,9 @@ impl Home {
             }
             Err(Stop::Busy) => Answer::Failed(Failure::Busy.to_string()),
             Err(Stop::Failed(reason)) => Answer::Failed(reason),
-            Err(Stop::NotServed) => {
+            Err(stop @ (Stop::NotServed | Stop::Late)) => {
                 self.inbox.refuse(run);
-                Answer::NotServed
+                if matches!(stop, Stop::Late) { Answer::SentBack } else { Answer::NotServed }
             }
         };
         batch.answers.push((run.number, answer));
@@ -200,7 +202,7 @@ impl Home {
     #[inline]
     fn run(
         &mut self,
-        run: &Run<Work>,
+        (run, starts_by): (&Run<Work>, Option<Duration>),
         keys: &[Blob],
         batch: &mut Batch,
         (reader, waker): (u64, &Waker),
@@ -208,7 +210,7 @@ impl Home {
     ) -> Result<Option<Answer>, Stop> {
         let (executor, is_trusted) = (&self.service.executor, self.peer_tier == Tier::Core || self.is_own);
         let user = run.login.and_then(|login| self.logins.user(login)).or(self.anonymous.as_deref());
-        let caller = Caller { cell: &self.peer, is_trusted, user };
+        let caller = Caller { cell: &self.peer, is_trusted, user, starts_by };
         let protocol = if run.resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         let answer = match &run.work {
             Work::Command(request) | Work::Read(request, _) => {

@@ -18,7 +18,7 @@ use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
 use cellmesh_types::Command;
 pub(crate) use changes::{Changes, ChangesPage};
 pub(crate) use executor::{Caller, Executor, Holding, Ran, Stop, encode_reply};
-pub(crate) use scan::{Filter, Page, Purpose, Scan};
+pub(crate) use scan::{CURSOR_STEP, Filter, Page, Purpose, Scan, is_at_cursor};
 use serde::{Deserialize, Serialize};
 pub(crate) use stock::is_short;
 pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
@@ -107,7 +107,8 @@ impl Work {
         self.commands().flat_map(|(command, args)| wanted(command, &args)).collect()
     }
 
-    fn commands(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
+    /// Its data commands.
+    pub fn commands(&self) -> impl Iterator<Item = (&'static Command, Args<'_>)> {
         let (request, steps) = match self {
             Self::Command(request) | Self::Read(request, _) => (Some(request), &[][..]),
             Self::Script(script) => (None, &script.steps[..]),

@@ -141,3 +141,16 @@ fn a_read_that_waits_at_the_old_home_holds_up_nobody_at_a_new_one() {
     assert_eq!([world.run(writer, "GET k"), world.run(writer, "INCR k")], ["5", "6"]);
     assert_eq!(world.run_at(server, "MESH READS LOCAL; GET k"), "OK; 5");
 }
+
+#[test]
+fn a_local_read_shows_what_its_sessions_write_has_shown() {
+    for writes in ["INCR {own}k", "INCRBY {own}k 0; INCRBY {own}k 0; INCR {own}k"] {
+        let mut world = World::meshed(2);
+        let [home, _] = world.homes("{own}k");
+        world.return_with("INCRBY {own}k 10");
+        assert_eq!(world.run_at(home, "MESH READS LOCAL; GET {own}k"), "OK; nil");
+        assert_eq!(world.run_at(home, "MESH READS STRICT; GET {own}k"), "OK; 10");
+        let replies = world.run_at(home, &format!("MESH READS LOCAL; {writes}; GET {{own}}k"));
+        assert!(replies.ends_with("; 11; 11"), "{replies}");
+    }
+}

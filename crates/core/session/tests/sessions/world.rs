@@ -102,6 +102,56 @@ impl World {
         world
     }
 
+    /// The same cells with cluster ports and their meshes, which link them, sync them and spread the map.
+    pub fn meshed(copies: usize) -> Self {
+        let core = |name: &str| CellSpec { cluster_address: Some((name.into(), 1)), ..CellSpec::new(name, Tier::Core) };
+        let mut specs = CORES.map(core).to_vec();
+        specs.push(CellSpec { holds: vec!["{own}".parse().unwrap()], ..CellSpec::new(FIELD, Tier::Field) });
+        specs.iter_mut().for_each(|spec| spec.peer = Some(spec.name.to_string()));
+        let limits =
+            Limits { mesh: Some(Default::default()), delay_max: STEP, round_trip: STEP * 2, ..Limits::default() };
+        let mut sim = cellmesh_sim::World::new(&specs, copies, limits, Timing::Ticks(STEP));
+        sim.all().for_each(|cell| sim.start(cell));
+        let (map, (config, muted, handshake, users, clients)) = (sim.map.clone(), Default::default());
+        let mut world = Self { sim, config, map, muted, handshake, users, clients };
+        world.command(Change::Balance(false));
+        world.pass(Duration::from_secs(15));
+        world.map = world.sim.map.clone();
+        world
+    }
+
+    /// Has the voters of a meshed world change the map.
+    pub fn command(&mut self, change: Change) {
+        self.sim.command(change);
+        self.map = self.sim.map.clone();
+    }
+
+    /// Lets nothing pass between this cell of a meshed world and these, and all else.
+    pub fn cut(&mut self, name: &str, others: &[&str]) {
+        let (cell, others) = (self.number(name), others.iter().map(|other| self.number(other)));
+        self.sim.block_only(others.flat_map(|other| [(cell, other), (other, cell)]).collect());
+    }
+
+    /// Has the field cell of a meshed world run commands in the dark, and return with them behind a backlog.
+    pub fn return_with(&mut self, commands: &str) {
+        self.cut(FIELD, &CORES);
+        self.pass(Duration::from_secs(15));
+        self.run_at(FIELD, commands);
+        self.cut(FIELD, &[]);
+        self.pass_behind_backlog(Duration::from_secs(8));
+    }
+
+    /// Lets time pass in which no new link brings any of the field cell's backlog.
+    pub fn pass_behind_backlog(&mut self, time: Duration) {
+        let (ship, end) = (self.number(FIELD), self.sim.now + time);
+        while self.sim.now < end {
+            for (core, _) in self.sim.links().filter(|(_, peer)| *peer == ship).collect_vec() {
+                self.sim.hold_back(ship, core, &[SimLane::SyncBulk], end + Duration::from_secs(3600));
+            }
+            self.step();
+        }
+    }
+
     fn number(&self, name: &str) -> usize {
         self.sim.index_of(&name.into())
     }
@@ -123,6 +173,11 @@ impl World {
     /// Keeps a cell's log from syncing, or lets it go on.
     pub fn stick_disk(&mut self, name: &str, is_stuck: bool) {
         self.sim.hold(self.number(name), TaskKind::WriteLog, is_stuck);
+    }
+
+    /// Keeps these tasks of a cell from running, or lets them go on.
+    pub fn hold(&mut self, name: &str, kind: TaskKind, is_held: bool) {
+        self.sim.hold(self.number(name), kind, is_held);
     }
 
     /// How many messages forwarding has sent.

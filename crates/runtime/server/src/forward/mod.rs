@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cellmesh_crdt::{CellId, Tier};
 use cellmesh_mesh::{Fleet, View};
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
-use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, limit_requests};
+use cellmesh_session::{Direction, LinkFacts, OwnHome, Service, greeting, limit_requests};
 use parking_lot::RwLock;
 use stream::{OwnStream, Streams};
 use tokio::runtime::Handle;
@@ -153,6 +153,7 @@ impl Forwarding {
 impl Handler for Forwarding {
     fn link_up(&self, link: &Link) {
         let id = link.id().0;
+        link.send(Lane::Forward, greeting(self.clock.now()));
         if link.peer_tier() == Tier::Field {
             link.send(Lane::Forward, limit_requests(self.request_bytes_max));
         }

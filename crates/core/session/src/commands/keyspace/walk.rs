@@ -10,7 +10,7 @@ use cellmesh_resp::Reply;
 use super::stretch_of_pattern;
 use crate::connection::{BEHIND_A_BACKLOG, Port, ReadMode, Session};
 use crate::forward::{Failure, Job};
-use crate::work::{Filter, Page, Purpose, Scan, Work};
+use crate::work::{Filter, Page, Purpose, Scan, Work, is_at_cursor};
 
 /// How often a step is tried while it waits for a backlog.
 const RETRY: Duration = Duration::from_millis(20);
@@ -51,7 +51,8 @@ impl Walk {
         let mut steps =
             VecDeque::from_iter(self.within.iter().filter_map(clip).flat_map(|rest| self.steps_in(rest, port)));
         let (mut all, mut bytes, mut walked_share) = (Page::default(), 0, 0.0);
-        while all.seen_count <= self.count
+        // A range may end where no cursor can point.
+        while (all.seen_count <= self.count || steps.front().is_some_and(|(next, _)| !is_at_cursor(next.start)))
             && let Some((stretch, page)) = steps.pop_front()
         {
             let page = match page {
@@ -61,7 +62,7 @@ impl Walk {
                     steps.push_front((stretch, None));
                     let density = (walked_share > 0.0).then(|| all.seen_count as f64 / walked_share);
                     // One more than asked for, so that a page that holds all the rest also ends the scan.
-                    let count = (self.count - all.seen_count).saturating_add(1);
+                    let count = self.count.saturating_sub(all.seen_count).saturating_add(1);
                     self.take_steps(&mut steps, count, density, mode == ReadMode::Strict, port).await;
                     continue;
                 }

@@ -1,0 +1,107 @@
+//! A write that was given up runs before the later writes to its key, or never.
+
+use std::time::Duration;
+
+use cellmesh_map::Change;
+use cellmesh_sim::TaskKind;
+
+use crate::world::{Client, FIELD, STEP, World};
+
+/// Gives up on the first home of `{t}k`, which has yet to look at the write.
+fn give_up(world: &mut World, client: Client, write: &str) -> [&'static str; 2] {
+    let [first, second] = world.homes("{t}k");
+    assert_eq!(world.run(client, "SET {t}k start"), "OK");
+    world.replicate(first, second);
+    world.hold(first, TaskKind::Home, true);
+    world.send(client, write);
+    world.pass(Duration::from_millis(100));
+    world[FIELD].service.handle_link_stall(&first.into(), true, world.clock(FIELD));
+    assert!(world.receive(client, write.split(';').count()).ends_with("-UNCERTAIN"), "{write}");
+    [first, second]
+}
+
+/// Lets the first home go on, and returns what the key is in the end.
+fn resume(world: &mut World, [first, second]: [&'static str; 2]) -> String {
+    world.hold(first, TaskKind::Home, false);
+    world[FIELD].service.handle_link_stall(&first.into(), false, world.clock(FIELD));
+    world.pass(STEP * 10);
+    world.replicate(first, second);
+    world.run_at(second, "GET {t}k")
+}
+
+#[test]
+fn it_does_not_run_after_the_next_write_of_any_connection() {
+    let writes = ["SET {t}k late", "APPEND {t}k late", "MULTI; SET {t}k late; EXEC", "MESH ONCE t SET {t}k late"];
+    for (write, is_same_session) in writes.into_iter().flat_map(|write| [(write, true), (write, false)]) {
+        let mut world = World::new();
+        let client = world.connect(FIELD);
+        let homes = give_up(&mut world, client, write);
+        let client = if is_same_session { client } else { world.connect(FIELD) };
+        assert_eq!(world.run(client, "SET {t}k next; GET {t}k"), "OK; next");
+        assert_eq!(resume(&mut world, homes), "next", "{write}");
+    }
+}
+
+#[test]
+fn it_holds_up_no_other_key_and_no_read() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    give_up(&mut world, client, "SET {t}k late");
+    world.send(client, "SET {t}other 1; GET {t}k; SET {own}k 1");
+    world.pass(STEP * 10);
+    assert_eq!(world.take(client), "OK; start; OK");
+}
+
+#[test]
+fn it_does_not_run_after_a_write_at_the_cell_that_has_come_to_hold_its_key() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, second] = give_up(&mut world, client, "SET {t}k late");
+    world.replicate(second, FIELD);
+    world.map.apply(&Change::Hold(FIELD.into(), "{t}".parse().unwrap())).unwrap();
+    world.activate_all();
+    world.tell_map(FIELD);
+    assert_eq!(world.run(client, "SET {t}k next"), "OK");
+    world.replicate(FIELD, second);
+    assert_eq!(resume(&mut world, [first, second]), "next");
+}
+
+#[test]
+fn one_that_ran_in_time_is_replaced_by_the_next() {
+    let mut world = World::new();
+    let client = world.connect(FIELD);
+    let [first, second] = give_up(&mut world, client, "SET {t}k late");
+    assert_eq!(world.run(client, "GET {t}k"), "start");
+    world.hold(first, TaskKind::Home, false);
+    world[FIELD].service.handle_link_stall(&first.into(), false, world.clock(FIELD));
+    world.pass(STEP * 10);
+    assert_eq!(world.run(client, "DEL {t}k"), "1");
+    world.replicate(second, first);
+    assert_eq!(resume(&mut world, [first, second]), "nil");
+}
+
+#[test]
+fn one_that_ran_unheard_loses_to_the_next_though_its_homes_clock_is_ahead() {
+    let mut world = World::new();
+    let ([first, second], client) = (world.homes("{t}k"), world.connect(FIELD));
+    world.put_clock_ahead(first, Duration::from_secs(30));
+    assert_eq!(world.run(client, "GET {t}k"), "nil");
+    world.muted.insert(first);
+    world.send(client, "SET {t}k late");
+    world.pass(STEP * 10);
+    world.isolate(first);
+    assert_eq!([world.receive(client, 1), world.run(client, "SET {t}k next")], ["-UNCERTAIN", "OK"]);
+    world.replicate(first, second);
+    assert_eq!(world.run_at(second, "GET {t}k"), "next");
+}
+
+#[test]
+fn a_write_that_outlasts_its_lease_at_a_home_in_reach_runs_once() {
+    let mut world = World::new();
+    let ([home, _], client) = (world.homes("k"), world.connect(FIELD));
+    let hold = world[home].replica.hold_writes();
+    world.send(client, "APPEND k a; APPEND k b; GET k");
+    world.pass(world.config.forward.wait_max - STEP * 20);
+    drop(hold);
+    assert_eq!(world.receive(client, 3), "1; 2; ab");
+}
