@@ -14,6 +14,7 @@ use serde_json::{Map, Value, json};
 
 use crate::connection::Joins;
 use crate::directory::Directory;
+use crate::leaders::Leases;
 use crate::notify::Notifier;
 use crate::work::{Executor, Work};
 use crate::{Config, Host, LinkFacts, Transmits, Users, WireError};
@@ -43,6 +44,7 @@ pub struct Service {
     pub(crate) forwarder: Forwarder<Work>,
     pub(crate) joins: Joins,
     notifier: Mutex<Notifier>,
+    leases: Mutex<Leases>,
     pub(crate) counts: Counts,
     pub(crate) directory: Arc<Directory>,
 }
@@ -77,6 +79,7 @@ impl Service {
             executor,
             forwarder,
             joins: Joins::default(),
+            leases: Mutex::default(),
             counts: Counts::default(),
             directory: Arc::default(),
         }))
@@ -87,7 +90,7 @@ impl Service {
         let old = self.executor.view.swap(view.clone());
         let version = |view: &View| view.map.as_ref().map(|map| map.version());
         if version(&old) != version(&view) {
-            self.executor.leaders.handle_map(view.map.clone());
+            self.executor.leaders.handle_map(view.map.clone(), now.uptime);
         }
         if (version(&old), &old.served, &old.loading) != (version(&view), &view.served, &view.loading) {
             self.forwarder.handle_view(&view, now);
@@ -95,26 +98,29 @@ impl Service {
     }
 
     /// Follows a change in which cells are linked anywhere.
-    pub fn handle_fleet(&self, fleet: &Fleet) {
-        self.executor.leaders.handle_fleet(fleet);
+    pub fn handle_fleet(&self, fleet: &Fleet, now: Now) {
+        self.executor.leaders.handle_fleet(fleet, now.uptime);
     }
 
     /// A link came up.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
         let peer = link.peer.clone();
         self.forwarder.handle_link_up(link, now);
-        self.executor.leaders.handle_link(&peer, true);
+        self.executor.leaders.handle_link(&peer, true, now.uptime);
+        self.leases.lock().silence.note(&peer, true, now.uptime);
     }
 
     /// The link to this cell ended.
     pub fn handle_link_down(&self, peer: &CellId, now: Now) {
         self.forwarder.handle_link_down(peer, now);
-        self.executor.leaders.handle_link(peer, false);
+        self.executor.leaders.handle_link(peer, false, now.uptime);
+        self.leases.lock().silence.note(peer, false, now.uptime);
     }
 
     /// The peer has fallen silent with a request outstanding, or is heard again.
     pub fn handle_link_stall(&self, peer: &CellId, is_stalled: bool, now: Now) {
         self.forwarder.handle_link_stall(peer, is_stalled, now);
+        self.leases.lock().silence.note(peer, !is_stalled, now.uptime);
     }
 
     /// Takes a message whose [`Direction`](crate::Direction) is `Answers`. After an error the link must be closed.
@@ -122,9 +128,12 @@ impl Service {
         self.forwarder.handle_answers(peer, message, now)
     }
 
-    /// Routes the connections' requests, runs the timers of forwarding, and hands over what is to be sent.
+    /// Routes the connections' requests, runs the timers of forwarding and of leases, and hands over what is to be sent.
     pub fn poll(&self, waker: &Waker, now: Now) -> Transmits {
-        self.forwarder.poll(waker, now)
+        let leases_at = if self.executor.is_field() { None } else { self.leases.lock().poll(self, waker, now) };
+        let mut transmits = self.forwarder.poll(waker, now);
+        transmits.wake_at = transmits.wake_at.into_iter().chain(leases_at).min();
+        transmits
     }
 
     /// Its keyspace notifications.

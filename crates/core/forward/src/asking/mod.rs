@@ -123,6 +123,16 @@ impl<W: Work> Forwarder<W> {
         self.with_router(now, |router| router.handle_late_answers(old, now));
     }
 
+    /// All that this cell's clients may have been shown of a span, but for what connections ran themselves.
+    pub fn shown(&self, span: &Span) -> Knowledge {
+        self.router.lock().shown(span)
+    }
+
+    /// Owes this cell's clients what another cell may have shown them.
+    pub fn owe(&self, source: &CellId, shown: &Knowledge, now: Now) {
+        self.with_router(now, |router| router.owe(source, shown, now));
+    }
+
     /// A link came up.
     pub fn handle_link_up(&self, link: LinkFacts, now: Now) {
         self.with_router(now, |router| router.handle_link_up(link, now));

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cellmesh_crdt::{Now, Position};
 use cellmesh_map::Stretch;
@@ -12,7 +13,10 @@ use smallvec::SmallVec;
 
 use super::{error, transaction};
 use crate::connection::{Ending, Next, Session, Task};
-use crate::leaders::{Layout, handover};
+use crate::leaders::{Layout, Lead, handover};
+
+/// The commands that cover all the hash slots that a cell leads.
+const LISTINGS: [&str; 6] = ["scan", "keys", "dbsize", "randomkey", "flushall", "flushdb"];
 
 /// The port that a client has connected to, with this cell's end of the connection.
 #[derive(Clone, Copy, Debug)]
@@ -38,8 +42,8 @@ pub(crate) enum Detour {
 #[derive(Default)]
 pub(crate) struct Pass {
     layout: Option<Arc<Layout>>,
-    /// Whether it has been compared with the latest in this turn.
-    is_checked: bool,
+    /// When it was compared with the latest in this turn. The turn's requests had all been read by then.
+    checked_at: Option<Duration>,
 }
 
 impl Session {
@@ -49,7 +53,7 @@ impl Session {
     }
 
     /// What keeps a command on the cluster port from running. One that is wrong anyway is left to get its error.
-    pub fn detour(&mut self, args: &[&[u8]]) -> Option<Detour> {
+    pub fn detour(&mut self, args: &[&[u8]], now: Now) -> Option<Detour> {
         self.user.as_ref()?;
         let call = match args {
             [mesh, once, _, call @ ..] if mesh.eq_ignore_ascii_case(b"mesh") && once.eq_ignore_ascii_case(b"once") => {
@@ -61,23 +65,46 @@ impl Session {
         if let Some(command) = Command::find(name) {
             command.check_arity(call.len()).ok()?;
             let positions: SmallVec<[_; 2]> = command.key_positions(call).map(|at| Position::of(call[at])).collect();
-            return self.detour_for(&positions);
+            return self.detour_for(&positions, now);
+        }
+        if self.transaction.is_none() && LISTINGS.iter().any(|listing| name.eq_ignore_ascii_case(listing.as_bytes())) {
+            let Some(checked_at) = self.check_pass(now) else { return Some(Detour::Later) };
+            let is_own = |lead: &Lead| lead.leader.cell == self.service.executor.cell;
+            return self.handover_among(self.pass.layout.as_ref()?.leads.iter().positions(is_own), checked_at);
         }
         let positions = self.transaction.as_ref().filter(|_| name.eq_ignore_ascii_case(b"exec"))?.positions()?.to_vec();
-        let detour = self.detour_for(&positions);
+        let detour = self.detour_for(&positions, now);
         self.transaction.take_if(|_| matches!(detour, Some(Detour::Refusal(_))));
         detour
     }
 
-    pub fn detour_for(&mut self, positions: &[Position]) -> Option<Detour> {
-        let leaders = &self.service.executor.leaders;
-        if !self.pass.is_checked {
+    /// Takes the latest layout if it can, and returns since when it is known to have that.
+    #[inline]
+    fn check_pass(&mut self, now: Now) -> Option<Duration> {
+        let executor = &self.service.executor;
+        if self.pass.checked_at.is_none() {
             if self.is_settled() && self.once_batch.is_empty() || self.pass.layout.is_none() {
-                self.pass.layout = Some(leaders.layout.load_full());
+                self.pass.layout = Some(executor.leaders.layout.load_full());
             }
-            self.pass.is_checked = self.pass.layout.as_ref().is_some_and(|it| Arc::ptr_eq(it, &leaders.layout.load()));
+            let is_latest =
+                self.pass.layout.as_ref().is_some_and(|it| Arc::ptr_eq(it, &executor.leaders.layout.load()));
+            // The cell may have been paused between the start of the turn and the reading of its requests.
+            self.pass.checked_at = is_latest.then(|| executor.host.uptime(now));
+            executor.leaders.note_use();
         }
-        let Some(layout) = self.pass.layout.as_ref().filter(|_| self.pass.is_checked) else {
+        self.pass.checked_at
+    }
+
+    #[inline]
+    fn handover_among(&self, mut indexes: impl Iterator<Item = usize>, now: Duration) -> Option<Detour> {
+        let leads = &self.pass.layout.as_ref()?.leads;
+        let unconfirmed = indexes.find(|index| !leads[*index].is_confirmed(now)).map(Detour::Handover);
+        // What a handover has added to the cell's debts shows only in the latest table.
+        unconfirmed.or_else(|| self.has_missed_table().then_some(Detour::Later))
+    }
+
+    pub fn detour_for(&mut self, positions: &[Position], now: Now) -> Option<Detour> {
+        let (Some(checked_at), Some(layout)) = (self.check_pass(now), &self.pass.layout) else {
             return Some(Detour::Later);
         };
         let hash_slot = positions.first()?.hash_slot();
@@ -91,8 +118,7 @@ impl Session {
             )));
         }
         let moved = || Detour::Refusal(Reply::error(format!("MOVED {hash_slot} {}:{}", leader.host, leader.port)));
-        let unconfirmed = indexes().find(|index| !layout.leads[*index].is_confirmed());
-        unconfirmed.map(Detour::Handover).or_else(|| (leader.cell != self.service.executor.cell).then(moved))
+        self.handover_among(indexes(), checked_at).or_else(|| (leader.cell != self.service.executor.cell).then(moved))
     }
 
     pub fn take_detour(&mut self, detour: Detour, args: &[&[u8]], now: Now) -> Next {
@@ -101,22 +127,29 @@ impl Session {
             (Detour::Handover(index), Some(layout)) if self.is_settled() => {
                 if self.must_stop_waiting(now) {
                     self.transaction.take_if(|_| args.last().is_some_and(|word| word.eq_ignore_ascii_case(b"exec")));
-                    return transaction::refuse(self, error("BEHIND this key's new leader has not caught up yet"))
-                        .into();
+                    return transaction::refuse(
+                        self,
+                        error("BEHIND the homes have not agreed on this key's leader yet"),
+                    )
+                    .into();
+                }
+                if layout.leads[index].leader.cell == self.service.executor.cell {
+                    self.service.executor.leaders.await_lease();
+                    return self.try_again_soon(now);
                 }
                 Next::Prelude(Task::new(self.service.clone(), self.protocol, async move |port| {
-                    handover::attempt(layout, index, port).await;
+                    handover::confirm_other(layout, index, port).await;
                     Ok(Ending::Nothing)
                 }))
             }
-            _ => Next::Later,
+            _ => self.try_again_soon(now),
         }
     }
 
     /// Ends a turn. A former leader has stopped once no session holds its layout.
     #[inline]
     pub fn return_pass(&mut self, is_busy: bool) {
-        self.pass.is_checked = false;
+        self.pass.checked_at = None;
         self.pass.layout.take_if(|_| !is_busy);
     }
 

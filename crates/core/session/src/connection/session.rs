@@ -176,6 +176,18 @@ impl Session {
             + self.subscriptions.bytes()
     }
 
+    /// Whether a table has been published since the turn began.
+    #[inline]
+    pub fn has_missed_table(&self) -> bool {
+        !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table)
+    }
+
+    /// Leaves a command for later, when nothing will wake the connection for it.
+    pub fn try_again_soon(&mut self, now: Now) -> Next {
+        self.wake_at = Some(now.uptime + self.service.config.tick);
+        Next::Later
+    }
+
     #[inline]
     pub(super) fn can_take_command(&self) -> bool {
         let is_full = self.replies.is_full() || self.replies.awaited_count() >= self.service.config.awaited_replies_max;
@@ -215,7 +227,7 @@ impl Session {
             self.return_pass(!self.is_settled() || self.task.as_ref().is_some_and(Task::has_deadline));
         }
         self.collect_messages(waker);
-        if !self.is_table_stale && !Arc::ptr_eq(&self.service.executor.table.load(), &self.table) {
+        if self.has_missed_table() {
             self.service.forwarder.handle_late_answers(&self.table, now);
         }
         if let (false, Some(user)) = (self.outbox.is_empty(), &self.user) {
@@ -234,7 +246,7 @@ impl Session {
     #[inline]
     pub(super) fn run(&mut self, args: &[&[u8]], waker: &Waker, now: Now) -> bool {
         let Some(name) = args.first() else { return true };
-        let detour = self.is_on_cluster_port().then(|| self.detour(args)).flatten();
+        let detour = self.is_on_cluster_port().then(|| self.detour(args, now)).flatten();
         if !self.once_batch.is_empty() {
             let is_added = detour.is_none() && self.extend_once_batch(args);
             if !is_added {

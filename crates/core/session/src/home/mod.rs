@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::access::User;
 use crate::commands::{Builtin, MapCommand, propose};
+use crate::leaders::handover;
 use crate::work::{Caller, Ran, Stop, Work, is_short};
 use crate::{Pending, Service};
 
@@ -50,6 +51,8 @@ pub struct Home {
     changes: Vec<(u64, Pending<Reply>)>,
     /// Whether some held request waits for something that wakes nobody.
     must_look_again: bool,
+    /// The answers in the present batch that are for no client.
+    lease_answer_count: usize,
 }
 
 impl Home {
@@ -69,6 +72,7 @@ impl Home {
             stock: Fetches::default(),
             changes: Vec::new(),
             must_look_again: false,
+            lease_answer_count: 0,
         }
     }
 
@@ -115,8 +119,9 @@ impl Home {
             }
             Poll::Pending => true,
         });
+        let served_count = batch.answers.len() - std::mem::take(&mut self.lease_answer_count);
         if !self.is_own {
-            service.counts.served_for_peers.fetch_add(batch.answers.len() as u64, Ordering::Relaxed);
+            service.counts.served_for_peers.fetch_add(served_count as u64, Ordering::Relaxed);
         }
         self.outbox.seal(batch, &executor.replica, &executor.table.load(), executor.ahead.is_active(), now);
         let overdue_at = self.outbox.overdue_at(executor.replica.synced()).filter(|at| *at > now.uptime);
@@ -237,6 +242,11 @@ impl Home {
             Work::Join(key) if !executor.is_field() => {
                 executor.permit(caller, None, |user| user.check_key(key, false, false))?;
                 return self.propose(run.number, Change::Join(Position::of(key)));
+            }
+            Work::Leads(claims) if is_trusted => {
+                self.lease_answer_count += 1;
+                let ran = handover::answer(claims, &self.peer, &self.service, now);
+                add(batch, ran, |reply, message| message.extend_from_slice(reply))
             }
             // A transaction cannot be tried and taken back.
             Work::Script(_) if self.stock.poll(run, reader, executor, waker, now) == Supply::Coming => {

@@ -1,69 +1,106 @@
 //! What a cell makes sure of before it answers for hash slots whose leader has changed.
 //!
-//! The new leader waits until the other homes and the former leaders name it and have stopped. It then asks what they
-//! know, and waits until it would show as much. Any other cell waits until the new leader names itself, so that no client
-//! is sent back and forth. A cell that is out of reach is left out.
+//! The new leader waits until the other homes and the former leaders name it and have stopped, and owes its clients all
+//! that they may have shown. A cell that is out of reach is left out once its [lease](super::lease) must have ended.
+//! Any other cell waits until the new leader names itself, so that no client is sent back and forth.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use cellmesh_crdt::{CellId, Knowledge};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Now, Position};
 use cellmesh_map::Stretch;
-use itertools::Itertools;
-use serde::de::DeserializeOwned;
+use cellmesh_replica::Lsn;
+use serde::{Deserialize, Serialize};
 
+use super::lease::LEASE;
 use super::{Layout, Lead};
+use crate::Service;
 use crate::connection::Port;
 use crate::forward::{Failure, Job};
-use crate::work::Work;
+use crate::work::{Ran, Work};
 
-/// Confirms one of the layout's leads, unless that has to be tried again. The first client that needs it does this.
-pub(crate) async fn attempt(layout: Arc<Layout>, index: usize, port: Port) {
-    let lead = &layout.leads[index];
-    let is_over = match lead.leader.cell == port.service.executor.cell {
-        true => take_over(lead, &port).await,
-        false => all_agree(lead, &BTreeSet::from([lead.leader.cell.clone()]), &port).await,
-    };
-    if is_over == Ok(true) { lead.confirm() } else { port.sleep(port.service.config.tick).await }
+/// Far more than two clocks drift apart in one lease.
+const DRIFT: Duration = Duration::from_millis(10);
+
+/// Hash slots that the asking cell means to lead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub hash_slots: RangeInclusive<u16>,
+    pub is_takeover: bool,
 }
 
-async fn take_over(lead: &Lead, port: &Port) -> Result<bool, Failure> {
-    let executor = &port.service.executor;
-    let (map, stretch) = (executor.view.load().map.clone().ok_or(Failure::Loading)?, lead.stretch());
-    if lead.goal.get().is_none() {
-        let homes = map.ranges_in(stretch).flat_map(|range| range.members()).filter(|member| member.home);
-        let others = homes.map(|home| &home.cell).chain(&lead.former).unique();
-        let others = others.filter(|cell| **cell != executor.cell && executor.leaders.is_up(cell)).cloned().collect();
-        if !all_agree(lead, &others, port).await? {
-            return Ok(false);
+/// A cell's word that it names the asking one for them, and has stopped leading them.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Consent {
+    /// For how long it has consented to no other.
+    age: Duration,
+    /// In a takeover, all that cluster clients may have been shown there, as far as it knows.
+    shown: Knowledge,
+}
+
+/// What has become of a claim at one cell.
+pub(super) enum Word {
+    Awaited,
+    Silent,
+    No,
+    Yes(Consent),
+}
+
+/// Answers another cell's claims.
+pub(crate) fn answer(claims: &[Claim], leader: &CellId, service: &Service, now: Now) -> Ran {
+    let (executor, mut lsn) = (&service.executor, Lsn::default());
+    let consents = Vec::from_iter(claims.iter().map(|Claim { hash_slots, is_takeover }| {
+        (!hash_slots.is_empty() && *hash_slots.end() < HASH_SLOTS).then_some(())?;
+        let age = now.uptime.saturating_sub(executor.leaders.agreed_since(hash_slots, leader)?);
+        if !is_takeover {
+            return Some(Consent { age, shown: Knowledge::default() });
         }
-        // This cell may not serve all of it, and the cell that it forwards to must then have this one's writes too.
-        let mut goal = executor.replica.latest(&stretch.span()).0;
-        let answers = ask::<Knowledge>(&others, &Work::Known { stretch, must_serve: false }, port).await?;
-        answers.iter().for_each(|known| goal.join(known));
-        // A goal that rose with each try might never be reached.
-        lead.goal.get_or_init(|| goal);
+        let span = Stretch::from(Position::of_hash_slots(hash_slots.clone())).span();
+        let mut shown = Knowledge::default();
+        for led in executor.leaders.led_parts(&span) {
+            shown.join(&executor.ahead.knowledge(&led));
+            shown.join(&service.forwarder.shown(&led));
+        }
+        let (known, known_at) = executor.replica.latest(&span);
+        lsn = lsn.max(known_at);
+        shown.join(&known);
+        Some(Consent { age, shown })
+    }));
+    if claims.iter().any(|claim| claim.is_takeover) {
+        // The new leader's clients may wait for what this says.
+        executor.host.hurry();
     }
-    let parts = map.ranges_in(stretch).map(|range| Stretch {
-        start: range.stretch.start.max(stretch.start),
-        end: range.stretch.end.min(stretch.end),
-    });
-    let jobs = parts.map(|part| Job::read(Work::Known { stretch: part, must_serve: true }, part.start));
-    let mut shown = Knowledge::default();
-    for outcome in port.run_all(jobs.collect()).await {
-        shown.join(&outcome.into_value()?);
-    }
-    Ok(lead.goal.get().is_some_and(|goal| shown.covers_all(goal)))
+    Ran::value(&consents, lsn, &[])
 }
 
-async fn all_agree(lead: &Lead, cells: &BTreeSet<CellId>, port: &Port) -> Result<bool, Failure> {
-    let question = Work::Agrees(lead.hash_slots.clone(), lead.leader.cell.clone());
-    Ok(!ask::<bool>(cells, &question, port).await?.contains(&false))
+/// Takes a lead over, if these answers to a question from that time allow it.
+pub(super) fn take_over(
+    lead: &Lead,
+    words: &BTreeMap<CellId, Word>,
+    asked_at: Duration,
+    service: &Service,
+    now: Now,
+) -> bool {
+    let consents =
+        || words.iter().filter_map(|(cell, word)| if let Word::Yes(it) = word { Some((cell, it)) } else { None });
+    let mut ages = consents().map(|(_, consent)| consent.age).chain([asked_at.saturating_sub(lead.named_at)]);
+    let may_another_lead = ages.any(|age| age < LEASE + DRIFT);
+    if !words.values().all(|word| matches!(word, Word::Yes(_)) || (matches!(word, Word::Silent) && !may_another_lead)) {
+        return false;
+    }
+    consents().for_each(|(cell, consent)| service.forwarder.owe(cell, &consent.shown, now));
+    service.executor.leaders.note_led(lead);
+    true
 }
 
-/// The answers of those in reach.
-async fn ask<T: DeserializeOwned>(cells: &BTreeSet<CellId>, question: &Work, port: &Port) -> Result<Vec<T>, Failure> {
-    let outcomes = port.run_all(cells.iter().map(|cell| Job::ask(question.clone(), cell.clone())).collect()).await;
-    let answers = outcomes.into_iter().map(|outcome| outcome.into_value());
-    answers.filter(|answer| !matches!(answer, Err(Failure::NoReplica))).collect()
+/// Confirms another cell's lead, unless that has to be tried again. The first client that is to be sent there does this.
+pub(crate) async fn confirm_other(layout: Arc<Layout>, index: usize, port: Port) {
+    let Lead { hash_slots, leader, .. } = &layout.leads[index];
+    let question = Job::ask(Work::Agrees(hash_slots.clone()), leader.cell.clone());
+    match port.fetch(question).await {
+        Ok(true) | Err(Failure::NoReplica) => layout.leads[index].confirm_until(Duration::MAX),
+        _ => port.sleep(port.service.config.tick).await,
+    }
 }

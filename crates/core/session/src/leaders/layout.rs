@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use cellmesh_crdt::{CellId, HASH_SLOTS, Knowledge, Position};
+use cellmesh_crdt::{CellId, HASH_SLOTS, Position};
 use cellmesh_map::{Cell, Map, Slot, Stretch};
 use itertools::Itertools;
 
@@ -24,9 +24,10 @@ pub(crate) struct Lead {
     pub leader: Node,
     /// The cells that led any of them when this one last let a client pass.
     pub former: BTreeSet<CellId>,
-    /// What the homes knew once the former leaders had stopped. Only the leader asks.
-    pub goal: OnceLock<Knowledge>,
-    is_confirmed: AtomicBool,
+    /// The uptime since which this cell has named no other leader for them.
+    pub named_at: Duration,
+    /// In milliseconds of uptime, or 0 before the handover. For this cell's own lead, it is the end of its lease.
+    confirmed_until: AtomicU64,
 }
 
 impl Lead {
@@ -34,14 +35,19 @@ impl Lead {
         Position::of_hash_slots(self.hash_slots.clone()).into()
     }
 
-    /// Whether the handover is over, as far as this cell has a part in it.
+    /// Whether the handover is over, as far as this cell has a part in it, and no other can have begun.
     #[inline]
-    pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed.load(Ordering::Acquire)
+    pub fn is_confirmed(&self, now: Duration) -> bool {
+        (now.as_millis() as u64) < self.confirmed_until_ms()
     }
 
-    pub fn confirm(&self) {
-        self.is_confirmed.store(true, Ordering::Release);
+    pub fn confirm_until(&self, end: Duration) {
+        self.confirmed_until.fetch_max(end.as_millis().try_into().unwrap_or(u64::MAX), Ordering::AcqRel);
+    }
+
+    #[inline]
+    fn confirmed_until_ms(&self) -> u64 {
+        self.confirmed_until.load(Ordering::Acquire)
     }
 }
 
@@ -68,20 +74,22 @@ impl Layout {
             false => Err((first, next)),
         });
         let lead = |(hash_slots, leader)| {
-            let (former, goal, is_confirmed) = Default::default();
-            Lead { hash_slots, leader, former, goal, is_confirmed }
+            let (former, named_at, confirmed_until) = Default::default();
+            Lead { hash_slots, leader, former, named_at, confirmed_until }
         };
         Self { leads: joined.map(lead).collect() }
     }
 
     /// Keeps what an earlier layout had confirmed, where the leader is the same and `may_keep` agrees.
-    pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool) {
+    pub fn follow(&mut self, earlier: &Self, may_keep: impl Fn(&Lead) -> bool, now: Duration) {
         for lead in &mut self.leads {
             let before = earlier.leads_in(&lead.hash_slots);
-            let unconfirmed = before.iter().filter(|old| !old.is_confirmed()).flat_map(|old| &old.former);
+            let unconfirmed = before.iter().filter(|old| old.confirmed_until_ms() == 0).flat_map(|old| &old.former);
             lead.former = before.iter().map(|old| &old.leader.cell).chain(unconfirmed).cloned().collect();
-            let is_same = |old: &Lead| old.leader == lead.leader && old.is_confirmed();
-            *lead.is_confirmed.get_mut() = !before.is_empty() && before.iter().all(is_same) && may_keep(lead);
+            let kept = || before.iter().map(|old| Some(old).filter(|old| old.leader == lead.leader));
+            lead.named_at = kept().map(|old| old.map_or(now, |old| old.named_at)).max().unwrap_or(now);
+            let until_ms = kept().map(|old| old.map_or(0, Lead::confirmed_until_ms)).min().filter(|_| may_keep(lead));
+            *lead.confirmed_until.get_mut() = until_ms.unwrap_or(0);
         }
     }
 

@@ -1,20 +1,26 @@
 //! The one core cell that answers cluster clients for each hash slot.
 //!
 //! Such a client changes cells without a word, so its session cannot travel with it. Instead a slot passes from one
-//! leader to the next by a [`handover`]. A leader runs commands like any cell, and forwards those that it must.
+//! leader to the next by a [`handover`], and a leader keeps it by a [`lease`]. It runs commands like any cell, and forwards those that it must.
 
 pub(crate) mod handover;
 mod layout;
+mod lease;
+mod silence;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::task::Waker;
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use cellmesh_crdt::CellId;
+use cellmesh_crdt::{CellId, Span, Spans, overlap};
 use cellmesh_map::Map;
 use cellmesh_mesh::Fleet;
 pub(crate) use layout::{Layout, Lead, Node};
+pub(crate) use lease::Leases;
 use parking_lot::Mutex;
 
 pub(crate) struct Leaders {
@@ -22,6 +28,10 @@ pub(crate) struct Leaders {
     /// A session holds on to it for as long as commands that it let pass are under way.
     pub layout: ArcSwap<Layout>,
     facts: Mutex<Facts>,
+    /// Whether a cluster client has come since the leases were last polled, and whether one waits for a lease.
+    is_used: AtomicBool,
+    is_awaited: AtomicBool,
+    waker: Mutex<Option<Waker>>,
 }
 
 #[derive(Default)]
@@ -33,44 +43,80 @@ struct Facts {
     /// The core cells that are either, and this one.
     up: BTreeSet<CellId>,
     earlier: Vec<Weak<Layout>>,
+    /// All that this cell has led since its start.
+    led: Spans,
 }
 
 impl Leaders {
     pub fn new(cell: CellId) -> Self {
-        Self { cell, layout: ArcSwap::default(), facts: Mutex::default() }
+        let (layout, facts, is_used, is_awaited, waker) = Default::default();
+        Self { cell, layout, facts, is_used, is_awaited, waker }
     }
 
-    pub fn handle_map(&self, map: Option<Arc<Map>>) {
+    /// Has this cell's leases kept for a while longer.
+    #[inline]
+    pub fn note_use(&self) {
+        if !self.is_used.load(Ordering::Relaxed) {
+            self.is_used.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Says that a client waits for a lease.
+    pub fn await_lease(&self) {
+        if !self.is_awaited.swap(true, Ordering::AcqRel) {
+            self.waker.lock().iter().for_each(Waker::wake_by_ref);
+        }
+    }
+
+    /// Whether a client has come since the last call, and whether one waits. `waker` is woken for the next that does.
+    #[inline]
+    fn take_use(&self, waker: &Waker) -> (bool, bool) {
+        self.waker.lock().get_or_insert_with(|| waker.clone());
+        let is_awaited = self.is_awaited.swap(false, Ordering::AcqRel);
+        (self.is_used.swap(false, Ordering::Relaxed) || is_awaited, is_awaited)
+    }
+
+    fn note_led(&self, lead: &Lead) {
+        self.facts.lock().led.insert(lead.stretch().span());
+    }
+
+    fn led_parts(&self, span: &Span) -> Vec<Span> {
+        self.facts.lock().led.overlapping(span).filter_map(|led| overlap(led, span)).collect()
+    }
+
+    pub fn handle_map(&self, map: Option<Arc<Map>>, now: Duration) {
         let facts = &mut *self.facts.lock();
         facts.map = map;
-        self.renew(facts, None, true);
+        self.renew(facts, None, true, now);
     }
 
-    pub fn handle_fleet(&self, fleet: &Fleet) {
+    pub fn handle_fleet(&self, fleet: &Fleet, now: Duration) {
         let facts = &mut *self.facts.lock();
         facts.reported = fleet.cells.iter().filter(|(_, it)| it.is_linked).map(|(cell, _)| cell.clone()).collect();
-        self.renew(facts, None, false);
+        self.renew(facts, None, false, now);
     }
 
-    pub fn handle_link(&self, peer: &CellId, is_up: bool) {
+    pub fn handle_link(&self, peer: &CellId, is_up: bool, now: Duration) {
         let facts = &mut *self.facts.lock();
         _ = if is_up { facts.linked.insert(peer.clone()) } else { facts.linked.remove(peer) };
-        self.renew(facts, Some(peer).filter(|_| is_up), false);
+        self.renew(facts, Some(peer).filter(|_| is_up), false, now);
     }
 
-    pub fn is_up(&self, cell: &CellId) -> bool {
+    fn is_up(&self, cell: &CellId) -> bool {
         self.facts.lock().up.contains(cell)
     }
 
-    /// Whether this cell names that one for all these hash slots, and has finished what it began as their leader.
-    pub fn agrees(&self, hash_slots: &RangeInclusive<u16>, leader: &CellId) -> bool {
+    /// Since when this cell has named that one for all these hash slots, if it has finished what it began as their leader.
+    pub fn agreed_since(&self, hash_slots: &RangeInclusive<u16>, leader: &CellId) -> Option<Duration> {
         let (facts, layout) = (self.facts.lock(), self.layout.load());
         let has_led = |old: Arc<Layout>| old.leads_in(hash_slots).iter().any(|lead| lead.leader.cell == self.cell);
-        layout.leads_in(hash_slots).iter().all(|lead| lead.leader.cell == *leader)
-            && (*leader == self.cell || !facts.earlier.iter().filter_map(Weak::upgrade).any(has_led))
+        let leads = layout.leads_in(hash_slots);
+        let agrees = leads.iter().all(|lead| lead.leader.cell == *leader)
+            && (*leader == self.cell || !facts.earlier.iter().filter_map(Weak::upgrade).any(has_led));
+        leads.iter().map(|lead| lead.named_at).max().filter(|_| agrees)
     }
 
-    fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, is_new_map: bool) {
+    fn renew(&self, facts: &mut Facts, just_linked: Option<&CellId>, is_new_map: bool, now: Duration) {
         let is_core = |map: &&Arc<Map>| map.cell(&self.cell).is_some_and(|own| own.is_core());
         let Some(map) = facts.map.as_ref().filter(is_core) else { return };
         let is_up =
@@ -87,7 +133,7 @@ impl Leaders {
             map.ranges_in(lead.stretch()).all(|range| returned.iter().all(|it| range.member(it).is_none()))
         };
         if up != facts.up || !layout.has_same_leaders(&old) || !layout.leads.iter().all(may_keep) {
-            layout.follow(&old, may_keep);
+            layout.follow(&old, may_keep, now);
             facts.earlier.retain(|earlier| earlier.strong_count() > 0);
             facts.earlier.push(Arc::downgrade(&old));
             self.layout.store(Arc::new(layout));

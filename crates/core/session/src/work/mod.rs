@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 
 pub(crate) use answered::{Answered, Disks, Writes};
 use cellmesh_ahead::Freshness;
-use cellmesh_crdt::{Blob, CellId, Dot, Position};
+use cellmesh_crdt::{Blob, Dot, Position};
 use cellmesh_map::Stretch;
 use cellmesh_replica::Wanted;
 use cellmesh_resp::{Args, RequestLimits, RequestParser, write_request};
@@ -25,6 +25,7 @@ pub(crate) use tokens::{Attempt, Binding, Recalled, Token, Tokens};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::connection::{BEHIND_A_BACKLOG, ReadMode, Reads};
+use crate::leaders::handover::Claim;
 
 /// The reply to the first three is RESP, ready for the client. The others name the type that their reply encodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,14 +58,10 @@ pub(crate) enum Work {
     Change(Vec<Blob>),
     /// Has the map put all of this key's hash tag in one slot. Its reply is RESP.
     Join(Blob),
-    /// Whether the cell takes this one for the leader of these hash slots, and has stopped leading them if that is
-    /// another: a `bool`.
-    Agrees(RangeInclusive<u16>, CellId),
-    /// What the replica knows there: a `Knowledge`.
-    Known {
-        stretch: Stretch,
-        must_serve: bool,
-    },
+    /// Whether the cell takes itself for the leader of these hash slots: a `bool`.
+    Agrees(RangeInclusive<u16>),
+    /// Whether it takes the asking cell for the leader of each of these: a `Vec<Option<Consent>>`.
+    Leads(Vec<Claim>),
 }
 
 /// Commands that run with all their keys locked, and are saved as one record.

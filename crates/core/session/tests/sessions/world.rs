@@ -13,7 +13,7 @@ use cellmesh_mesh::View;
 use cellmesh_replica::Source;
 use cellmesh_replica::memory::MemoryDisk;
 use cellmesh_resp::{Reply, parse_reply};
-use cellmesh_session::{Account, Config, Connection, Passwords, Pending, RulesError, Users};
+use cellmesh_session::{Account, Config, Connection, Entrance, Passwords, Pending, RulesError, Users};
 use cellmesh_sim::{Cell, Limits, SimLane, Task, TaskKind, Timing};
 use itertools::Itertools;
 
@@ -130,6 +130,11 @@ impl World {
     pub fn cut(&mut self, name: &str, others: &[&str]) {
         let (cell, others) = (self.number(name), others.iter().map(|other| self.number(other)));
         self.sim.block_only(others.flat_map(|other| [(cell, other), (other, cell)]).collect());
+    }
+
+    /// Has only this cell's sessions and leaders take its link to that one for ended.
+    pub fn tell_link_down(&mut self, name: &str, peer: &str) {
+        self[name].service.handle_link_down(&peer.into(), self.clock(name));
     }
 
     /// Has the field cell of a meshed world run commands in the dark, and return with them behind a backlog.
@@ -303,6 +308,12 @@ impl World {
 
     pub fn connect(&mut self, cell: &str) -> Client {
         self.clients.push((self.connection(cell), self.number(cell), Vec::new(), VecDeque::new()));
+        Client(self.clients.len() - 1)
+    }
+
+    pub fn connect_to_cluster_port(&mut self, cell: &str) -> Client {
+        let connection = self.connection(cell).through(Entrance::Cluster(([127, 0, 0, 1], 1).into()));
+        self.clients.push((connection, self.number(cell), Vec::new(), VecDeque::new()));
         Client(self.clients.len() - 1)
     }
 

@@ -59,7 +59,7 @@ pub(crate) fn start(
     link_runtime.spawn(forwarding.send_requests(network.clone()));
     tokio::spawn(maintain(service.clone(), clock));
 
-    tokio::spawn(follow_fleet(service.clone(), mesh.watch_fleet()));
+    tokio::spawn(follow_fleet(service.clone(), mesh.watch_fleet(), clock));
 
     let (service, mesh, mut view) = (service.clone(), mesh.clone(), mesh.view());
     let follow = move |view: Arc<View>| {
@@ -75,11 +75,11 @@ pub(crate) fn start(
     });
 }
 
-async fn follow_fleet(service: Arc<Service>, mut fleet: watch::Receiver<Arc<Fleet>>) {
+async fn follow_fleet(service: Arc<Service>, mut fleet: watch::Receiver<Arc<Fleet>>, clock: Clock) {
     fleet.mark_changed();
     while fleet.changed().await.is_ok() {
         let latest = fleet.borrow_and_update().clone();
-        service.handle_fleet(&latest);
+        service.handle_fleet(&latest, clock.now());
     }
 }
 

@@ -1,0 +1,203 @@
+//! A leader answers only while the homes keep saying that they name it.
+//!
+//! A home's consent holds for one [`LEASE`] from when the leader *asked*, by the leader's clock. It needs that of most homes,
+//! or of all that are not [dark](super::silence). A lease that has lapsed is not renewed: the leader takes over anew.
+//! Only a cell that has had cluster clients lately asks.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::task::Waker;
+use std::time::Duration;
+
+use cellmesh_crdt::{Blob, CellId, Now};
+use cellmesh_forward::Login;
+use cellmesh_map::Map;
+use cellmesh_resp::Protocol;
+use itertools::Itertools;
+
+use super::handover::{self, Claim, Consent, Word};
+use super::silence::Silence;
+use super::{Layout, Lead};
+use crate::Service;
+use crate::forward::{Failure, Job, Letter, Mailbox, Outcome, SessionId, Submission, Ticket};
+use crate::work::Work;
+
+pub(super) const LEASE: Duration = Duration::from_secs(1);
+/// The time between two rounds, and the same while a client waits.
+pub(super) const RENEWAL: Duration = Duration::from_millis(250);
+const RETRY: Duration = Duration::from_millis(25);
+/// Leases are kept for this long after a cluster client's last command.
+const IDLE_TIME: Duration = Duration::from_secs(60);
+
+/// Keeps the leases of all that this cell leads.
+#[derive(Default)]
+pub(crate) struct Leases {
+    pub silence: Silence,
+    /// Its session with the router.
+    line: Option<(SessionId, Arc<Mailbox>)>,
+    rounds: BTreeMap<u64, Round>,
+    round_count: u64,
+    asked_at: Option<Duration>,
+    used_at: Option<Duration>,
+    is_awaited: bool,
+}
+
+/// One question to each cell, about all the leads that concern it.
+struct Round {
+    layout: Weak<Layout>,
+    asked_at: Duration,
+    /// By the index of their lead.
+    bids: BTreeMap<usize, Bid>,
+    /// Each cell, with the leads that it was asked about.
+    questions: Vec<(CellId, Vec<usize>)>,
+}
+
+struct Bid {
+    is_takeover: bool,
+    /// The homes of each of its ranges.
+    homes: Vec<Vec<CellId>>,
+    /// Of the other homes, and of the former leaders in a takeover.
+    words: BTreeMap<CellId, Word>,
+}
+
+/// Core cells show each other no user.
+struct NoUser;
+
+impl Login for NoUser {
+    fn index(&self) -> u16 {
+        0
+    }
+
+    fn credentials(&self) -> Blob {
+        Blob::default()
+    }
+}
+
+impl Leases {
+    /// Takes the answers and asks again. Returns the uptime at which to call it next.
+    pub fn poll(&mut self, service: &Service, waker: &Waker, now: Now) -> Option<Duration> {
+        let (executor, leaders) = (&service.executor, &service.executor.leaders);
+        let (is_used, is_awaited) = leaders.take_use(waker);
+        self.used_at = is_used.then_some(now.uptime).or(self.used_at.filter(|at| now.uptime < *at + IDLE_TIME));
+        self.is_awaited |= is_awaited;
+        let counts_at = self.silence.count(now.uptime);
+        let outcomes = self.line.as_ref().map(|(_, mailbox)| mailbox.collect(waker)).unwrap_or_default();
+        if self.used_at.is_none() {
+            self.rounds.clear();
+            return counts_at;
+        }
+        let mut has_news = !outcomes.is_empty();
+        outcomes.into_iter().for_each(|(ticket, outcome)| self.hear(ticket, outcome));
+        if now.uptime >= self.next_round_at() {
+            has_news = true;
+            self.ask(service, waker, now);
+        }
+        if has_news {
+            // The cell may have been paused since the turn began.
+            self.judge(service, Now { uptime: executor.host.uptime(now), ..now });
+        }
+        Some(self.next_round_at())
+    }
+
+    fn next_round_at(&self) -> Duration {
+        self.asked_at.map_or(Duration::ZERO, |at| at + if self.is_awaited { RETRY } else { RENEWAL })
+    }
+
+    fn hear(&mut self, ticket: Ticket, outcome: Outcome) {
+        let Ticket::Task(number, index) = ticket else { return };
+        let Some(Round { bids, questions, .. }) = self.rounds.get_mut(&number) else { return };
+        let ((cell, leads), mut answer) = (&questions[index], outcome.into_value::<Vec<Option<Consent>>>());
+        for (place, lead) in leads.iter().enumerate() {
+            let word = match &mut answer {
+                Ok(consents) => consents.get_mut(place).and_then(Option::take).map_or(Word::No, Word::Yes),
+                Err(Failure::NoReplica) => Word::Silent,
+                Err(_) => Word::No,
+            };
+            bids.entry(*lead).and_modify(|bid| _ = bid.words.insert(cell.clone(), word));
+        }
+    }
+
+    fn ask(&mut self, service: &Service, waker: &Waker, now: Now) {
+        (self.asked_at, self.is_awaited) = (Some(now.uptime), false);
+        let (executor, layout) = (&service.executor, service.executor.leaders.layout.load_full());
+        let Some(map) = executor.view.load().map.clone() else { return };
+        self.rounds.retain(|_, round| round.layout.as_ptr() == Arc::as_ptr(&layout));
+        let (mut bids, mut questions) = (BTreeMap::new(), BTreeMap::<CellId, Vec<usize>>::new());
+        for (index, lead) in layout.leads.iter().enumerate().filter(|(_, lead)| lead.leader.cell == executor.cell) {
+            // The answers to a takeover may be large.
+            let is_under_way = |round: &Round| round.bids.get(&index).is_some_and(|bid| bid.is_takeover);
+            let is_takeover = !lead.is_confirmed(now.uptime) && !self.rounds.values().any(is_under_way);
+            let homes = homes_of(lead, &map);
+            let others = homes.iter().flatten().chain(lead.former.iter().filter(|_| is_takeover));
+            let word = |cell| if executor.leaders.is_up(cell) { Word::Awaited } else { Word::Silent };
+            let words = others.filter(|cell| **cell != executor.cell).map(|cell| (cell.clone(), word(cell)));
+            let bid = Bid { is_takeover, words: words.collect(), homes };
+            for (cell, _) in bid.words.iter().filter(|(_, word)| matches!(word, Word::Awaited)) {
+                questions.entry(cell.clone()).or_default().push(index);
+            }
+            bids.insert(index, bid);
+        }
+        self.round_count += 1;
+        let claim = |index: &usize| Claim {
+            hash_slots: layout.leads[*index].hash_slots.clone(),
+            is_takeover: bids[index].is_takeover,
+        };
+        let jobs = Vec::from_iter(questions.iter().enumerate().map(|(place, (cell, leads))| {
+            let job = Job::ask(Work::Leads(leads.iter().map(claim).collect()), cell.clone());
+            (Ticket::Task(self.round_count, place), job, true)
+        }));
+        let start = || (service.forwarder.start_session(), Arc::new(Mailbox::new(waker)));
+        let (session, mailbox) = self.line.get_or_insert_with(start).clone();
+        let (user, protocol) = (Arc::new(NoUser), Protocol::default());
+        service.forwarder.post(Letter::Jobs(Submission {
+            session,
+            user,
+            protocol,
+            mailbox,
+            jobs,
+            made_at: now.uptime,
+        }));
+        let questions = questions.into_iter().collect();
+        self.rounds
+            .insert(self.round_count, Round { layout: Arc::downgrade(&layout), asked_at: now.uptime, bids, questions });
+    }
+
+    /// Gives leases to the bids that have enough consent, and forgets those that are decided.
+    fn judge(&mut self, service: &Service, now: Now) {
+        let own = &service.executor.cell;
+        self.rounds.retain(|_, round| {
+            let Some(layout) = round.layout.upgrade() else { return false };
+            let ends_at = round.asked_at + LEASE;
+            round.bids.retain(|index, bid| {
+                let (lead, is_carried) = (&layout.leads[*index], bid.is_carried(own, &self.silence));
+                let is_open = bid.words.values().any(|word| matches!(word, Word::Awaited));
+                let may_take_over = bid.is_takeover && !is_open;
+                if is_carried
+                    && now.uptime < ends_at
+                    && (lead.is_confirmed(now.uptime)
+                        || (may_take_over && handover::take_over(lead, &bid.words, round.asked_at, service, now)))
+                {
+                    lead.confirm_until(ends_at);
+                    return false;
+                }
+                is_open && (bid.is_takeover || now.uptime < ends_at)
+            });
+            !round.bids.is_empty()
+        });
+    }
+}
+
+impl Bid {
+    fn is_carried(&self, own: &CellId, silence: &Silence) -> bool {
+        let consents = |home: &&CellId| *home == own || matches!(self.words.get(*home), Some(Word::Yes(_)));
+        self.homes.iter().all(|homes| {
+            homes.iter().filter(consents).count() * 2 > homes.len()
+                || homes.iter().all(|home| consents(&home) || silence.is_dark(home))
+        })
+    }
+}
+
+fn homes_of(lead: &Lead, map: &Map) -> Vec<Vec<CellId>> {
+    let members = map.ranges_in(lead.stretch()).map(|range| range.members().iter().filter(|member| member.home));
+    members.map(|homes| homes.map(|home| home.cell.clone()).collect_vec()).dedup().collect()
+}

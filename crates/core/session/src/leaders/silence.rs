@@ -1,0 +1,48 @@
+//! Which cells are dark to this one: it has run, and not heard them, for a link's whole timeout.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use cellmesh_crdt::CellId;
+
+use super::lease::{LEASE, RENEWAL};
+
+const LINK_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Its times are those of a clock that stands while the cell is paused.
+#[derive(Default)]
+pub(crate) struct Silence {
+    run_time: Duration,
+    /// The uptime at which that was last counted.
+    counted_at: Duration,
+    resumed_at: Duration,
+    /// Since when each cell has been silent, if it is. One that is not listed has been since the start.
+    since: BTreeMap<CellId, Option<Duration>>,
+    latest: Duration,
+}
+
+impl Silence {
+    pub fn note(&mut self, cell: &CellId, is_heard: bool, now: Duration) {
+        self.count(now);
+        let since = self.since.entry(cell.clone()).or_insert(Some(Duration::ZERO));
+        *since = (!is_heard).then(|| since.unwrap_or(self.run_time));
+        self.latest = self.latest.max(since.unwrap_or_default());
+    }
+
+    /// Lets the clock run. Returns when to call again, if some cell is about to become dark.
+    #[inline]
+    pub(super) fn count(&mut self, now: Duration) -> Option<Duration> {
+        match now.saturating_sub(self.counted_at) {
+            gap if gap < LEASE => self.run_time += gap,
+            _ => self.resumed_at = self.run_time,
+        }
+        self.counted_at = self.counted_at.max(now);
+        (self.run_time < self.latest + LINK_TIMEOUT).then_some(now + RENEWAL)
+    }
+
+    /// A cell may have come back during a pause of this one, so its link gets a moment to come up.
+    pub(super) fn is_dark(&self, cell: &CellId) -> bool {
+        let since = self.since.get(cell).copied().unwrap_or(Some(Duration::ZERO));
+        since.is_some_and(|since| self.run_time >= (since + LINK_TIMEOUT).max(self.resumed_at + LEASE))
+    }
+}

@@ -1,0 +1,90 @@
+//! Cluster clients see one leader at a time, and each leader shows what the last one did.
+
+use std::time::Duration;
+
+use cellmesh_map::Change;
+
+use crate::world::{CORES, FIELD, World, core_besides};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+pub fn run_at_cluster_port(world: &mut World, cell: &str, commands: &str) -> String {
+    let client = world.connect_to_cluster_port(cell);
+    world.run(client, commands)
+}
+
+/// The first of these cells that answers for the key.
+pub fn leader_among(world: &mut World, cells: &[&'static str], key: &str) -> &'static str {
+    for cell in cells.iter().cycle().take(300) {
+        if !run_at_cluster_port(world, cell, &format!("TYPE {key}")).starts_with('-') {
+            return cell;
+        }
+        world.pass(SECOND / 10);
+    }
+    panic!("none of {cells:?} leads {key}");
+}
+
+pub fn others(cell: &str) -> Vec<&'static str> {
+    CORES.into_iter().filter(|core| *core != cell).collect()
+}
+
+#[test]
+fn a_leader_that_is_cut_off_stops_before_the_next_begins_and_answers_again_once_it_is_dark() {
+    let mut world = World::meshed(3);
+    let old = leader_among(&mut world, &CORES, "k");
+    assert_eq!(run_at_cluster_port(&mut world, old, "SET k old; WAIT 2 0"), "OK; 2");
+    // The others find its links gone at once, and it notices nothing.
+    world.cut(old, &others(old));
+    others(old).into_iter().for_each(|other| world.tell_link_down(other, old));
+    let new = leader_among(&mut world, &others(old), "k");
+    assert_eq!(run_at_cluster_port(&mut world, new, "SET k new"), "OK");
+    let [reader, lister] = [(); 2].map(|()| world.connect_to_cluster_port(old));
+    world.send(reader, "GET k");
+    world.send(lister, "DBSIZE");
+    world.pass(SECOND);
+    assert_eq!([world.take(reader), world.take(lister)], ["", ""]);
+    world.pass(SECOND * 5);
+    assert_eq!(run_at_cluster_port(&mut world, old, "APPEND k er"), "5");
+}
+
+#[test]
+fn time_spent_paused_does_not_make_a_leader_dark() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    world.cut(leader, &others(leader));
+    others(leader).into_iter().for_each(|other| world.tell_link_down(leader, other));
+    world.sleep(SECOND * 60);
+    assert_eq!(run_at_cluster_port(&mut world, leader, "GET k"), "-BEHIND");
+}
+
+#[test]
+fn a_leader_in_use_waits_for_no_home_and_not_when_one_falls_silent() {
+    let mut world = World::meshed(3);
+    let leader = leader_among(&mut world, &CORES, "k");
+    let client = world.connect_to_cluster_port(leader);
+    for tenth in 0..100 {
+        (tenth == 30).then(|| world.cut(leader, &others(leader)[..1]));
+        world.pass(SECOND / 10);
+        world.send(client, "GET k");
+        world.step();
+        assert_eq!(world.take(client), "nil", "after {tenth} tenths");
+    }
+}
+
+#[test]
+fn a_new_leader_shows_what_the_last_had_read_ahead_of_a_backlog() {
+    let mut world = World::meshed(2);
+    let (homes, old) = (world.homes("{own}k"), leader_among(&mut world, &CORES, "{own}k"));
+    world.return_with("INCRBY {own}k 10");
+    assert_eq!(run_at_cluster_port(&mut world, old, "MESH READS STRICT; GET {own}k; INCR {own}k"), "OK; 10; 11");
+    world.command(Change::Move { slot: world.slot_of("{own}k"), from: old.into(), to: core_besides(homes).into() });
+    world.pass_behind_backlog(SECOND * 10);
+    let mut values = others(old).into_iter().map(|cell| {
+        let client = world.connect_to_cluster_port(cell);
+        world.send(client, "MESH READS LOCAL; GET {own}k");
+        world.pass_behind_backlog(SECOND * 3);
+        world.take(client)
+    });
+    assert_eq!(values.find(|value| value != "OK; -MOVED").as_deref(), Some("OK; 11"));
+    assert_eq!(world.run_at(FIELD, "GET {own}k"), "11");
+}
