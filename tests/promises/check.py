@@ -20,7 +20,7 @@ from cluster import Cluster
 from faults import MIXES, NAMES, Faults
 from judge import judge, save
 from judge_ending import agreed, spoiled
-from layout import CELLS, CORES
+from layout import CELLS, CORES, SMALL_DISKS, cluster_file
 from links import Relay
 from load import Load
 from record import Record
@@ -71,7 +71,7 @@ class Run:
     def __init__(self, options: argparse.Namespace, folder: Path) -> None:
         self.options, self.rng = options, random.Random(options.seed)
         self.load, relay = Load(options.seed, options.pace), Relay()  # before any thread, since they fork
-        self.cluster = Cluster(folder, options.copies, options.horizon)
+        self.cluster = Cluster(folder, cluster_file(options.copies, options.horizon), SMALL_DISKS)
         self.faults = Faults(self.cluster, relay, self.load.lanes, self.rng, options.gap)
         self.checked, self.counts, self.totals = Counter[str](), Counter[tuple[str, str]](), Counter[str]()
 

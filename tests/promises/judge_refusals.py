@@ -18,6 +18,8 @@ class RefusalJudge:
         self.time, self.out = time, out
 
     def judge(self, op: Op, follows_a_wait: bool) -> None:
+        if op.verb == "list":
+            return self.judge_listing(op, follows_a_wait)
         if op.verb not in (*WRITES, "read"):
             return
         is_held = self.time.has_held(op.cell, op.key, op.done) and not op.is_repeat
@@ -36,6 +38,17 @@ class RefusalJudge:
         excuse = excuse or self.excuse_for_transaction(op) or self.excuse_for_crowding(op)
         what = "a cell refuses a key that it holds" if is_held else "a request is refused, with its replicas sound"
         self.out.broken(promise, excuse, what, op)
+
+    def judge_listing(self, op: Op, follows_a_wait: bool) -> None:
+        """It fails only for a range that is out of reach, or under `STRICT` for one that is behind."""
+        time = self.time
+        if not op.reply.startswith(REFUSALS):
+            return
+        cells = {op.cell, *CORES, *(ship for ship in SHIPS if op.mode == "STRICT")}
+        trouble = time.faults(cells, op.sent - AFTERMATH, op.done, TROUBLE) or time.refilling(cells, op.sent, op.done)
+        is_behind = op.mode == "STRICT" and time.is_moving(op.sent - GRACE, op.done)
+        excuse = "X45" if trouble or is_behind else "X57" * follows_a_wait or self.excuse_for_crowding(op)
+        self.out.broken("P25", excuse, "a listing is refused, with every range in reach", op)
 
     def has_home_in_reach(self, op: Op) -> bool:
         time = self.time

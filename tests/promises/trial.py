@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any
 
 from faults import Faults, between
@@ -39,6 +39,16 @@ class Trial:
     async def everywhere(self, promise: str, due: object, *command: str | int) -> None:
         for cell in CELLS:
             self.equal(promise, f"{' '.join(map(str, command))} at {cell}", await local(cell, *command), due)
+
+
+async def eventually(is_true: Callable[[], Awaitable[object]]) -> bool:
+    """Whether it comes true within 60 s."""
+    deadline = time.monotonic() + 60
+    while not await is_true():
+        if time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.2)
+    return True
 
 
 async def local(cell: str, *command: str | int) -> Any:

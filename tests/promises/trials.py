@@ -14,7 +14,8 @@ from cluster import mesh
 from faults import between
 from layout import CELLS, CLIENT_PORT, CORES, host
 from resp import Command, Connection, Error, ask, ask_all
-from trial import Trial, local, served
+from trial import Trial, eventually, local, served
+from trials_apart import clocks, crowd, damage, horizon, releases, replies, stolen, users
 from trials_merging import deadlines, documents
 
 
@@ -101,6 +102,24 @@ async def minority(trial: Trial) -> None:
     await trial.everywhere("P41", "2", "GET", key)
 
 
+async def lasting_map(trial: Trial) -> None:
+    """Splits that got `OK` stay, though each depot in turn is cut off, and all are then killed."""
+    borders = set()
+    for i, cell in enumerate(CORES):
+        with trial.dark(cell):
+            for asked in (CORES[i - 1], cell):
+                place = await mesh(asked, "LOCATE", f"border:{cell}:{asked}")
+                if await ask(asked, "MESH", "SPLIT", place["slot"], place["position"], patience=20) == "OK":
+                    borders.add(place["position"])
+                    trial.holds("P41", asked != cell, f"{cell} changes the map in the dark")
+    trial.holds("P41", borders, "with a majority no split gets OK")
+    await trial.faults.kill_all()
+    await trial.level()
+    for cell in CORES:
+        starts = {slot["start"] for slot in await mesh(cell, "SLOTS")}
+        trial.equal("P41", f"the splits that {cell} lacks", borders - starts, set())
+
+
 async def retiring(trial: Trial) -> None:
     """A ship's backlog is known to the core, and stays on a thin link."""
     names = [f"{{b}}unsent:{i}" for i in range(100)]
@@ -159,6 +178,26 @@ async def lost_disk(trial: Trial) -> None:
     for cell in CORES:
         disks = [disk["cell"] for disk in (await mesh(cell, "STATUS"))["lost_disks"]]
         trial.equal("P43", f"the lost disks at {cell}", disks, ["ship-2"])
+
+
+async def lost_backlog(trial: Trial) -> None:
+    """A ship's disk is lost with a backlog on a thin link."""
+    names = [f"{{b}}torn:{i}" for i in range(100)]
+    position = (await mesh(CORES[0], "LOCATE", names[0]))["position"]
+    with trial.faults.capped("slow", "ship-2", 2e4, 0.02):
+        await ask_all("ship-2", [("SET", key, os.urandom(5000).hex()) for key in names])
+        await asyncio.sleep(6)
+        await trial.cluster.stop("ship-2")
+    trial.cluster.wipe("ship-2")
+    await trial.cluster.start("ship-2")
+    await trial.level()
+
+    async def is_listed() -> bool:
+        lists = [(await mesh(cell, "STATUS"))["lost_writes"] for cell in CORES]
+        return all(any(r["cell"] == "ship-2" and r["start"] <= position <= r["end"] for r in rows) for rows in lists)
+
+    trial.holds("P43", await eventually(is_listed), "not every depot lists the range in lost_writes")
+    await ask("ship-2", "DEL", *names)
 
 
 async def courier(trial: Trial) -> None:
@@ -220,6 +259,7 @@ TRIALS: dict[str, Callable[[Trial], Awaitable[None]]] = {
     trial.__name__.replace("_", "-"): trial
     for trial in (
         *(deadlines, documents, hang_up, parts, shares, sums, minority),
-        *(retiring, darkness, lost_disk, courier, transfer, metadata),
+        *(lasting_map, retiring, darkness, lost_disk, lost_backlog, courier, transfer, metadata),
+        *(replies, horizon, damage, crowd, users, stolen, releases, clocks),
     )
 }
