@@ -1,0 +1,60 @@
+# tests-2: the promise check's excuses hid real violations
+
+**Found by** tracing the records that the check in `tests/promises/` had kept; it is on the list of known bugs of 0.3.0.
+
+**How it showed.** Rounds passed that had lost a dark depot's increments (traced-R1), or had refused one tag for 104 s (traced-R3).
+
+**Cause.** An excuse was granted on a loose sign, such as any lost disk in the round, where the exception that it cites needs one cell at one time.
+Some refusals were not judged at all, and 26 of the 58 [promises](../promise-list.md) had no check.
+
+## The excuses now
+
+`selftest.py` doctors a sound record for each promise that is judged. For most excuses it has the exception's own case, and one just outside it
+that must get no excuse. It also fails if a promise is neither judged nor tried.
+
+| exception | granted only if |
+| --- | --- |
+| X14 | The lost disk may have had the write first, no other home surely had it by then, and it did not survive. |
+| X18 | The transaction may be lost, and its cell restarted, had a backlog or was damaged, or its keys were in different slots. |
+| X21 | That cell's copy or retirement is older than the horizon, and `MESH CONFLICTS` lists the amount or the number was deleted since. |
+| X26 | The client's own cell was down, or may have lost a home, during the request. |
+| X27, X30 | The token's own cell lost its disk between the tries; or a cluster client's tries went to different cells. |
+| X31, X32 | A cell that may have run the write is out of reach, and no home in reach surely has it. |
+| X37 | The restored cell may have answered, and reached no home. |
+| X38, X41 | The snapshot had been linked for under 2 s since it was made. |
+| X40 | The cell that answered `WAIT` lost its own disk, or as for X38. |
+| X42, X44 | A snapshot started alone or lacked only unsent takes; the excess is no more than the takes that may be lost. |
+| X45 | A refused listing: a link among its cell and the depots had trouble in the last 16 s, or one of them is refilling. |
+| X53 | A cell that it may forward to, or read ahead from, went out of its reach. |
+| X54 to X56 | The cell has just started, or has not said `caught_up` since it lost its disk. |
+| X57, X59, X65 | An earlier read of the pipeline waited for over 1 s; the cell had just forwarded the key; data of a split tag is moving. |
+| X60 to X63, X71 | The trouble is among the asked cell and the key's replicas, and at most 12 to 30 s old. A dark cell has no excuse for a refused read. |
+| X9, X11, X12 | The machine had no CPU to spare during that request. These still fail the run. |
+
+X1 to X8 and X13 are never granted.
+
+A second reading against the traced list left three gaps, which are closed: a refused listing was not judged, X18 followed from any split in the round,
+and P40 neither counted the homes nor compared the depots' maps. It also found one false alarm, with one copy: X31 was denied if any depot was in reach,
+though that was no home of the key.
+
+A record does not say which home ran a forwarded request. So X14, X31, X53 and X71 are granted whenever they *may* apply, and are still wider
+than their exceptions. Refusals of stock commands, and of redis-py's requests, are not judged.
+
+## What covers each promise
+
+| promises | by |
+| --- | --- |
+| P1 to P25, P29, P30, P32, P33, P38 to P40, P51, P58 | the judges, in every round |
+| P26, P28, P31 | the trials `hang-up`, `parts` and `shares` |
+| P27 | `replies`: 2,500 replies that were recorded from Valkey, at a home and forwarded. It has no JSON commands. |
+| P34 to P37 | `deadlines`, `documents` and `sums` |
+| P41 to P44, P52 | `minority`, `lasting-map`, `retiring`, `lost-disk`, `lost-backlog` and `darkness` |
+| P45, P50 | `horizon` and `metadata`, and the rounds with a horizon of 3 s |
+| P46 to P48 | `lost-disk`, `courier` and `transfer` |
+| P49 | `damage`, and the rounds with full, failed and damaged disks. Loss of power is left to `power_loss::` among the tests on real cells. |
+| P53 | `crowd`: sixty cells return at once with one hot counter. Peak load and 280 cells need [`cellmesh storm`](../../docs/storm.md). |
+| P54, P55 | `users` and `stolen`. They try neither HTTP nor a forged map. |
+| P56 | `releases`: the folder of each release. Backups and courier files are left to `releases_in_the_dark::`. |
+| P57 | `clocks`, which shifts the wall clock with a preloaded library |
+
+**Cost.** None to the cells.
