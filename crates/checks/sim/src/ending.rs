@@ -61,11 +61,13 @@ impl World {
         panic!("rounds or moves never end in an idle cluster");
     }
 
-    /// What only an operator may decide: to let a retired cell in again, and to serve a slot whose homes are all lost.
+    /// What only an operator may decide: to let a retired cell in again, and to serve a slot that no disk has whole.
     fn repair_the_map(&mut self) {
         let retired = self.map.cells().filter(|cell| cell.standing == Standing::Retired);
         let mut changes = retired.map(|cell| Change::Admit(cell.name().clone())).collect_vec();
-        let lost = self.map.ranges().filter(|range| range.active_homes().next().is_none());
+        let meshes = || (0..self.cells.len()).filter_map(|cell| self.awake(cell)?.mesh.as_ref());
+        let is_lost = |range: &&Range| range.active_homes().next().is_none() && !meshes().any(|it| it.is_whole(range));
+        let lost = self.map.ranges().filter(is_lost);
         changes.extend(lost.map(|range| self.map.slot_at(range.stretch.start).id).dedup().map(Change::Recover));
         changes.into_iter().for_each(|change| self.command(change));
     }

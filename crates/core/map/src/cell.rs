@@ -131,6 +131,11 @@ impl Cell {
         self.standing == Standing::Retired
     }
 
+    /// Whether it was admitted again, and has yet to announce its disk.
+    pub fn is_back(&self) -> bool {
+        self.disk.is_none() && self.announced > 0 && !self.is_retired()
+    }
+
     /// Whether slots may be placed on it.
     pub fn takes_slots(&self) -> bool {
         self.is_core() && self.standing == Standing::Admitted

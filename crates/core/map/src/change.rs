@@ -51,8 +51,8 @@ pub enum Change {
     Drain(CellId),
     /// Takes a lost cell out of every replica list, and shuts it out.
     Retire(CellId),
-    /// Puts a drained or retired cell back in service.
-    Admit(CellId),
+    /// As [`Change::Admit`], but a core cell must ask to be listed for its old writes. A voter's stored log may have it.
+    AdmitUnlisted(CellId),
     /// Lets a slot that has lost all its active homes serve again, with whatever its joining homes have.
     Recover(SlotId),
     /// Sets the priority of a stretch's backlog.
@@ -103,6 +103,17 @@ pub enum Change {
     Restored(CellId, Vec<Claim>),
     /// It changes nothing. A voter's stored log may have it.
     HeardOut(Vec<(CellId, Claim)>),
+    /// Puts a drained or retired cell back in service.
+    Admit(CellId),
+    /// As [`Change::Recover`], once it is known which cells are in reach.
+    RecoverAt {
+        /// The slot.
+        slot: SlotId,
+        /// The core cell that is to serve it.
+        heir: CellId,
+        /// Its homes that are out of reach, and so count as lost.
+        gone: Vec<CellId>,
+    },
 }
 
 /// Why the map stays as it was.

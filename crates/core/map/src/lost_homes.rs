@@ -64,6 +64,11 @@ impl Range {
         if let History::Disturbed { lost, .. } = &self.history { lost } else { &[] }
     }
 
+    /// Whether the cell has lost a term here as a home, or ended one as any other replica.
+    pub fn has_ended_term(&self, cell: &CellId) -> bool {
+        self.field_term(cell) > 0 || self.lost_homes().iter().any(|lost| lost.cell == *cell)
+    }
+
     /// Nobody has issued stock in a range that was never served.
     pub(crate) fn begin_term(&mut self, cell: &CellId, version: Version) {
         if self.history != History::New {

@@ -6,6 +6,7 @@
 //! Each duty is a module with its own state. `mesh.rs` runs them in order and hands each the others that it needs, and
 //! `local.rs` has what they all work with.
 
+mod answers;
 mod attach;
 mod balancing;
 mod catch_up;
@@ -15,6 +16,7 @@ mod fleet;
 mod gossip;
 mod handover;
 mod homecoming;
+mod inquiry;
 mod lineage;
 mod local;
 mod lost_maps;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellmesh_crdt::{CellId, Now, Tier};
-use cellmesh_map::{Map, Member, Range, Status, Stretch, Version, generation_of};
+use cellmesh_map::{Cell, Map, Member, Range, Status, Stretch, Version, generation_of};
 use cellmesh_replica::Replica;
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -85,13 +85,28 @@ impl Local {
         uplinks.cloned().sorted_by_cached_key(|cell| affinity(self.name(), cell)).collect()
     }
 
-    /// Whether frames may pass: the peer runs on the disk that the map has for it, and any newer map of its has come.
+    /// Whether the peer runs on the disk that the map has for it, and any newer map of its has come.
     pub fn is_trusted(&self, map: &Map, cell: &CellId) -> bool {
+        self.has_met(map, cell, |known, peer| known.disk == peer.disk)
+    }
+
+    /// Whether frames may pass. They do as soon as a cell is admitted, since announcing its disk needs a majority.
+    pub fn may_sync(&self, map: &Map, cell: &CellId) -> bool {
+        self.has_met(map, cell, |known, peer| known.disk == peer.disk || known.is_back())
+    }
+
+    fn has_met(&self, map: &Map, cell: &CellId, has_disk: impl Fn(&Cell, &Peer) -> bool) -> bool {
         self.peers.get(cell).is_some_and(|peer| {
             peer.disk.is_some()
-                && map.cell(cell).is_some_and(|cell| cell.disk == peer.disk)
+                && map.cell(cell).is_some_and(|cell| has_disk(cell, peer))
                 && (map.version() >= peer.first_version || !self.takes_maps_from(cell))
         })
+    }
+
+    /// Whether the disk has all of the range as it once was, under whichever listing.
+    pub fn is_whole(&self, range: &Range) -> bool {
+        self.notebook.state.whole.gaps(&range.span()).next().is_none()
+            && !self.replica.damaged().overlaps(&range.span())
     }
 
     /// The ranges that list this cell as joining or active, each with its entry.
@@ -212,11 +227,16 @@ impl Local {
         self.identity.spec.tier == Tier::Core
     }
 
-    /// The map, if it has this disk for this cell. Until then the cell exchanges no frames and serves nothing.
+    /// The map, if it has this disk for this cell.
     pub fn own_map(&self) -> Option<Arc<Map>> {
         let has_disk =
             |map: &&Arc<Map>| map.cell(self.name()).is_some_and(|cell| cell.disk == Some(self.notebook.state.disk));
         self.map().filter(has_disk).cloned()
+    }
+
+    /// The same, or one that has admitted this cell again. Without either it exchanges no frames and serves nothing.
+    pub fn admitted_map(&self) -> Option<Arc<Map>> {
+        self.own_map().or_else(|| self.map().filter(|map| map.cell(self.name()).is_some_and(Cell::is_back)).cloned())
     }
 
     pub fn peer_mut(&mut self, cell: &CellId) -> &mut Peer {

@@ -22,6 +22,7 @@ const BASE_MAP: &str = "mesh/map";
 /// The map is saved at each version, so most saves write only the diff from the base.
 const MAP_DIFF: &str = "mesh/map-diff";
 const PLACE: &str = "mesh/place";
+const WHOLE: &str = "mesh/whole";
 const SEAL: &str = "mesh/map-seal";
 const FORMAT: u8 = 1;
 
@@ -52,6 +53,9 @@ pub(crate) struct State {
     /// Its [`place`](crate::Identity::place) when it last passed the check at start. It has a note of its own.
     #[serde(skip)]
     pub place: u64,
+    /// Where it was filled under any listing, and has not handed over since. It has a note of its own too.
+    #[serde(skip)]
+    pub whole: Spans,
 }
 
 /// Why the mesh's notes cannot be read.
@@ -91,8 +95,12 @@ pub(crate) struct Notebook {
 impl Notebook {
     /// Reads the notes. A disk that has none takes the given name.
     pub fn open(replica: &Replica, new_disk: DiskId, place: u64) -> Result<Self, NotebookError> {
-        let saved_place = read(replica, PLACE)?;
-        let logged_state = read(replica, STATE)?.map(|state| State { place: saved_place.unwrap_or(place), ..state });
+        let (saved_place, whole) = (read(replica, PLACE)?, read(replica, WHOLE)?);
+        let logged_state = read(replica, STATE)?.map(|state: State| State {
+            place: saved_place.unwrap_or(place),
+            whole: whole.unwrap_or_else(|| state.filled.iter().map(|(span, _)| span.clone()).collect()),
+            ..state
+        });
         let base = read::<Diff>(replica, BASE_MAP)?.map(|whole| whole.apply_to(None)).transpose()?;
         let map = match read::<Diff>(replica, MAP_DIFF)? {
             Some(diff) => Some(diff.apply_to(base.as_ref())?),
@@ -111,6 +119,7 @@ impl Notebook {
             progress: 0,
             marks: BTreeMap::new(),
             place,
+            whole: Spans::new(),
         });
         let logged_version = map.as_ref().map_or(0, Map::version);
         let (stamp, map) = (map.as_ref().map(Stamp::of), map.map(Arc::new));
@@ -146,7 +155,7 @@ impl Notebook {
 
     /// Whether the log says that the range was filled, under any listing.
     pub fn has_logged_filling(&self, range: &Range) -> bool {
-        self.logged_state.as_ref().is_some_and(|logged| logged.filled.contains_key(&range.span().start))
+        self.logged_state.as_ref().is_some_and(|logged| logged.whole.contains(&range.span().start))
     }
 
     /// Whether a crash now would lose nothing of that.
@@ -173,12 +182,14 @@ impl Notebook {
         let before = self.state.clone();
         self.state.kept.remove(stretch.span());
         self.state.handed.remove(stretch.span());
+        self.state.whole.remove(stretch.span());
         self.state.dropped_at = self.version();
         self.log_with(|notes| replica.drop_range(stretch.positions(), notes)).inspect_err(|_| self.state = before)
     }
 
     fn log_with(&mut self, append: impl FnOnce(Vec<Note>) -> Result<Lsn, Refusal>) -> Result<(), Refusal> {
         let mut notes = vec![note(STATE, Some(encode(&self.state))), note(PLACE, Some(encode(&self.state.place)))];
+        notes.push(note(WHOLE, Some(encode(&self.state.whole))));
         let mut base = (self.base_version, self.base_bytes);
         if let Some(map) = self.map.as_ref().filter(|map| map.version() != self.logged_version) {
             let diff = encode(&map.diff_since(self.base_version));

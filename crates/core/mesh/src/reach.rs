@@ -58,10 +58,12 @@ impl Reach {
 
     /// How long a dial may take, and how long all may go unanswered over a link that works as it last did.
     pub fn dial_times(&self, local: &Local) -> (Duration, Duration) {
-        // A copy is likely to be old, so it leaves room for a satellite link to lose a packet.
-        let dials = if local.is_copy() { 2 } else { 1 };
-        let patience = local.config.reach_patience * dials;
-        let dial_time = |round_trip: Duration| (round_trip * ROUND_TRIPS_PER_DIAL * dials).max(DIAL_TIME_MIN);
+        let patience = local.config.reach_patience;
+        // A copy is likely to be old, and may have been carried to a far slower link than the one that it measured.
+        if local.is_copy() {
+            return (patience * 2, patience * 2);
+        }
+        let dial_time = |round_trip: Duration| (round_trip * ROUND_TRIPS_PER_DIAL).max(DIAL_TIME_MIN);
         (patience, self.saved.map_or(patience, |round_trip| dial_time(round_trip).min(patience)))
     }
 

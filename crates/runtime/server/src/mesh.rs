@@ -176,8 +176,11 @@ impl MeshHandle {
 
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
-        if let Change::Retire(cell) = &change {
-            self.check_retirement(cell.clone()).await?;
+        match &change {
+            Change::Retire(cell) => self.check_retirement(cell.clone()).await?,
+            // It goes by which homes are in reach.
+            Change::Recover(_) => self.wait_for_news().await,
+            _ => {}
         }
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller)).ok();
@@ -186,11 +189,15 @@ impl MeshHandle {
         Ok(version)
     }
 
+    async fn wait_for_news(&self) {
+        self.runtime.spawn(async { sleep(UNSENT_WRITES_KNOWN_AFTER).await }).await.ok();
+    }
+
     /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
     async fn check_retirement(&self, cell: CellId) -> Result<(), ProposalError> {
         let map = || self.view.borrow().map.clone().filter(|map| map.ranges_of(&cell).next().is_some());
         if map().is_some() {
-            self.runtime.spawn(async { sleep(UNSENT_WRITES_KNOWN_AFTER).await }).await.ok();
+            self.wait_for_news().await;
         }
         map()
             .and_then(|map| self.fleet().objection_to_retiring(&map, &cell))

@@ -174,8 +174,8 @@ fn an_old_disk_serves_whenever_it_is_dark_and_never_while_it_can_catch_up() {
 }
 
 #[test]
-fn a_start_in_silence_waits_in_proportion_to_the_last_round_trip() {
-    let cases = [(70, false, 1900), (70, true, 1900), (400, false, 2800), (400, true, 5600), (2000, true, 8000)];
+fn a_start_in_silence_waits_in_proportion_to_the_last_round_trip_unless_the_disk_is_a_copy() {
+    let cases = [(70, false, 1900), (70, true, 8000), (400, false, 2800), (400, true, 8000), (2000, true, 8000)];
     for (cell, (round_trip_ms, is_copy, wait_ms)) in ["ship", "c1"].into_iter().cartesian_product(cases) {
         let mut world = cluster();
         measure_round_trips(&mut world, Duration::from_millis(round_trip_ms));

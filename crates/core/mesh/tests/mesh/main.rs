@@ -3,9 +3,11 @@
 #![cfg(test)]
 
 mod clocks;
+mod comebacks;
 mod disks;
 mod expiry;
 mod moves;
+mod old_disks;
 mod random;
 mod relays;
 mod routes;

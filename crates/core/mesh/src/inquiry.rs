@@ -1,0 +1,261 @@
+//! Asks one range's other replicas what they know, and judges whether this disk has caught up with them.
+//!
+//! An adviser may be catching up itself. So each answer has a [`Footing`], and comes again when that changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cellmesh_crdt::{CellId, Knowledge, Tier};
+use cellmesh_map::{Map, Member, Range, Status};
+
+use crate::attach::Tree;
+use crate::local::Local;
+use crate::message::{Footing, Question};
+use crate::peers::Peer;
+use crate::reach::Reach;
+
+/// What a disk may lack, from least to most.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    /// Only what came while the cell was down. It waits a short time at most.
+    #[default]
+    Stopped,
+    /// Anything, since it is a copy or is being filled.
+    Unproven,
+    /// What this cell once had, which may survive on a field cell alone.
+    Lost,
+}
+
+/// The questions about one range.
+pub(crate) struct Inquiry {
+    pub question: Question,
+    pub doubt: Doubt,
+    /// Since when field cells have had time to dial in.
+    pub began_at: Duration,
+    /// What this cell's own answers rest on.
+    pub depth: u8,
+    /// Whether requests should wait for the range.
+    pub is_loading: bool,
+    advisers: BTreeMap<CellId, Advice>,
+}
+
+struct Advice {
+    asked_at: Duration,
+    /// The latest answer, until the disk covers it.
+    goal: Option<(Knowledge, Footing)>,
+    /// The footing of the last one that it covered, as far as that still stands.
+    covered: Option<Footing>,
+}
+
+impl Advice {
+    fn has_answered(&self) -> bool {
+        self.goal.is_some() || self.covered.is_some()
+    }
+
+    /// How many links deep the disk has what lies behind this adviser.
+    fn depth(&self) -> u8 {
+        self.covered.map_or(0, |footing| footing.depth.saturating_add(1).min(Footing::SETTLED))
+    }
+}
+
+impl Inquiry {
+    pub fn new(question: Question, doubt: Doubt, began_at: Duration) -> Self {
+        Self { question, doubt, began_at, depth: 0, is_loading: false, advisers: BTreeMap::new() }
+    }
+
+    pub fn asks(&self, cell: &CellId) -> bool {
+        self.advisers.contains_key(cell)
+    }
+
+    pub fn has_advisers(&self) -> bool {
+        !self.advisers.is_empty()
+    }
+
+    pub fn has_open_goal(&self) -> bool {
+        self.advisers.values().any(|advice| advice.goal.is_some())
+    }
+
+    pub fn forget(&mut self, cell: &CellId) {
+        self.advisers.remove(cell);
+    }
+
+    /// Keeps exactly these advisers, and returns the new ones.
+    pub fn consult(&mut self, mut cells: Vec<CellId>, asked_at: Duration) -> Vec<CellId> {
+        self.advisers.retain(|cell, _| cells.contains(cell));
+        cells.retain(|cell| !self.asks(cell));
+        self.advisers.extend(cells.iter().map(|cell| (cell.clone(), Advice { asked_at, goal: None, covered: None })));
+        cells
+    }
+
+    pub fn hear(&mut self, from: &CellId, goal: Knowledge, footing: Footing) {
+        if let Some(advice) = self.advisers.get_mut(from) {
+            advice.goal = Some((goal, footing));
+            advice.covered = advice.covered.map(|covered| covered.meet(footing));
+        }
+    }
+
+    pub fn note_known(&mut self, known: &Knowledge) {
+        for advice in self.advisers.values_mut() {
+            if let Some((_, footing)) = advice.goal.take_if(|(goal, _)| known.covers_all(goal)) {
+                advice.covered = Some(footing);
+            }
+        }
+    }
+
+    /// Whether the disk has all that is in reach by way of this cell.
+    pub fn has_heard_out(&self, cell: &CellId) -> bool {
+        self.advisers.get(cell).is_some_and(|advice| advice.depth() == Footing::SETTLED)
+    }
+
+    /// Whether it has all that a home had whose own disk is in no doubt.
+    pub fn has_sound_home(&self, range: &Range) -> bool {
+        let mut covered = range.active_homes().filter_map(|home| self.advisers.get(home)?.covered);
+        covered.any(|footing| footing.depth == Footing::SOUND)
+    }
+
+    /// Whether a disk that was only stopped still lacks what some core cell had.
+    pub fn trails_core(&self, local: &Local) -> bool {
+        self.advisers.iter().any(|(cell, advice)| advice.covered.is_none() && is_core(cell, local))
+    }
+
+    /// How many links deep the disk has what the advisers that have answered know.
+    pub fn answered_depth(&self) -> u8 {
+        let answered = self.advisers.values().filter(|advice| advice.has_answered());
+        answered.map(Advice::depth).min().unwrap_or(Footing::SETTLED)
+    }
+
+    /// Works out the depth of a range that is not served, and says whether it may be.
+    pub fn has_caught_up(&mut self, map: &Map, range: &Range, own: &Member, reach: &Reach, local: &mut Local) -> bool {
+        let may_reach_more = self.may_yet_reach_adviser(range, own, reach, local);
+        if self.doubt == Doubt::Stopped {
+            return !may_reach_more && self.has_waited(local);
+        }
+        // A field cell can be stolen, and must not shut a range by saying nothing.
+        let is_awaited = |(cell, advice): (&CellId, &Advice)| {
+            !advice.has_answered()
+                && (is_core(cell, local) || !local.has_passed(advice.asked_at + local.config.hearing_period))
+        };
+        self.depth = if may_reach_more || self.advisers.iter().any(is_awaited) { 0 } else { self.answered_depth() };
+        // A home that is not dark answers for the whole cluster, so one that knows itself old waits for the others.
+        let is_old_home =
+            own.home && local.notebook.state.is_behind && has_other_home(range, local) && local.reaches_core();
+        let is_complete = match self.question.needs_vouch {
+            true => self.is_vouched_for(map, range, own, local),
+            false => self.has_advisers() || !is_old_home,
+        };
+        is_complete && self.depth == Footing::SETTLED
+    }
+
+    fn has_waited(&self, local: &mut Local) -> bool {
+        let patience = if local.is_core() { local.config.core_catch_up } else { local.config.field_catch_up };
+        // Only its answer shows whether the disk lacks what a home knows that it had.
+        let awaits_answer =
+            self.advisers.keys().any(|cell| is_core(cell, local)) && !self.advisers.values().any(Advice::has_answered);
+        let mut open = self.advisers.values().filter(|advice| advice.covered.is_none());
+        !awaits_answer && open.all(|advice| local.has_passed(advice.asked_at + patience))
+    }
+
+    /// An active home vouches for a joiner. With none, any replica does that was once filled, if every home has said
+    /// what it has. A field cell's word counts only with that of all the others, since no home's data is left.
+    fn is_vouched_for(&self, map: &Map, range: &Range, own: &Member, local: &Local) -> bool {
+        let footing = |cell: &CellId| self.advisers.get(cell)?.covered;
+        let vouches = |cell: &CellId| footing(cell).is_some_and(|footing| footing.vouches);
+        if range.active_homes().next().is_some() || !own.home {
+            return range.active_homes().any(vouches);
+        }
+        let has_run = |member: &&Member| map.cell(&member.cell).is_some_and(|cell| cell.announced > 0);
+        let others = range.members().iter().filter(|member| *member != own).filter(has_run);
+        let (cores, fields): (Vec<_>, Vec<_>) =
+            others.partition(|member| map.cell(&member.cell).is_some_and(|cell| cell.is_core()));
+        let is_heard = |member: &&Member| footing(&member.cell).is_some();
+        let has_fields = fields.iter().filter(|member| member.status != Status::Joining).all(is_heard)
+            && fields.iter().any(|member| vouches(&member.cell));
+        cores.iter().all(is_heard)
+            && (local.is_whole(range) || cores.iter().any(|member| vouches(&member.cell)) || has_fields)
+    }
+
+    /// Whether a replica that should be asked may still be reached.
+    pub fn may_yet_reach_adviser(&self, range: &Range, own: &Member, reach: &Reach, local: &mut Local) -> bool {
+        let (patience, silence) = reach.dial_times(local);
+        let has_home = range.active_homes().any(|home| self.asks(home));
+        if has_home && !own.home {
+            return false;
+        }
+        if !has_home && (is_meeting_core(local) || reach.may_yet_meet_core(local)) {
+            return true;
+        }
+        let neighbors = if has_home { Vec::new() } else { local.identity.spec.neighbors.clone() };
+        let neighbors = neighbors.iter().filter(|cell| range.member(cell).is_some());
+        let unasked = range.active_homes().chain(neighbors);
+        for cell in unasked.filter(|cell| **cell != own.cell && !self.asks(cell)) {
+            let is_awaited = match local.peers.get(cell) {
+                Some(peer) => !local.has_passed(peer.linked_at + patience),
+                None => reach.may_yet_answer(cell, local),
+            };
+            if is_awaited {
+                return true;
+            }
+        }
+        // Field cells cannot be dialed, nor can cells that came after a copy was made. So a home that has nobody else
+        // to go by gives them time to dial in.
+        let is_missing = |member: &Member| !member.home && member.status == Status::Active && !self.asks(&member.cell);
+        let is_lone_copy = local.is_copy() && !has_other_home(range, local) && !self.has_advisers();
+        let is_unguided = match self.doubt {
+            Doubt::Stopped => !self.has_advisers(),
+            _ => !self.has_sound_home(range) && self.asks_holders(local),
+        };
+        let wait = if is_lone_copy { patience } else { silence };
+        own.home
+            && (is_lone_copy || (is_unguided && range.members().iter().any(is_missing)))
+            && !local.has_passed(self.began_at + wait)
+    }
+
+    /// The other homes may be as old as this one.
+    fn asks_holders(&self, local: &Local) -> bool {
+        self.doubt == Doubt::Lost || (local.is_copy() && !self.question.needs_vouch)
+    }
+
+    /// A home asks every active home in reach, and a holder the one that fills it. With none, a cell that is filled
+    /// already asks whoever else syncs the range with it, and a home that is not asks every replica.
+    pub fn whom_to_ask(&self, map: &Map, range: &Range, own: &Member, tree: &Tree, local: &Local) -> Vec<CellId> {
+        let (start, parent) = (range.span().start, tree.parents.get(&range.stretch.start));
+        let linked = || range.members().iter().filter(|member| local.is_trusted(map, &member.cell));
+        let is_guide = |member: &Member| member.is_active_home() && (own.home || parent == Some(&member.cell));
+        let (has_guide, has_no_home) = (linked().any(is_guide), range.active_homes().next().is_none());
+        let is_asked = |member: &&Member| {
+            let peer = &local.peers[&member.cell];
+            let syncs = peer.attached_in.0.contains(&start) || peer.attached_out.0.contains(&start);
+            let is_holder = !member.home && member.status == Status::Active;
+            is_guide(member)
+                || (own.home && is_holder && self.asks_holders(local))
+                || match self.question.needs_vouch {
+                    true => own.home && has_no_home,
+                    false => !has_guide && member.status != Status::Joining && syncs,
+                }
+        };
+        linked().filter(is_asked).map(|member| member.cell.clone()).collect()
+    }
+
+    /// The replicas that may still bring what the disk has lost.
+    pub fn unheard(&self, range: &Range, own: &Member) -> BTreeSet<CellId> {
+        let may_have_more = |member: &&Member| {
+            member.status == Status::Active && *member != own && (member.home || self.doubt == Doubt::Lost)
+        };
+        let others = range.members().iter().filter(may_have_more).map(|member| &member.cell);
+        others.filter(|cell| !self.has_heard_out(cell)).cloned().collect()
+    }
+}
+
+fn is_core(cell: &CellId, local: &Local) -> bool {
+    local.peers.get(cell).is_some_and(|peer| peer.tier == Tier::Core)
+}
+
+pub(crate) fn has_other_home(range: &Range, local: &Local) -> bool {
+    range.active_homes().any(|home| home != local.name())
+}
+
+/// Whether a core cell has linked, and what it knows of this disk, or its later map, is still on its way.
+pub(crate) fn is_meeting_core(local: &Local) -> bool {
+    let is_new = |peer: &Peer| peer.disk.is_none() || peer.first_version > local.notebook.version();
+    local.peers.values().any(|peer| peer.tier == Tier::Core && is_new(peer))
+}

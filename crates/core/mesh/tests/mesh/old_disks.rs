@@ -1,0 +1,125 @@
+//! Old and empty disks whose nearest replicas lack the latest writes too.
+
+use std::time::Duration;
+
+use cellmesh_replica::memory::MemoryDisk;
+
+use crate::world::{TICK, World, field};
+
+const KEY: &str = "{east}stock";
+const A_WHILE: Duration = Duration::from_secs(30);
+
+fn cluster(cores: usize) -> World {
+    let mut world = World::new(cores, 3, &[field("ship", &["{east}"]), field("truck", &["{west}"])]);
+    world.run_for(A_WHILE);
+    world
+}
+
+/// Saves a write everywhere, and puts these cells back to copies from before it. They take no frames yet.
+fn restore(world: &mut World, cells: &[&str]) {
+    let backups = Vec::from_iter(cells.iter().map(|cell| world.backup(cell)));
+    world.write("c0", KEY);
+    world.write("c0", "{west}stock");
+    world.run_for(A_WHILE);
+    cells.iter().for_each(|cell| world.kill(cell));
+    for (cell, backup) in cells.iter().zip(backups) {
+        world.cell(cell).place += 1;
+        world.start_on(cell, backup);
+        world.clogged.insert((*cell).into());
+    }
+}
+
+#[track_caller]
+fn serve_only_with_the_write(world: &mut World, cells: &[&str]) {
+    let check = |world: &World| {
+        for cell in cells {
+            assert!(!world.serves(cell, KEY) || world.known_writes(cell, KEY) == 1, "{cell} answers from a bad disk");
+        }
+    };
+    for _ in 0..A_WHILE.div_duration_f64(TICK) as u32 {
+        world.tick();
+        check(world);
+    }
+    world.clogged.clear();
+    world.run_until(|world| {
+        check(world);
+        cells.iter().all(|cell| world.serves(cell, KEY))
+    });
+}
+
+#[test]
+fn two_old_homes_do_not_vouch_for_each_other() {
+    for is_chain in [false, true] {
+        let mut world = cluster(3);
+        world.dark.insert("ship".into());
+        world.cut.extend(is_chain.then(|| ("c0".into(), "c2".into())));
+        restore(&mut world, &["c1", "c2"]);
+        serve_only_with_the_write(&mut world, &["c1", "c2"]);
+    }
+}
+
+#[test]
+fn an_empty_home_is_not_filled_by_one_that_is_still_catching_up() {
+    for is_chain in [false, true] {
+        let mut world = cluster(3);
+        world.dark.insert("ship".into());
+        world.kill("c2");
+        world.write("c0", KEY);
+        world.run_for(A_WHILE);
+        world.cut.extend(is_chain.then(|| ("c0".into(), "c1".into())));
+        world.clogged.extend(["c1".into(), "c2".into()]);
+        world.restart("c2");
+        world.start_on("c1", MemoryDisk::default());
+        serve_only_with_the_write(&mut world, &["c1"]);
+    }
+}
+
+#[test]
+fn an_old_field_cell_does_not_trust_an_old_home() {
+    let mut world = cluster(2);
+    world.cut.insert(("c0".into(), "ship".into()));
+    restore(&mut world, &["c1", "ship"]);
+    serve_only_with_the_write(&mut world, &["c1", "ship"]);
+}
+
+#[test]
+fn homes_that_are_all_old_catch_up_with_a_field_cell_that_only_one_of_them_reaches() {
+    for homes in [&["c0"][..], &["c0", "c1", "c2"]] {
+        for links_late in [false, true] {
+            let mut world = cluster(homes.len());
+            world.cut.extend(homes[..homes.len() - 1].iter().map(|home| ((*home).into(), "ship".into())));
+            restore(&mut world, homes);
+            if links_late {
+                // The truck shows them to be old, and is all that they can catch up with.
+                world.dark.insert("ship".into());
+                let clogged = std::mem::take(&mut world.clogged);
+                world.run_for(A_WHILE);
+                assert!(homes.iter().all(|home| world.serves(home, KEY)));
+                (world.clogged, world.dark) = (clogged, Default::default());
+                world.run_until(|world| homes.iter().all(|home| !world.serves(home, KEY)));
+            }
+            serve_only_with_the_write(&mut world, homes);
+        }
+    }
+}
+
+#[test]
+fn steady_writes_keep_no_old_disk_out_and_a_later_darkness_stops_no_home() {
+    let (mut world, homes) = (cluster(3), ["c0", "c1", "c2"]);
+    restore(&mut world, &homes);
+    world.clogged.clear();
+    for _ in 0..200 {
+        assert!(world.write("ship", KEY));
+        world.tick();
+    }
+    assert!(homes.iter().all(|home| world.serves(home, KEY)));
+    world.dark.insert("ship".into());
+    world.write("ship", KEY);
+    world.run_for(A_WHILE);
+    world.clogged.extend(homes.map(Into::into));
+    world.dark.clear();
+    for _ in 0..400 {
+        world.tick();
+        assert!(homes.iter().all(|home| world.serves(home, KEY)));
+    }
+}

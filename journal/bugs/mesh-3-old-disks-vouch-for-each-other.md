@@ -1,0 +1,22 @@
+# mesh-3: old and empty disks answer while a current replica is linked
+
+**How it showed.** It came from the list of known bugs of 0.3.0. A restored or empty cell gave old values or nil for writes that it had itself answered, in five ways:
+beside a second restored home, beside a home that was catching up, as a ship behind a restored home, and as one or all of the homes while only a ship had the data.
+
+**Cause.** Covering one adviser was enough, and the others got 10 s. An adviser that was itself old gave its knowledge as the goal. Holders were asked
+only if no home was in reach. A disk could be found old only once in a run.
+
+**Fix.** A disk in doubt must cover every adviser, and a home on such a disk asks the linked holders too. Each answer has a footing: over how many
+links the adviser has itself caught up. It is sent again when that changes, and a disk serves at a depth of four. If no home was beyond doubt, the
+inquiry stays open for the run, and a replica that links later with more shuts the range again, once.
+
+Three other designs were rejected. Passing on the goals that a cell is chasing lets two old homes hold each other to the goal of a cell that has gone.
+Waiting until the adviser serves locks two old homes. `STRICT` reads allow 5 s for each link, and would let `INCR` answer from the old disk.
+
+**Tests.** `old_disks::` in `crates/core/mesh`. Four fail without the fix, and the fifth checks that steady writes and later darkness shut nothing.
+
+**Cost.** A joiner waits for the slowest linked home. A restored or emptied home waits for the whole backlog of each linked holder, since a ship does not
+keep on disk which of its writes had once left it. It forwards meanwhile. `Tell` has a new layout.
+
+**Left.** The open inquiry is in memory. If all the homes were restored and have restarted again, a holder that links after that counts as any returning
+cell, and its data shows within the 60 s.
