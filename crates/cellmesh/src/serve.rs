@@ -145,7 +145,7 @@ async fn serve(options: &Options, stop_with_stdin: bool) -> Result<()> {
 
 /// Replaces this process by a fresh one with the same id and arguments, so that no supervisor is needed.
 fn start_again() -> Result<()> {
-    tracing::error!("starting again to repair damaged data");
+    tracing::error!("starting again to get past that failure");
     // Consent to the loss that was known does not cover this one.
     let arguments = std::env::args_os().skip(1).filter(|argument| argument != "--accept-data-loss");
     Err(process::Command::new(std::env::current_exe()?).args(arguments).exec()).context("cannot start again")

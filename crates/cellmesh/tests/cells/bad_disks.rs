@@ -1,6 +1,7 @@
 //! Disks that are full or damaged.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -79,9 +80,14 @@ async fn a_full_disk_refuses_writes_serves_reads_and_keeps_what_it_saved() -> Re
     assert!(count > 100 && refusal.contains("disk is full"), "after {count} writes: {refusal}");
     let crates = Crates { count, size_bytes: SIZE_BYTES };
     crates.check(&cluster, "core-1", |_| true).await?;
-    cluster.kill("core-1").await?;
-    cluster.serve("core-1").await?;
-    crates.wait_for_all(&cluster, "core-1").await?;
+    for _ in 0..3 {
+        cluster.kill("core-1").await?;
+        // Something else takes all that the last start has left.
+        let mut filler = fs::File::options().append(true).open(&ballast)?;
+        while filler.write_all(&[0; 4096]).is_ok() {}
+        cluster.serve("core-1").await?;
+        crates.wait_for_all(&cluster, "core-1").await?;
+    }
     assert_eq!(cluster.run("core-1", command!["EXISTS", Crates::key(count)]).await?, "0");
     fs::remove_file(ballast)?;
     run_when_ready(&cluster, "core-1", "SET room again").await.map(drop)
@@ -133,7 +139,9 @@ async fn a_cell_with_part_of_the_ring_is_whole_again_after_losing_its_store() ->
     cluster.wait_until_caught_up().await?;
     cluster.stop("core-1").await?;
     let data = cluster.folder("core-1").join("data");
-    fs::write(data.join("store/CURRENT"), "damaged")?;
+    for file in files_under(&data.join("store"))?.iter().filter(|file| file.to_string_lossy().contains("MANIFEST")) {
+        fs::write(file, "damaged")?;
+    }
 
     cluster.serve("core-1").await?;
     // A cell listens before it opens its data, and answers only afterwards.
@@ -223,9 +231,7 @@ async fn a_cell_on_an_old_kernel_gets_past_a_bad_sector() -> Result<()> {
     crates.write(&cluster, "core-1").await?;
     cluster.wait_until_caught_up().await?;
     cluster.stop("core-1").await?;
-    let [source, library] = ["host.c", "host.so"].map(|name| scratch.path().join(name));
-    fs::write(&source, BAD_HOST)?;
-    ensure!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().await?.success());
+    let library = crate::shims::compile(BAD_HOST, scratch.path())?;
     let data = cluster.folder("core-1").join("data");
     let tables =
         files_under(&data.join("store"))?.into_iter().filter(|file| file.extension().is_some_and(|it| it == "sst"));

@@ -1,1 +1,141 @@
 //! Each kind of file in a dark ship's folder, with a flipped bit, a cut end, or gone.
+
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use cellmesh_harness::{Cluster, Cut, ReplyExt, command};
+use itertools::Itertools;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::Value;
+use walkdir::WalkDir;
+
+use crate::data::{noise, run_all, run_when_ready};
+use crate::start;
+
+const DEPOT: &str = "core-1";
+const LARGE: Range<usize> = 0..3;
+const STORED: Range<usize> = 3..300;
+const LOGGED: Range<usize> = 300..310;
+
+/// A part of each kind's path, and the only writes that its bytes hold alone.
+const KINDS: [(&str, Range<usize>); 8] = [
+    (".sst", 0..0),
+    (".blob", LARGE),
+    ("MANIFEST", 0..0),
+    ("CURRENT", 0..0),
+    ("OPTIONS", 0..0),
+    ("spares/", 0..0),
+    ("progress", 0..0),
+    ("log/", LOGGED),
+];
+
+#[derive(Clone, Copy, Debug)]
+enum Harm {
+    Flip,
+    Cut,
+    Remove,
+}
+
+fn value(index: usize) -> String {
+    noise(index, if LARGE.contains(&index) { 100_000 } else { 100 })
+}
+
+async fn write(cluster: &Cluster, ship: &str, indexes: Range<usize>) -> Result<()> {
+    run_all(cluster, ship, indexes.map(|index| command!["SET", format!("{ship}:{index}"), value(index)])).await
+}
+
+/// Harms the file of this kind that holds the most.
+fn harm(data: &Path, kind: &str, harm: Harm, random: &mut StdRng) -> Result<()> {
+    let is_of_kind = |path: &str| path.contains(kind) && path.contains("spares/") == (kind == "spares/");
+    let files = WalkDir::new(data).into_iter().flatten().filter(|file| file.file_type().is_file());
+    let files = files.map(|file| file.into_path()).filter(|path| is_of_kind(&path.to_string_lossy()));
+    let used = |bytes: &[u8]| bytes.iter().positions(|byte| *byte != 0).collect_vec();
+    let files = files.filter_map(|path| Some((fs::read(&path).ok()?, path)));
+    let (mut bytes, path) = files.max_by_key(|(bytes, _)| used(bytes).len()).context("there is no such file")?;
+    let used = used(&bytes);
+    let at = used[random.random_range(0..used.len())];
+    match harm {
+        Harm::Flip => bytes[at] ^= 1 << random.random_range(0..8),
+        Harm::Cut => bytes.truncate(at),
+        Harm::Remove => return Ok(fs::remove_file(path)?),
+    }
+    Ok(fs::write(path, bytes)?)
+}
+
+async fn damaged_cells(cluster: &Cluster) -> Result<Vec<String>> {
+    let status: Value = cluster.connect(DEPOT).await?.run("MESH STATUS").await?.json()?;
+    let disks = status["lost_disks"].as_array().into_iter().flatten().filter(|disk| disk["fate"] == "damaged");
+    Ok(disks.filter_map(|disk| Some(disk["cell"].as_str()?.to_owned())).collect())
+}
+
+async fn each_write_arrives_or_lay_in_the_damage_and_is_reported(how: Harm) -> Result<()> {
+    let (cluster, mut random) = (start(1, KINDS.len()).await?, StdRng::seed_from_u64(how as u64));
+    let ships = (1..).map(|number| format!("field-{number}")).zip(KINDS).collect_vec();
+    ships.iter().for_each(|(ship, _)| cluster.relay.isolate(ship, Cut::Reset));
+    for (ship, (kind, _)) in &ships {
+        write(&cluster, ship, LARGE.start..STORED.end).await?;
+        cluster.stop(ship).await?;
+        cluster.serve(ship).await?;
+        run_when_ready(&cluster, ship, "GET nothing").await?;
+        write(&cluster, ship, LOGGED).await?;
+        cluster.kill(ship).await?;
+        harm(&cluster.folder(ship).join("data"), kind, how, &mut random).context(*kind)?;
+        cluster.serve(ship).await?;
+    }
+    cluster.relay.heal();
+    for (ship, (kind, at_risk)) in &ships {
+        let is_accounted_for = || async {
+            let keys = (0..LOGGED.end).map(|index| command!["GET", format!("{ship}:{index}")]).collect_vec();
+            let found = cluster.connect_local(DEPOT).await?.pipeline(&keys).await?.into_iter().enumerate();
+            let missing = found.filter(|(index, found)| found.as_bytes() != Some(value(*index).as_bytes()));
+            let missing = missing.map(|(index, _)| index).collect_vec();
+            ensure!(missing.iter().all(|index| at_risk.contains(index)), "{} writes are missing", missing.len());
+            ensure!(missing.is_empty() || damaged_cells(&cluster).await?.contains(ship), "the loss is not reported");
+            Ok(())
+        };
+        cluster.wait_for(&format!("the writes of a ship after {how:?} in {kind}"), is_accounted_for).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_costs_only_what_lay_there() -> Result<()> {
+    each_write_arrives_or_lay_in_the_damage_and_is_reported(Harm::Flip).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_end_costs_only_what_lay_there() -> Result<()> {
+    each_write_arrives_or_lay_in_the_damage_and_is_reported(Harm::Cut).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_file_costs_only_what_lay_there() -> Result<()> {
+    each_write_arrives_or_lay_in_the_damage_and_is_reported(Harm::Remove).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wait_confirms_nothing_after_damage_took_a_write_until_that_is_accepted() -> Result<()> {
+    const SHIP: &str = "field-1";
+    for kind in [".blob", "log/"] {
+        let cluster = start(1, 1).await?;
+        cluster.relay.isolate(SHIP, Cut::Reset);
+        write(&cluster, SHIP, LARGE).await?;
+        if kind == "log/" { cluster.kill(SHIP).await } else { cluster.stop(SHIP).await.map(drop) }?;
+        harm(&cluster.folder(SHIP).join("data"), kind, Harm::Remove, &mut StdRng::seed_from_u64(0))?;
+        cluster.serve(SHIP).await?;
+        cluster.relay.heal();
+        let is_reported = || async {
+            ensure!(damaged_cells(&cluster).await? == [SHIP]);
+            Ok(())
+        };
+        cluster.wait_for("the report", is_reported).await?;
+        cluster.wait_until_caught_up().await?;
+        assert_eq!(cluster.run(SHIP, "WAIT 1 1000").await?, "0", "{kind}");
+        cluster.run(DEPOT, command!["MESH", "ACCEPTLOSS", SHIP]).await?;
+        cluster.wait_for_reply(SHIP, "WAIT 1 1000", "1").await?;
+    }
+    Ok(())
+}

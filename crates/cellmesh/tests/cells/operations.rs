@@ -124,6 +124,9 @@ async fn a_damaged_backup_is_refused_and_leaves_the_folder_empty() -> Result<()>
     let complaint = complaint_of(&["restore", "--dir", &dir, "--from", &backup]).await?;
     assert!(complaint.contains("is damaged: store/CURRENT"), "{complaint}");
     assert_eq!(fs::read_dir(cluster.folder("core-1").join("data"))?.count(), 0);
+    let file = text(cluster.folder("core-1").join("all.csv"));
+    let complaint = complaint_of(&["export", &file, "--backup", &backup]).await?;
+    assert!(complaint.contains("is damaged: store/CURRENT"), "{complaint}");
     Ok(())
 }
 

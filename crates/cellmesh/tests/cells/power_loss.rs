@@ -33,6 +33,7 @@ impl Ship {
     /// Its folder is as a copy leaves it: nothing in it is synced.
     async fn new() -> Result<Self> {
         let cluster = Cluster::provision(plan(1, 1)).await?;
+        std::os::unix::fs::symlink(".", cluster.folder("core-1").join("current"))?;
         cluster.serve("core-1").await?;
         Ok(Self { machine: Machine::new(&cluster.folder(SHIP))?, cluster, saved: 0, sent: 0 })
     }
@@ -83,6 +84,23 @@ impl Ship {
         cell.kill().await?;
         Ok(status["lost_disks"].clone())
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dark_ship_keeps_every_saved_write_wherever_its_power_fails() -> Result<()> {
+    let mut ship = Ship::new().await?;
+    ship.run(NO_FUSE, Signal::TERM).await?;
+    ship.cluster.relay.isolate(SHIP, Cut::Reset);
+    let places = [("MANIFEST", 7), ("/store", 30), ("", 70)];
+    for seed in 0..42 {
+        let (path, count) = places[seed % places.len()];
+        let fuse = (path, seed / places.len() * count / 14 + 1);
+        ship.run(fuse, Signal::TERM).await.with_context(|| format!("seed {seed}"))?;
+        ship.machine.cut([0.5, 0.0, 0.5, 0.8][seed % 4], seed as u64)?;
+    }
+    assert_eq!(ship.check().await?, json!([]));
+    assert!(ship.saved > 20, "only {} writes were saved", ship.saved);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -24,6 +24,8 @@ pub struct Config {
     pub history_bytes: usize,
     /// This much closed log makes a trim due, and writes wait at four times as much. It bounds the restart time.
     pub log_trim_bytes: usize,
+    /// A log block of up to this size is written again with the next, so that damage to one block costs nothing.
+    pub repeated_block_bytes_max: usize,
     /// The size of the first log segments.
     pub segment_bytes_min: usize,
     /// The size that log segments grow to under load.
@@ -87,6 +89,7 @@ impl Config {
             // If one merged batch could push all else out, every link would have to sweep after each.
             history_bytes: (bytes / 8).clamp(3 * MIB, 256 * MIB),
             log_trim_bytes,
+            repeated_block_bytes_max: 32 * KIB,
             segment_bytes_min: 256 * KIB,
             segment_bytes_max: log_trim_bytes / 6,
             units_per_row_max: 32,

@@ -5,7 +5,8 @@
 use std::mem::take;
 use std::ops::{ControlFlow, Range};
 
-use cellmesh_crdt::{Blob, Border, Position, RING, Span, Spans, probe};
+use cellmesh_crdt::{Actor, Blob, Border, Knowledge, Packed, Position, RING, Span, Spans, probe};
+use serde::{Deserialize, Serialize};
 
 use crate::store::meta::Meta;
 use crate::store::row::RowCodec;
@@ -18,23 +19,35 @@ const DAMAGED: &[u8] = b"replica/damaged";
 const UNREADABLE: &[u8] = b"replica/unreadable";
 /// The note with the position that a salvage has yet to copy from.
 const UNCOPIED: &[u8] = b"replica/uncopied";
+/// The note that a part of the log, or all of the store, was given up, and that [`LOSS`] does not say so yet.
+const GAP: &[u8] = b"replica/gap";
+/// The note with the [`Loss`].
+const LOSS: &[u8] = b"replica/loss";
 /// How much a salvage copies in one batch.
 const COPY_BYTES: usize = 8 << 20;
 
-fn write_note(store: &dyn Store, name: &[u8], value: &impl serde::Serialize) -> Result<(), StorageError> {
-    let mut batch = Batch::default();
-    batch.set(Table::Meta, &notes::row_key(name), Note::encoding(name, value).value.as_deref());
-    store.write(&batch)?;
-    store.flush()
+/// What damage may have taken. It stays until an operator gives it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The run that found the latest of it.
+    pub run: Actor,
+    /// Whether nothing tells how much it was, as with a part of the log.
+    is_unbounded: bool,
+    /// What the cell knew where a salvage dropped rows.
+    #[serde(with = "Packed")]
+    forgotten: Knowledge,
 }
 
 /// Notes in a store that any part of the ring may lack saved writes.
 pub fn mark_all_damaged(store: &dyn Store) -> Result<(), StorageError> {
-    write_note(store, DAMAGED, &Spans::from_iter([RING.clone()]))
+    let mut batch = Batch::default();
+    batch.set(Table::Meta, &notes::row_key(GAP), Some(&[]));
+    store.write(&batch)?;
+    store.flush()
 }
 
-/// Is told of rows of items that a salvage has written to its copy, and will not read again.
-type Copied<'a> = dyn FnMut(Range<&[u8]>) -> Result<(), StorageError> + 'a;
+/// Is told of rows of items that a salvage will not read again, and of those among them that it could not copy.
+type Copied<'a> = dyn FnMut(Range<&[u8]>, &[Range<Vec<u8>>]) -> Result<(), StorageError> + 'a;
 
 /// Copies all that can be read of a damaged store into one with no items, and returns the ranges that are not whole.
 ///
@@ -72,10 +85,9 @@ pub fn salvage(
         }
         salvage.write()?;
         let end = next.map_or(Border::End, |next| Border::before(Position(next)));
-        copied(row_key::borrow(&row_key::span(&(RING.start.clone()..end))))?;
+        copied(row_key::borrow(&row_key::span(&(RING.start.clone()..end))), &salvage.unreadable_rows())?;
     }
-    for positions in &salvage.unreadable {
-        let rows = row_key::span(&Border::around(positions.clone()));
+    for rows in salvage.unreadable_rows() {
         salvage.batch.cleared.extend([(Table::Items, rows.clone()), (Table::Payloads, rows)]);
     }
     salvage.write()?;
@@ -93,6 +105,10 @@ struct Salvage<'a> {
 }
 
 impl Salvage<'_> {
+    fn unreadable_rows(&self) -> Vec<Range<Vec<u8>>> {
+        self.unreadable.iter().map(|positions| row_key::span(&Border::around(positions.clone()))).collect()
+    }
+
     fn add(&mut self, table: Table, row: &[u8], value: &[u8]) -> Result<(), StorageError> {
         self.batch_bytes += row.len() + value.len();
         self.batch.set(table, row, Some(value));
@@ -132,10 +148,10 @@ impl Salvage<'_> {
             Ok(if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
         });
         written?;
-        if read.is_ok() {
+        if is_readable(read)? {
             return Ok(next);
         }
-        let last = if is_one_key { reached } else { self.last_unreadable(reached) };
+        let last = if is_one_key { reached } else { self.last_unreadable(reached)? };
         self.unreadable.push(Position(reached)..=Position(last));
         Ok(last.checked_add(1))
     }
@@ -146,21 +162,32 @@ impl Salvage<'_> {
     }
 
     /// The end of the damage that begins at this position: it doubles its step until it can read, then halves it.
-    fn last_unreadable(&self, first: u64) -> u64 {
+    fn last_unreadable(&self, first: u64) -> Result<u64, StorageError> {
         let reads_after = |position: u64| {
             let rows = row_key::span(&(Border::after(Position(position))..Border::End));
             let mut stop = |row: &[u8], _: &[u8]| row_key::parse(row).map(|_| ControlFlow::Break(()));
-            position == u64::MAX || self.damaged.scan(Table::Items, row_key::borrow(&rows), &mut stop).is_ok()
+            Ok::<_, StorageError>(
+                position == u64::MAX
+                    || is_readable(self.damaged.scan(Table::Items, row_key::borrow(&rows), &mut stop))?,
+            )
         };
         let (mut low, mut high) = (first, first);
-        while !reads_after(high) {
+        while !reads_after(high)? {
             (low, high) = (high + 1, high.saturating_add(high - first).saturating_add(1));
         }
         while low < high {
             let middle = low.midpoint(high);
-            (low, high) = if reads_after(middle) { (low, middle) } else { (middle + 1, high) };
+            (low, high) = if reads_after(middle)? { (low, middle) } else { (middle + 1, high) };
         }
-        high
+        Ok(high)
+    }
+}
+
+/// Only damage makes rows unreadable. Any other failure may pass, or is the program's, and must not cost them.
+fn is_readable(read: Result<(), StorageError>) -> Result<bool, StorageError> {
+    match read {
+        Err(StorageError::Damaged(_)) => Ok(false),
+        read => read.map(|()| true),
     }
 }
 
@@ -183,17 +210,44 @@ impl Replica {
         Ok(lsn)
     }
 
+    /// What damage may have taken, unless that was given up.
+    pub fn loss(&self) -> Result<Option<Loss>, Refusal> {
+        self.decoded_note(LOSS)
+    }
+
+    /// Whether damage may have taken writes that no refill has brought back, and that were not given up.
+    pub fn may_lack_saved_writes(&self) -> Result<bool, Refusal> {
+        let is_back = |loss: &Loss| !loss.is_unbounded && self.published().knowledge.covers_all(&loss.forgotten);
+        Ok(self.loss()?.is_some_and(|loss| !is_back(&loss)))
+    }
+
+    /// Gives up what damage may have taken.
+    pub fn accept_loss(&self) -> Result<Lsn, Refusal> {
+        self.put_notes(vec![Note { name: LOSS.into(), value: None }])
+    }
+
     /// Reads what is damaged, and drops what a salvage left incomplete. It comes after the replay, before all else.
     pub(crate) fn recall_damage(&self) -> Result<(), Refusal> {
         let mut damaged: Spans = self.decoded_note(DAMAGED)?.unwrap_or_default();
-        if let Some(unreadable) = self.decoded_note::<Vec<Positions>>(UNREADABLE)? {
-            probe!("a salvaged store is opened");
-            for positions in unreadable {
-                damaged.insert(Border::around(positions.clone()));
-                self.drop_range(positions, Vec::new())?;
+        let unreadable: Option<Vec<Positions>> = self.decoded_note(UNREADABLE)?;
+        let dropped: Spans = unreadable.iter().flatten().cloned().map(Border::around).collect();
+        let is_unbounded = self.note(GAP)?.is_some();
+        let found = if is_unbounded { Spans::from_iter([RING.clone()]) } else { dropped.clone() };
+        if !found.is_empty() {
+            damaged = &damaged | &found;
+            let mut loss =
+                Loss { run: self.actor(), is_unbounded, forgotten: self.latest(&RING).0.over(dropped.iter()) };
+            if let Some(earlier) = self.loss()? {
+                loss.is_unbounded |= earlier.is_unbounded;
+                loss.forgotten.join(&earlier.forgotten);
             }
-            let done = [UNREADABLE, UNCOPIED].map(|name| Note { name: name.into(), value: None });
-            self.put_notes(done.into_iter().chain([Note::encoding(DAMAGED, &damaged)]).collect())?;
+            let gap = Note { name: GAP.into(), value: None };
+            self.log_notes(vec![Note::encoding(LOSS, &loss), Note::encoding(DAMAGED, &damaged), gap]);
+        }
+        if let Some(unreadable) = unreadable {
+            probe!("a salvaged store is opened");
+            unreadable.into_iter().try_for_each(|positions| self.drop_range(positions, Vec::new()).map(drop))?;
+            self.put_notes([UNREADABLE, UNCOPIED].map(|name| Note { name: name.into(), value: None }).into())?;
             self.write_back()?;
         }
         *self.damaged.lock() = damaged;

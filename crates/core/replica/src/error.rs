@@ -11,6 +11,9 @@ pub enum StorageError {
     /// Stored bytes are not what was written.
     #[error("stored data is damaged: {0}")]
     Damaged(String),
+    /// Stored bytes pass their checksum and make no sense. That is a fault of the program, so nothing may be given up for it.
+    #[error("stored data cannot be read by this build, and is left as it is: {0}")]
+    Malformed(String),
     /// The data was written in a format that this build cannot read.
     #[error("the {what} has format version {found}, and this build reads version {supported}")]
     Format {
@@ -26,6 +29,14 @@ pub enum StorageError {
     Failed(String),
 }
 
+impl StorageError {
+    /// Whether the process was short of open files or of memory, which says nothing against the disk.
+    pub fn is_shortage(&self) -> bool {
+        // RocksDB passes the system's errors on only as text.
+        matches!(self, Self::Failed(cause) if ["Too many open files", "Cannot allocate memory"].iter().any(|text| cause.contains(text)))
+    }
+}
+
 impl From<io::Error> for StorageError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
@@ -37,7 +48,7 @@ impl From<io::Error> for StorageError {
 
 impl From<postcard::Error> for StorageError {
     fn from(error: postcard::Error) -> Self {
-        Self::Damaged(format!("a record does not decode: {error}"))
+        Self::Malformed(format!("a record does not decode: {error}"))
     }
 }
 

@@ -51,7 +51,7 @@ use cellmesh_crdt::Position;
 pub use accept::Verdict;
 pub use browse::KeyPage;
 pub use config::{Config, JournalLimits, LargeKeys};
-pub use damage::{mark_all_damaged, salvage};
+pub use damage::{Loss, mark_all_damaged, salvage};
 pub use error::{Refusal, StorageError};
 pub use execute::{Access, Executed};
 pub use health::Event;

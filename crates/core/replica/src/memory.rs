@@ -281,6 +281,11 @@ impl LogDevice for MemoryDisk {
         self.state.lock().segments.remove(&segment).map(drop).ok_or_else(|| missing(segment))
     }
 
+    fn set_all_aside(&self) -> Result<(), StorageError> {
+        self.state.lock().segments.clear();
+        Ok(())
+    }
+
     fn alignment_bytes(&self) -> usize {
         SECTOR_BYTES
     }

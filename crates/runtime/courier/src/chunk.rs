@@ -30,7 +30,7 @@ pub struct Chunk {
     pub(crate) known: Vector,
     pub(crate) entries: Vec<Entry>,
     /// The closings of collection rounds that go with that knowledge.
-    closings: Vec<(Span, Closing)>,
+    pub(crate) closings: Vec<(Span, Closing)>,
     /// What a reader must know already.
     pub(crate) base: Vector,
     /// Those between `base` and `known`. With a `base` none is forgotten.
@@ -59,6 +59,11 @@ impl Chunk {
     pub(crate) fn from_early_bytes(bytes: &[u8]) -> postcard::Result<Self> {
         let (span, known, entries, closings) = postcard::from_bytes(bytes)?;
         Ok(Self { removals: Removals::unknown(&known), span, known, entries, closings, base: Vector::default() })
+    }
+
+    /// What the writer knew in its span.
+    pub fn known(&self) -> &Vector {
+        &self.known
     }
 
     /// How many units it holds.

@@ -7,10 +7,12 @@
 mod chunk;
 mod difference;
 mod file;
+mod unstored;
 
 pub use chunk::{Chunk, Limits, chunks};
 pub use difference::frames;
 pub use file::{Label, Reader, Record, Writer};
+pub use unstored::unstored;
 
 /// Why a file could not be written or read to its end. The chunks before the failure are good.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +40,11 @@ pub enum Error {
         "the file holds only changes, and this home lacks what came before them; try another home, or pack it without --changes"
     )]
     Behind,
+    /// The writer's store is behind its log, and its memory does not have all that lies between.
+    #[error(
+        "the file would lack the latest writes, which this cell's disk keeps out of its store; make room or replace the disk"
+    )]
+    Unstored,
     /// The cell's own replica cannot go on.
     #[error(transparent)]
     Replica(#[from] cellmesh_replica::Refusal),

@@ -2,14 +2,18 @@
 //!
 //! This crate moves bytes. What they mean is up to `cellmesh-replica`.
 
+mod aside;
 mod folder;
+mod manifest;
 mod options;
 mod progress;
 mod readers;
 mod rocks;
 mod salvage;
 mod segment_files;
+mod spares;
 mod waits;
 
 pub use folder::Disk;
 pub use options::StoreConfig;
+pub use spares::SPARES;

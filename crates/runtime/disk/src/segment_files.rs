@@ -5,13 +5,15 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cellmesh_durable::sync;
+use cellmesh_durable::{sync, sync_name};
 use cellmesh_replica::{LogDevice, Lsn, StorageError};
 use parking_lot::Mutex;
 
+use crate::aside::make_way;
 use crate::progress::Progress;
 
 const FOLDER: &str = "log";
+const DAMAGED_FOLDER: &str = "log.damaged";
 const EXTENSION: &str = "segment";
 /// A write of whole pages never has to read one first, and never rewrites a block that is already synced.
 const PAGE_BYTES: usize = 4096;
@@ -64,6 +66,14 @@ impl Writer {
 
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
     Ok(rustix::fs::statvfs(folder).map(|disk| disk.f_bavail * disk.f_frsize)?)
+}
+
+/// Whether so many more bytes would leave the reserve free.
+pub(crate) fn has_room_for(folder: &Path, bytes: u64) -> bool {
+    // Where the free space cannot be told, the writes themselves will tell.
+    rustix::fs::statvfs(folder).map_or(true, |disk| {
+        disk.f_bavail * disk.f_frsize >= bytes + RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20)
+    })
 }
 
 /// Reads a file, with zeros for each page that the disk cannot give. Checksums then tell whether those mattered.
@@ -146,6 +156,16 @@ impl LogDevice for SegmentFiles {
         Ok(sync(&self.folder)?)
     }
 
+    fn set_all_aside(&self) -> Result<(), StorageError> {
+        let aside = self.folder.with_file_name(DAMAGED_FOLDER);
+        tracing::error!(folder = %aside.display(), "the log is damaged; what follows the damage is kept only here");
+        *self.open.lock() = None;
+        make_way(&aside)?;
+        fs::rename(&self.folder, aside)?;
+        fs::create_dir(&self.folder)?;
+        Ok(sync_name(&self.folder)?)
+    }
+
     fn alignment_bytes(&self) -> usize {
         PAGE_BYTES
     }
@@ -175,8 +195,6 @@ impl LogDevice for SegmentFiles {
     }
 
     fn has_room(&self) -> bool {
-        // Where the free space cannot be told, the writes themselves will tell.
-        rustix::fs::statvfs(&self.folder)
-            .map_or(true, |disk| disk.f_bavail * disk.f_frsize >= RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20))
+        has_room_for(&self.folder, 0)
     }
 }

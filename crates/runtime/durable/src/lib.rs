@@ -44,6 +44,10 @@ pub fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
 /// Saves a folder and all that this process may read in it, so many levels down. A copy leaves none of it synced.
 pub fn sync_tree(folder: &Path, depth_max: usize) -> io::Result<()> {
     for entry in WalkDir::new(folder).follow_links(true).max_depth(depth_max) {
+        // A link to a folder above leads to nothing new.
+        if entry.as_ref().is_err_and(|error| error.loop_ancestor().is_some()) {
+            continue;
+        }
         // Opening a socket would fail, and opening a pipe would wait.
         let is_stored = |entry: &walkdir::DirEntry| entry.file_type().is_file() || entry.file_type().is_dir();
         if let Some(entry) = if_readable(entry.map_err(io::Error::from))?.filter(is_stored) {

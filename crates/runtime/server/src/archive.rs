@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use cellmesh_crdt::{Actor, Blob, Now, Position};
-use cellmesh_disk::{Disk, StoreConfig};
+use cellmesh_disk::{Disk, SPARES, StoreConfig};
 use cellmesh_replica::{Access, Config};
 use cellmesh_resp::Reply;
 use cellmesh_types::{Command, glob_matches};
@@ -50,7 +50,9 @@ impl Archive {
 fn shadow(from: &Path, to: &Path) -> Result<()> {
     for entry in fs::read_dir(from)? {
         let (source, target) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;
-        if source.is_dir() {
+        if source.ends_with(SPARES) {
+            // Mending a file would write through its link.
+        } else if source.is_dir() {
             fs::create_dir(&target)?;
             shadow(&source, &target)?;
         } else if source.extension().is_some_and(|extension| extension == "sst" || extension == "blob") {

@@ -17,6 +17,7 @@ impl Roster {
         if local.is_suspect() {
             self.note_restored(&local.identity.spec.name, local.replica.actor(), local.now.unix_ms);
         }
+        self.follow_damage(&local.identity.spec.name, &local.replica, local.now.unix_ms);
     }
 
     pub fn note_known_to(&mut self, cell: &CellId, known: &Knowledge, tree: &Tree, local: &Local) {

@@ -31,6 +31,8 @@ pub enum Fate {
     Retired(Version),
     /// This run found itself on a copy.
     Restored(Actor),
+    /// This run found a part of it unreadable.
+    Damaged(Actor),
 }
 
 impl Fate {
@@ -40,7 +42,13 @@ impl Fate {
             Self::Replaced(_) => "replaced",
             Self::Retired(_) => "retired",
             Self::Restored(_) => "restored",
+            Self::Damaged(_) => "damaged",
         }
+    }
+
+    /// Whether only its own cell can tell, and not the map.
+    pub(super) fn is_found_by_its_cell(self) -> bool {
+        matches!(self, Self::Restored(_) | Self::Damaged(_))
     }
 }
 

@@ -58,8 +58,8 @@ pub(crate) enum Message {
     Losses(Vec<Loss>),
     /// Those that the sender has not told on this link yet.
     LostDisks(LostDisks),
-    /// In place of those, from a field cell to a core cell: the runs that found themselves on a copy.
-    Restored(Vec<(CellId, Actor)>),
+    /// In place of those, from a field cell to a core cell: the disks that their own cells found to be a copy or damaged.
+    Found(Vec<LostDisk>),
 }
 
 /// The rest of the cell, as the roster needs it.

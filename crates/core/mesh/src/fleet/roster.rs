@@ -57,6 +57,8 @@ pub(crate) struct Roster {
     /// The map at the last poll.
     map: Option<Arc<Map>>,
     has_noted_restore: bool,
+    /// The run that found damage, until the loss is accepted.
+    damaged_run: Option<Actor>,
     /// They are saved and published at the next poll, without waiting for other news.
     found_disks: LostDisks,
     pub lost_disks: Arc<LostDisks>,
@@ -73,6 +75,7 @@ impl Roster {
         roster.board.learn(read(replica, NOTE)?.unwrap_or_default(), None);
         roster.board.clear_news();
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
+        roster.damaged_run = replica.loss()?.map(|loss| loss.run);
         roster.lost_disks = Arc::new(roster.found_disks.clone());
         Ok(roster)
     }
@@ -99,6 +102,16 @@ impl Roster {
     pub fn note_restored(&mut self, own: &CellId, run: Actor, now_ms: u64) {
         if !std::mem::replace(&mut self.has_noted_restore, true) {
             self.found_disks.find(LostDisk { cell: own.clone(), fate: Fate::Restored(run) }, None, None, now_ms);
+        }
+    }
+
+    /// Lists this cell's damage among the lost disks, and tells the replica once an operator has accepted that.
+    pub fn follow_damage(&mut self, own: &CellId, replica: &Replica, now_ms: u64) {
+        let Some(run) = self.damaged_run else { return };
+        let disk = LostDisk { cell: own.clone(), fate: Fate::Damaged(run) };
+        self.found_disks.find(disk.clone(), None, None, now_ms);
+        if self.found_disks.unaccepted().all(|(other, _)| *other != disk) && replica.accept_loss().is_ok() {
+            self.damaged_run = None;
         }
     }
 
@@ -181,13 +194,12 @@ impl Roster {
                     self.found_disks.learn(disk.clone(), Finding { is_accepted, ..finding.clone() });
                 }
             }
-            Message::Restored(runs) if around.own.is_core() => {
+            Message::Found(disks) if around.own.is_core() => {
                 let near = map.neighborhood(from);
-                for (cell, run) in runs.into_iter().filter(|(cell, _)| near.contains(cell)) {
-                    self.find(LostDisk { cell, fate: Fate::Restored(run) }, None, around);
-                }
+                let is_believed = |disk: &LostDisk| near.contains(&disk.cell) && disk.fate.is_found_by_its_cell();
+                disks.into_iter().filter(is_believed).for_each(|disk| self.find(disk, None, around));
             }
-            Message::LostDisks(_) | Message::Restored(_) => {}
+            Message::LostDisks(_) | Message::Found(_) => {}
             Message::Facts(_) | Message::Losses(_) | Message::Expected(_) => {}
             Message::Saved(saved) => self.note_known(from, &saved, around),
             Message::Own(writes) => self.note_saved(from, &backlog_elsewhere(from, &writes, around), around),

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::board::{Board, Facts};
 use super::line::Line;
 use super::unsent::{Hearsay, own_writes};
-use super::{Fate, Fleet, Loss, LostDisks, Message, Surroundings};
+use super::{Fleet, Loss, LostDisks, Message, Surroundings};
 use crate::view::affinity;
 
 /// What one peer has been told on the present link.
@@ -73,11 +73,8 @@ impl Told {
         if around.own.is_core() || around.peers[peer].tier == Tier::Field {
             return (news != LostDisks::default()).then_some(Message::LostDisks(news));
         }
-        let restored = news.unaccepted().filter_map(|(disk, _)| match disk.fate {
-            Fate::Restored(run) => Some((disk.cell.clone(), run)),
-            Fate::Replaced(_) | Fate::Retired(_) => None,
-        });
-        Some(restored.collect_vec()).filter(|runs| !runs.is_empty()).map(Message::Restored)
+        let found = news.unaccepted().map(|(disk, _)| disk.clone()).filter(|disk| disk.fate.is_found_by_its_cell());
+        Some(found.collect_vec()).filter(|disks| !disks.is_empty()).map(Message::Found)
     }
 
     /// Asks, once for each run, whether the peer still has the writes that this home is waiting for.

@@ -7,7 +7,7 @@ use cellmesh_crdt::Position;
 use super::Backing;
 use super::slots::Slot;
 use crate::StorageError;
-use crate::store::{RowVisitor, Table, damaged, row_key};
+use crate::store::{RowVisitor, Table, malformed, row_key};
 
 /// The key that an overlay belongs to, and where its rows are.
 pub(super) struct Owner<'a> {
@@ -26,7 +26,7 @@ impl Owner<'_> {
         let decoded = self.backing.codec.decode_unit(name, value)?;
         let row = if decoded.apart.is_empty() { Vec::new() } else { row_key::unit(self.position, self.key, name) };
         let (mut units, payloads) = decoded.complete(&*self.backing.store, &row)?;
-        let unit = units.pop().ok_or_else(|| damaged("a unit's row is empty"))?;
+        let unit = units.pop().ok_or_else(|| malformed("a unit's row is empty"))?;
         Ok(Slot::new(unit, 0, payloads))
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::mark::{Mark, Name};
-use crate::store::{Batch, Rows, Table, damaged, put, row_key};
+use crate::store::{Batch, Rows, Table, malformed, put, row_key};
 use crate::{Refusal, Snapshot, StorageError, StoredUnit};
 
 /// The mean number of units in a block. All cells must agree on it.
@@ -155,7 +155,7 @@ impl Snapshot {
         rows.end.push(0);
         let read = self.stored.rows.scan(Table::Items, row_key::borrow(&rows), &mut |row, value| {
             let end = row_key::block_end(row)?;
-            let digest = u64::from_le_bytes(value.try_into().map_err(|_| damaged("a digest is cut short"))?);
+            let digest = u64::from_le_bytes(value.try_into().map_err(|_| malformed("a digest is cut short"))?);
             if let Some(span) = overlap(&rest, &(rest.start.clone()..end.clone())) {
                 blocks.extend((digest != BROKEN).then_some(Block { span, digest }));
                 rest.start = end;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::{Mark, Name, positions};
 use super::open::Section;
 use crate::StorageError;
-use crate::store::{damaged, put, take};
+use crate::store::{malformed, put, take};
 
 const HAS_NAME: u64 = 1;
 const HAS_BULK: u64 = 2;
@@ -153,7 +153,7 @@ impl Sections<'_> {
             let (mut position, mut last_name) = (head.positions.0, LastName::default());
             while !section.is_empty() && position <= last {
                 let (step, tagged): (u64, u64) = take(&mut section)?;
-                position.0 = position.0.checked_add(step).ok_or_else(|| damaged("a mark lies off the ring"))?;
+                position.0 = position.0.checked_add(step).ok_or_else(|| malformed("a mark lies off the ring"))?;
                 let bulk = if tagged & HAS_BULK == 0 { 0 } else { take(&mut section)? };
                 let has_item = (tagged & HAS_NAME != 0).then(|| last_name.take(&mut section)).transpose()?;
                 if tagged >> FLAG_BITS < ages && position >= first {

@@ -87,7 +87,8 @@ impl<'a> Entry<'a> {
     /// Reads one entry off the front of a block's content.
     #[inline]
     pub fn take(content: &mut &'a [u8]) -> Result<Self, StorageError> {
-        let (sequence, mut body) = unframe(content).ok_or_else(|| crate::store::damaged("a log entry is cut short"))?;
+        let (sequence, mut body) =
+            unframe(content).ok_or_else(|| crate::store::malformed("a log entry is cut short"))?;
         match Head::of_plain_write(body) {
             Some((head, keys)) => Ok(Self { head, sequence, keys }),
             None => Ok(Self { head: take(&mut body)?, sequence, keys: body }),

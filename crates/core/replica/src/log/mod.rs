@@ -86,6 +86,9 @@ pub trait LogDevice: Send + Sync {
     /// Deletes a segment.
     fn remove(&self, segment: u64) -> Result<(), StorageError>;
 
+    /// Takes every segment out of the log, and keeps it where an operator can find it.
+    fn set_all_aside(&self) -> Result<(), StorageError>;
+
     /// What the offset and length of each write must be a multiple of. It is itself a multiple of 512.
     fn alignment_bytes(&self) -> usize;
 

@@ -139,11 +139,11 @@ impl Segments {
         Ok(())
     }
 
-    /// Deletes every segment. There must be no open one or spare yet.
-    pub fn remove_all(&self) -> Result<(), StorageError> {
+    /// Gives up every segment. There must be no open one or spare yet.
+    pub fn set_all_aside(&self) -> Result<(), StorageError> {
         self.closed.lock().clear();
         self.closed_bytes.store(0, Ordering::Relaxed);
-        self.device.list()?.into_iter().try_for_each(|(number, _)| self.device.remove(number))
+        self.device.set_all_aside()
     }
 
     /// Deletes the large spares and closes a large open segment, so that the log starts again with small ones.

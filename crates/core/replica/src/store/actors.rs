@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use cellmesh_crdt::Actor;
 
-use super::damaged;
+use super::malformed;
 use crate::StorageError;
 
 #[derive(Clone, Default)]
@@ -30,7 +30,7 @@ impl ActorTable {
     }
 
     pub fn actor(&self, index: usize) -> Result<Actor, StorageError> {
-        self.0.load().in_order.get(index).copied().ok_or_else(|| damaged("a dot names an unknown actor"))
+        self.0.load().in_order.get(index).copied().ok_or_else(|| malformed("a dot names an unknown actor"))
     }
 
     /// The actor's index, which it is given if it has none.

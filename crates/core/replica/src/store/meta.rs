@@ -4,7 +4,7 @@ use cellmesh_crdt::{Actor, Dot, Knowledge, Packed, Span, Vector};
 use itertools::Itertools;
 
 use super::actors::ActorTable;
-use super::{Batch, Rows, Store, Table, damaged, put, take};
+use super::{Batch, Rows, Store, Table, malformed, put, take};
 use crate::{Lsn, StorageError};
 
 /// The version of everything in the store: this row, row keys and row values. Version 2 adds shorter forms and
@@ -63,7 +63,7 @@ impl Meta {
 fn take_packed(mut value: &[u8], table: &ActorTable) -> Result<Knowledge, StorageError> {
     let (indexes, packed): (Vec<usize>, Packed) = take(&mut value)?;
     let actors: Vec<Actor> = indexes.into_iter().map(|index| table.actor(index)).try_collect()?;
-    packed.unpack(&actors).ok_or_else(|| damaged("the knowledge is malformed"))
+    packed.unpack(&actors).ok_or_else(|| malformed("the knowledge is malformed"))
 }
 
 fn take_stretches(mut value: &[u8], table: &ActorTable) -> Result<Knowledge, StorageError> {

@@ -129,6 +129,11 @@ pub(crate) fn take<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, St
 }
 
 /// The error for stored bytes that make no sense.
+pub(crate) fn malformed(what: &str) -> StorageError {
+    StorageError::Malformed(what.to_owned())
+}
+
+/// The error for a row that should be there and is not.
 pub(crate) fn damaged(what: &str) -> StorageError {
     StorageError::Damaged(what.to_owned())
 }

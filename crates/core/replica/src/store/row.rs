@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::actors::ActorTable;
-use super::{Batch, Rows, Table, damaged, put, row_key, take};
+use super::{Batch, Rows, Table, damaged, malformed, put, row_key, take};
 use crate::StorageError;
 
 const WHOLE: u8 = 0;
@@ -162,7 +162,7 @@ impl RowCodec {
                 }
                 Ok(Head::Whole(decoded))
             }
-            _ => Err(damaged("a head row is of an unknown kind")),
+            _ => Err(malformed("a head row is of an unknown kind")),
         }
     }
 
@@ -204,11 +204,11 @@ impl RowCodec {
                         (_, actor, sequence, size) if versions == NAMED_BY_ACTOR => (actor, sequence, size),
                         (actor, sequence, _, size) => (actor, sequence, size),
                     };
-                    let actor = *actors.get(actor as usize).ok_or_else(|| damaged("a dot names an unknown actor"))?;
+                    let actor = *actors.get(actor as usize).ok_or_else(|| malformed("a dot names an unknown actor"))?;
                     visit(Dot { actor, sequence });
                     match size & 1 {
                         1 => bytes += size >> 1,
-                        _ => _ = value.split_off(..size >> 1).ok_or_else(|| damaged("a row is cut short"))?,
+                        _ => _ = value.split_off(..size >> 1).ok_or_else(|| malformed("a row is cut short"))?,
                     }
                 }
             }
@@ -227,7 +227,8 @@ impl RowCodec {
                 let dot = Dot { actor: self.actors.actor(actor)?, sequence };
                 let (time_ms, size): (u64, usize) = if actor_at.is_some() { (0, take(value)?) } else { take(value)? };
                 if let Some(at) = actor_at {
-                    let (start, end) = part.name.split_at_checked(at).ok_or_else(|| damaged("a name is cut short"))?;
+                    let (start, end) =
+                        part.name.split_at_checked(at).ok_or_else(|| malformed("a name is cut short"))?;
                     let mut name = SmallVec::<[u8; 64]>::from_slice(start);
                     name.extend_from_slice(&dot.actor.0.to_be_bytes());
                     name.extend_from_slice(end);
@@ -239,7 +240,7 @@ impl RowCodec {
                     decoded.apart.push(Apart { ordinal, unit, part: part_index, version, bytes });
                     Blob::default()
                 } else {
-                    value.split_off(..bytes).ok_or_else(|| damaged("a row is cut short"))?.into()
+                    value.split_off(..bytes).ok_or_else(|| malformed("a row is cut short"))?.into()
                 };
                 part.versions.push(Version { dot, time_ms, payload });
             }

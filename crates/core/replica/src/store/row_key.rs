@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use cellmesh_crdt::{Blob, Border, Position, Span};
 
-use super::damaged;
+use super::malformed;
 use crate::StorageError;
 
 /// Starts every row key, so that the next byte value can stand for the end of the ring.
@@ -110,12 +110,12 @@ pub(crate) struct Parsed<'a> {
 }
 
 pub(crate) fn parse(row: &[u8]) -> Result<Parsed<'_>, StorageError> {
-    let malformed = || damaged("a row key is malformed");
-    let (position, mut rest) = row.strip_prefix(&[START]).and_then(<[u8]>::split_first_chunk).ok_or_else(malformed)?;
+    let refuse = || malformed("a row key is malformed");
+    let (position, mut rest) = row.strip_prefix(&[START]).and_then(<[u8]>::split_first_chunk).ok_or_else(refuse)?;
     let position = Position(u64::from_be_bytes(*position));
     let mut key = smallvec::SmallVec::<[u8; 64]>::new();
     loop {
-        let zero = rest.iter().position(|&byte| byte == 0).ok_or_else(malformed)?;
+        let zero = rest.iter().position(|&byte| byte == 0).ok_or_else(refuse)?;
         key.extend_from_slice(&rest[..zero]);
         match &rest[zero + 1..] {
             [ESCAPED_ZERO, more @ ..] => {
@@ -124,7 +124,7 @@ pub(crate) fn parse(row: &[u8]) -> Result<Parsed<'_>, StorageError> {
             }
             [HEAD] => return Ok(Parsed { position, key: Blob::new(&key), unit: None }),
             [UNIT, name @ ..] => return Ok(Parsed { position, key: Blob::new(&key), unit: Some(name) }),
-            _ => return Err(malformed()),
+            _ => return Err(refuse()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use cellmesh_crdt::{Actor, Border, Position, RING, Spans};
 use cellmesh_replica::memory::{Fault, MemoryDisk};
-use cellmesh_replica::{Refusal, StorageError};
+use cellmesh_replica::{Config, Refusal, StorageError};
 
 use crate::support::{Cell, tiny};
 
@@ -64,11 +64,35 @@ fn a_write_that_meets_a_full_disk_is_saved_once_there_is_room() {
     assert_eq!(cell.show("k").len(), 1);
 }
 
+/// A log whose blocks are all too large to be repeated.
+fn unrepeated() -> Config {
+    Config { repeated_block_bytes_max: 0, ..tiny() }
+}
+
+#[test]
+fn a_bad_block_costs_nothing_once_the_next_has_repeated_it() {
+    for offset in (0..19 * 512).step_by(7) {
+        let mut cell = Cell::new(1);
+        for index in 0..10 {
+            cell.put(&index.to_string(), "", &"v".repeat(300));
+            cell.write_log().unwrap();
+        }
+        for _ in 0..2 {
+            cell.put_notes(Vec::new()).unwrap();
+            cell.write_log().unwrap();
+        }
+        cell.disk.damage_log(offset);
+        cell = Cell::open(cell.disk.clone(), tiny(), 2);
+        assert!((0..10).all(|index| cell.show(&index.to_string()).len() == 1), "offset {offset}");
+        assert_eq!((cell.damaged().len(), cell.loss()), (0, Ok(None)), "offset {offset}");
+    }
+}
+
 #[test]
 fn a_flipped_bit_in_the_log_is_never_taken_for_its_end() {
     let mut reported = 0;
     for offset in (0..10 * 512).step_by(7) {
-        let mut cell = Cell::new(1);
+        let mut cell = Cell::open(MemoryDisk::default(), unrepeated(), 1);
         for index in 0..10 {
             cell.put(&index.to_string(), "", &"v".repeat(300));
             cell.write_log().unwrap();

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames};
-use cellmesh_crdt::{Actor, Frame, Knowledge, Now, Position, RING, Spans};
-use cellmesh_replica::memory::MemoryDisk;
+use cellmesh_courier::{Error, Label, Limits, Reader, Record, Writer, chunks, frames, unstored};
+use cellmesh_crdt::{Actor, Frame, Knowledge, Now, Position, RING, Spans, overlap};
+use cellmesh_replica::memory::{Fault, MemoryDisk};
 use cellmesh_replica::{Access, Config, JournalLimits, Replica, Source, TokenId, Verdict};
 use cellmesh_resp::Reply;
 use cellmesh_types::Command;
@@ -24,12 +24,14 @@ struct Cell(Replica);
 
 impl Cell {
     fn new(actor: u64) -> Self {
+        Self::on(&MemoryDisk::default(), actor)
+    }
+
+    fn on(disk: &MemoryDisk, actor: u64) -> Self {
         // The third cell's journals keep nothing, so its files cannot name removals.
         let journal =
             JournalLimits { bytes_min: if actor == 3 { 0 } else { 1 << 20 }, leaf_bytes_max: 256, pages_max: 4 };
-        let replica = MemoryDisk::default()
-            .open(Config { journal, ..Config::default() }, Actor::from_random(actor << 32))
-            .unwrap();
+        let replica = disk.open(Config { journal, ..Config::default() }, Actor::from_random(actor << 32)).unwrap();
         replica.set_served(vec![Position(0)..=Position(u64::MAX)]);
         replica.set_accepted(whole_ring());
         Self(replica)
@@ -52,6 +54,8 @@ impl Cell {
         let mut writer = Writer::new(Vec::new(), KEY, &label).unwrap();
         let (snapshot, spans) = (self.0.snapshot(&RING).unwrap(), whole_ring());
         chunks(&self.0, &snapshot, (&spans, theirs), SMALL).for_each(|chunk| writer.write(&chunk.unwrap()).unwrap());
+        let latest = unstored(&self.0, &snapshot, &spans, &self.0.published().knowledge).unwrap();
+        latest.iter().for_each(|chunk| writer.write(chunk).unwrap());
         writer.finish().unwrap()
     }
 
@@ -59,8 +63,14 @@ impl Cell {
     fn unpack_beside(&self, mut file: &[u8], mut meanwhile: impl FnMut()) -> Result<Vec<Frame>, Error> {
         self.0.settle().unwrap();
         let label = Label::read(&mut file)?;
-        let (mut reader, snapshot, mut merged) = (Reader::new(file, KEY, &label), self.0.snapshot(&RING)?, Vec::new());
+        let (mut reader, mut merged) = (Reader::new(file, KEY, &label), Vec::new());
+        let mut snapshot = self.0.snapshot(&RING)?;
         while let Record::Chunk(chunk) = reader.read()? {
+            // The chunks of a disk that is full build on earlier ones.
+            if merged.iter().any(|frame: &Frame| overlap(&frame.span, &chunk.span).is_some()) {
+                self.0.settle().unwrap();
+                snapshot = self.0.snapshot(&RING)?;
+            }
             self.0.add_closings(&chunk.closings(&chunk.span))?;
             for frame in frames(&snapshot, &chunk, &chunk.span, SMALL) {
                 let frame = frame?;
@@ -119,6 +129,27 @@ fn a_file_of_changes_is_small_names_its_removals_and_is_refused_by_a_reader_that
     assert!(frames.iter().all(|frame| frame.removals.forgotten.is_empty()));
     let replies = ["SCARD crew", "SISMEMBER crew 7", "SISMEMBER crew ana", "EXISTS gone"].map(|line| depot.run(line));
     assert_eq!(replies, [200, 0, 1, 0].map(Reply::Integer));
+}
+
+#[test]
+fn a_file_has_the_writes_and_removals_that_a_full_disk_keeps_out_of_the_store() {
+    let (disk, depot) = (MemoryDisk::default(), Cell::new(2));
+    let ship = Cell::on(&disk, 1);
+    for line in ["SADD crew ana bo", "HSET gone a 1 b 2", "SET stock 10"] {
+        ship.run(line);
+    }
+    ship.0.write_back().unwrap();
+    for line in ["SREM crew bo", "DEL gone", "HSET gone c 3", "DECRBY stock 3"] {
+        ship.run(line);
+    }
+    ship.0.settle().unwrap();
+    disk.set_fault(Fault::Full);
+    let file = ship.pack();
+    assert!(!ship.0.snapshot(&RING).unwrap().knowledge().covers_all(&ship.0.published().knowledge));
+    depot.run("HSET gone d 4");
+    depot.unpack(&file).unwrap();
+    let replies = ["SCARD crew", "HLEN gone", "GET stock"].map(|line| depot.run(line));
+    assert_eq!(replies, [Reply::Integer(1), Reply::Integer(2), Reply::bulk("7")]);
 }
 
 #[test]

@@ -79,6 +79,14 @@ fn a_damaged_payload_costs_one_key() {
 }
 
 #[test]
+fn a_missing_blob_file_costs_the_keys_that_had_a_value_in_it() {
+    let folder = killed_folder();
+    let blobs = files(folder.path()).into_iter().filter(|file| file.extension().is_some_and(|it| it == "blob"));
+    blobs.for_each(|file| fs::remove_file(file).expect("the file is removed"));
+    assert_eq!(lost_keys(folder.path()), STORED as usize / 10);
+}
+
+#[test]
 fn a_store_that_cannot_be_opened_is_set_aside_and_nothing_is_served() {
     for (name, percent) in [("MANIFEST", 10), (".sst", 100)] {
         let folder = killed_folder();
@@ -90,12 +98,13 @@ fn a_store_that_cannot_be_opened_is_set_aside_and_nothing_is_served() {
 }
 
 #[test]
-fn a_store_that_has_lost_a_file_is_set_aside() {
-    for name in ["MANIFEST", "CURRENT"] {
+fn a_store_that_has_lost_a_file_and_has_no_spare_is_set_aside() {
+    for name in ["MANIFEST", ".sst"] {
         let folder = killed_folder();
         let lost = files(&folder.path().join("store")).into_iter().filter(|file| file.to_string_lossy().contains(name));
         lost.for_each(|file| fs::remove_file(file).expect("the file is removed"));
         assert_eq!(open(folder.path(), 2).replica().damaged(), Spans::from_iter([RING.clone()]), "{name}");
+        assert!(files(&folder.path().join("store.damaged")).len() > 3, "{name}");
     }
 }
 

@@ -2,5 +2,6 @@
 
 mod damage;
 mod formats;
+mod mending;
 mod reopen;
 mod support;

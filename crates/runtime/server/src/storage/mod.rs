@@ -107,14 +107,20 @@ impl Storage {
         drop(self.0.writable.subscribe().wait_for(|()| self.replica().check_writable() != Err(Refusal::Busy)).await);
     }
 
-    /// Waits until damage is found, and then marks the folder so that the next start salvages it.
+    /// Waits for a failure that a new start mends. After damage it marks the folder, so that the start repairs it.
+    ///
+    /// It fails on data that this build cannot read.
     pub async fn found_damage(&self) -> Result<()> {
         let mut changes = self.0.writable.subscribe();
         loop {
-            if let Err(Refusal::Stopped(StorageError::Damaged(cause))) = self.replica().health() {
-                return self.0.disk.flag_damage(&cause).context("cannot mark the data as damaged");
+            match self.replica().health() {
+                Err(Refusal::Stopped(StorageError::Damaged(cause))) => {
+                    return self.0.disk.flag_damage(&cause).context("cannot mark the data as damaged");
+                }
+                Err(Refusal::Stopped(error @ StorageError::Malformed(_))) => return Err(error.into()),
+                Err(Refusal::Stopped(error)) if error.is_shortage() => return Ok(()),
+                _ => changes.changed().await?,
             }
-            changes.changed().await?;
         }
     }
 
@@ -148,6 +154,8 @@ impl Storage {
     /// Ends the threads and flushes the store, so that the next start has no log to replay. It blocks.
     pub fn stop(&self) -> Result<()> {
         self.0.end_threads()?;
-        Ok(self.replica().shrink_log()?)
+        self.replica().shrink_log()?;
+        self.0.disk.keep_spares();
+        Ok(())
     }
 }

@@ -24,6 +24,8 @@ const PUBLISH_GAP_MAX: Duration = Duration::from_millis(20);
 const WRITE_BACK_DELAY: Duration = Duration::from_secs(2);
 /// How long after the last write-back the log is trimmed and its spare space given back.
 const QUIET_TIME: Duration = Duration::from_secs(5);
+/// How long after a write the store is flushed at the latest. It bounds what a damaged log can take.
+const FLUSH_DELAY: Duration = Duration::from_secs(10);
 /// How long after a write the cell raises its own entry over all that it serves.
 const RAISE_DELAY: Duration = Duration::from_secs(60);
 /// How often a full disk is tried again.
@@ -51,12 +53,14 @@ const THREADS: [Thread; 3] =
 pub(super) enum Rare {
     Spare,
     Trim,
+    Flush,
+    StoreSpares,
     Reclaim,
     Backfill,
 }
 
 impl Rare {
-    pub const ALL: [Self; 4] = [Self::Spare, Self::Trim, Self::Reclaim, Self::Backfill];
+    pub const ALL: [Self; 6] = [Self::Spare, Self::Trim, Self::Flush, Self::StoreSpares, Self::Reclaim, Self::Backfill];
 }
 
 impl Shared {
@@ -68,6 +72,7 @@ impl Shared {
             self.threads.lock().push(thread.context("cannot start a thread")?);
         }
         self.request(Rare::Backfill);
+        self.request(Rare::StoreSpares);
         Ok(())
     }
 
@@ -150,12 +155,13 @@ impl Shared {
     }
 
     fn write_back(self: &Arc<Self>) -> Option<()> {
-        let [mut raise_at, mut quiet_at, mut retry_at] = [None::<Instant>; 3];
+        let [mut raise_at, mut flush_at, mut quiet_at, mut retry_at] = [None::<Instant>; 4];
         let has_come = |at: &mut Option<Instant>| at.take_if(|at| *at <= Instant::now()).is_some();
         loop {
-            let wake_at = [raise_at, quiet_at, retry_at].into_iter().flatten().min();
+            let wake_at = [raise_at, flush_at, quiet_at, retry_at].into_iter().flatten().min();
             if self.bells.changed.wait(wake_at.map(|at| at.saturating_duration_since(Instant::now())))? {
                 raise_at.get_or_insert(Instant::now() + RAISE_DELAY);
+                flush_at.get_or_insert(Instant::now() + FLUSH_DELAY);
                 self.bells.write_back_due.wait(Some(WRITE_BACK_DELAY))?;
                 let _ = self.replica.write_back();
                 quiet_at = Some(Instant::now() + QUIET_TIME);
@@ -168,11 +174,20 @@ impl Shared {
             }
             if has_come(&mut quiet_at) {
                 let _ = self.replica.shrink_log();
-                self.request(Rare::Reclaim);
+                flush_at = None;
+                self.follow_flush();
+            }
+            if has_come(&mut flush_at) {
+                self.request(Rare::Flush);
             }
             retry_at = (self.replica.prepare_log() == Err(Refusal::DiskFull)).then(|| Instant::now() + FULL_DISK_RETRY);
             Rare::ALL.into_iter().filter(|step| self.chores[*step as usize].adopt()).for_each(|step| self.run(step));
         }
+    }
+
+    fn follow_flush(self: &Arc<Self>) {
+        self.request(Rare::StoreSpares);
+        self.request(Rare::Reclaim);
     }
 
     /// If the system has no thread to give, the step runs after the next write-back, on its thread.
@@ -188,12 +203,21 @@ impl Shared {
     fn run(self: &Arc<Self>, step: Rare) {
         self.chores[step as usize].work_off(|| match step {
             Rare::Spare => _ = self.replica.prepare_log(),
-            Rare::Trim if self.replica.is_trim_due() => {
+            Rare::Trim if !self.replica.is_trim_due() => {}
+            Rare::Trim | Rare::Flush => {
                 let _ = self.replica.trim_log();
-                self.request(Rare::Reclaim);
+                self.follow_flush();
             }
-            Rare::Trim => {}
-            Rare::Reclaim => self.disk.reclaim(),
+            Rare::StoreSpares => {
+                if self.disk.keep_spares() {
+                    self.request(Rare::StoreSpares);
+                }
+            }
+            Rare::Reclaim => {
+                if self.disk.reclaim() {
+                    self.request(Rare::StoreSpares);
+                }
+            }
             Rare::Backfill => {
                 let began = Instant::now();
                 if self.replica.backfill() == Ok(true) {

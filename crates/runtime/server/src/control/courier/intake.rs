@@ -80,6 +80,8 @@ impl Intake {
     fn merge_chunk(&self, chunk: &Chunk, span: Span, source: Source, merged: &mut Merged) -> Result<()> {
         let replica = self.storage.replica();
         replica.add_closings(&chunk.closings(&span))?;
+        // It may build on the chunk before it.
+        replica.publish();
         for frame in frames(&replica.snapshot(&span)?, chunk, &span, Limits::default()) {
             let frame = frame?;
             if !self.accept(&frame, source)? {

@@ -1,0 +1,82 @@
+//! Cells whose syncs fail, or that run out of files.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use cellmesh_harness::{Cluster, Cut, command};
+use tempfile::TempDir;
+
+use crate::data::{Crates, run_when_ready};
+use crate::{PROGRAM, cellmesh, plan, shims};
+
+const DEPOT: &str = "core-1";
+const SHIP: &str = "field-1";
+const CRATES: Crates = Crates { count: 200, size_bytes: 100 };
+
+/// Syncs fail while the file `FLAG` is there, with the error whose number is `ERROR`.
+const FAILING_SYNCS: &str = r#"
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    if (!access(getenv("FLAG"), F_OK)) return errno = atoi(getenv("ERROR")), -1;
+    return ((typeof(&fdatasync))dlsym(RTLD_NEXT, "fdatasync"))(file);
+}
+"#;
+
+/// A dark ship that has saved the crates, and then met this error.
+async fn failed_ship(error: rustix::io::Errno) -> Result<(Cluster, TempDir)> {
+    let (cluster, scratch) = (Cluster::provision(plan(1, 1)).await?, tempfile::tempdir()?);
+    let (mut command, flag) = (Command::new(PROGRAM), scratch.path().join("flag"));
+    command.env("LD_PRELOAD", shims::compile(FAILING_SYNCS, scratch.path())?);
+    command.env("FLAG", &flag).env("ERROR", error.raw_os_error().to_string());
+    cluster.serve(DEPOT).await?;
+    cluster.spawn_through(SHIP, command)?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate(SHIP, Cut::Reset);
+    CRATES.write(&cluster, SHIP).await?;
+    fs::write(&flag, "")?;
+    ensure!(cluster.run(SHIP, "SET probe 1").await.is_err());
+    Ok((cluster, scratch))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_whose_disk_failed_sends_what_it_saved_and_serves_no_old_value() -> Result<()> {
+    let (cluster, _scratch) = failed_ship(rustix::io::Errno::IO).await?;
+    cluster.run(DEPOT, "SET orders new").await?;
+    cluster.relay.heal();
+    let has_arrived = || async {
+        ensure!(cluster.connect_local(DEPOT).await?.show("DBSIZE").await? == (CRATES.count + 1).to_string());
+        Ok(())
+    };
+    cluster.wait_for("the ship's writes", has_arrived).await?;
+    let mut client = cluster.connect(SHIP).await?;
+    client.run("MESH READS STRICT").await?;
+    let read = client.show("GET orders").await?;
+    assert!(read == "new" || read.starts_with("BEHIND"), "{read}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_courier_file_from_a_failed_disk_has_every_saved_write() -> Result<()> {
+    let (cluster, scratch) = failed_ship(rustix::io::Errno::IO).await?;
+    for (action, cell) in [("pack", SHIP), ("unpack", DEPOT)] {
+        let mut courier = cellmesh();
+        courier.args(["courier", action]).arg(scratch.path().join("file")).arg("--dir").arg(cluster.folder(cell));
+        let output = courier.output().await?;
+        ensure!(output.status.success(), "{output:?}");
+    }
+    CRATES.check(&cluster, DEPOT, |_| true).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cell_that_was_short_of_files_writes_again_by_itself() -> Result<()> {
+    let (cluster, scratch) = failed_ship(rustix::io::Errno::MFILE).await?;
+    fs::remove_file(scratch.path().join("flag"))?;
+    cluster.wait_for_reply(SHIP, command!["SET", "probe", "2"], "OK").await?;
+    run_when_ready(&cluster, SHIP, "GET probe").await?;
+    CRATES.check(&cluster, SHIP, |_| true).await
+}

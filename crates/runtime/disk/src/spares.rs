@@ -1,0 +1,196 @@
+//! Second copies of those bytes of the store whose loss would cost far more than they hold.
+//!
+//! Nothing tells which keys an unreadable block had, so it puts every key between its neighbours in doubt, in all
+//! tables. A small table's one block spans the ring. The same goes for a table's index, for the notes and the manifest.
+//!
+//! RocksDB only ever appends to a file. A spare is named `<file>@<length>`, and has the start and the end of the file's
+//! first so many bytes, then the format's version (1) and an xxh3 of all that (8).
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use cellmesh_durable::sync;
+use cellmesh_replica::Table;
+use rocksdb::DB;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::aside::names_in;
+use crate::manifest;
+use crate::options::table_name;
+use crate::rocks::file_name;
+use crate::segment_files::has_room_for;
+
+/// The folder within the store's, so that the spares never outlast their store.
+pub const SPARES: &str = "spares";
+const UNFINISHED: &str = "unfinished";
+const FORMAT_VERSION: u8 = 1;
+const TRAILER_BYTES: u64 = 9;
+/// It has a blob file's header.
+const START_BYTES: u64 = 4096;
+/// It has a blob file's footer.
+const BLOB_END_BYTES: u64 = 4096;
+/// Of a table of items this much is kept, or this share if that is more. It has the index and the filter.
+const ITEMS_END_BYTES_MIN: u64 = 1 << 20;
+const ITEMS_END_SHARE: u64 = 16;
+/// One call copies about this much, so that a large store that has no spares yet does not hold up a stop.
+const STEP_BYTES: u64 = 64 << 20;
+const PIECE_BYTES: u64 = 256 << 10;
+
+/// The spares of one store.
+pub(crate) struct Spares {
+    store: PathBuf,
+    /// For each file, the length that it had.
+    lengths: BTreeMap<String, u64>,
+}
+
+/// A file's length, and how much of its end is worth a spare.
+type Wanted = BTreeMap<String, (u64, u64)>;
+
+impl Spares {
+    pub fn of(store: &Path) -> io::Result<Self> {
+        let mut lengths = BTreeMap::new();
+        for name in names_in(&store.join(SPARES))? {
+            if let Some((file, Ok(length))) = name.split_once('@').map(|(file, length)| (file, length.parse::<u64>())) {
+                lengths.entry(file.to_owned()).and_modify(|other| *other = length.max(*other)).or_insert(length);
+            }
+        }
+        Ok(Self { store: store.to_owned(), lengths })
+    }
+
+    /// The files that have one.
+    pub fn files(&self) -> impl Iterator<Item = &String> {
+        self.lengths.keys()
+    }
+
+    fn path(&self, file: &str, length: u64) -> PathBuf {
+        self.store.join(SPARES).join(format!("{file}@{length}"))
+    }
+
+    /// Makes those that are due, the latest files first, and deletes the rest. Returns whether more are due.
+    pub fn keep(mut self, database: &DB) -> io::Result<bool> {
+        let (wanted, mut copied_bytes) = (self.wanted(database)?, 0);
+        self.forget_all_but(&wanted)?;
+        for (file, &(length, end_bytes)) in wanted.iter().rev() {
+            if self.lengths.get(file) >= Some(&length) || !has_room_for(&self.store, end_bytes.min(length)) {
+                continue;
+            }
+            if copied_bytes >= STEP_BYTES {
+                return Ok(true);
+            }
+            // A compaction may have deleted the file, and one that cannot be read must not cost the others their spares.
+            match self.make(file, length, end_bytes) {
+                Ok(bytes) => copied_bytes += bytes,
+                Err(error) => tracing::debug!(%error, file, "cannot make a spare"),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Deletes the spares of files that are gone. It must follow each opening, since their numbers may be used again.
+    pub fn forget_stale(mut self, database: &DB) -> io::Result<()> {
+        self.forget_all_but(&self.wanted(database)?)
+    }
+
+    fn wanted(&self, database: &DB) -> io::Result<Wanted> {
+        let mut wanted = Wanted::new();
+        for table in database.live_files().map_err(io::Error::other)? {
+            let (length, is_items) = (table.size as u64, table.column_family_name == table_name(Table::Items));
+            let end_bytes = if is_items { ITEMS_END_BYTES_MIN.max(length / ITEMS_END_SHARE) } else { length };
+            wanted.insert(file_name(&table), (length, end_bytes));
+        }
+        for blob in names_in(&self.store)?.into_iter().filter(|name| name.ends_with(".blob")) {
+            wanted.extend(fs::metadata(self.store.join(&blob)).map(|file| (blob, (file.len(), BLOB_END_BYTES))));
+        }
+        if let Some(name) = manifest::current(&self.store)? {
+            let length = manifest::sound_bytes(&self.store, &name)?;
+            wanted.insert(name, (length, length));
+        }
+        Ok(wanted)
+    }
+
+    fn forget_all_but(&mut self, wanted: &Wanted) -> io::Result<()> {
+        self.lengths.retain(|file, _| wanted.contains_key(file));
+        let folder = self.store.join(SPARES);
+        let is_kept = |name: &String| {
+            let parts = name.split_once('@');
+            parts.is_some_and(|(file, length)| self.lengths.get(file).is_some_and(|kept| length.parse() == Ok(*kept)))
+        };
+        let stale = Vec::from_iter(names_in(&folder)?.into_iter().filter(|name| !is_kept(name)));
+        stale.iter().try_for_each(|name| fs::remove_file(folder.join(name)))?;
+        if stale.is_empty() { Ok(()) } else { sync(&folder) }
+    }
+
+    /// Returns the spare's size.
+    fn make(&self, file: &str, length: u64, end_bytes: u64) -> io::Result<u64> {
+        let (folder, kept_bytes) = (self.store.join(SPARES), length.min(START_BYTES + end_bytes));
+        fs::create_dir_all(&folder)?;
+        let (source, mut spare) = (File::open(self.store.join(file))?, File::create(folder.join(UNFINISHED))?);
+        let mut hash = Xxh3::new();
+        for piece in pieces(length, kept_bytes) {
+            let bytes = read(&source, piece)?;
+            hash.update(&bytes);
+            spare.write_all(&bytes)?;
+        }
+        spare.write_all(&trailer(hash))?;
+        spare.sync_data()?;
+        fs::rename(folder.join(UNFINISHED), self.path(file, length))?;
+        sync(&folder)?;
+        self.lengths.get(file).map_or(Ok(()), |earlier| fs::remove_file(self.path(file, *earlier)))?;
+        Ok(kept_bytes)
+    }
+
+    /// Mends every file as far as its spare goes. Returns those that needed it.
+    pub fn mend_all(&self) -> io::Result<Vec<&String>> {
+        self.files().filter_map(|file| self.mend(file).map(|is_mended| is_mended.then_some(file)).transpose()).collect()
+    }
+
+    /// Writes a sound spare over its file where the two differ. Returns whether they did, and no longer do.
+    pub fn mend(&self, file: &str) -> io::Result<bool> {
+        let Some(&length) = self.lengths.get(file) else { return Ok(false) };
+        let (spare, path) = (File::open(self.path(file, length))?, self.store.join(file));
+        let kept_bytes = spare.metadata()?.len().saturating_sub(TRAILER_BYTES);
+        if kept_bytes > length || (kept_bytes < length && !path.exists()) || !is_sound(&spare, kept_bytes) {
+            return Ok(false);
+        }
+        let target = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let (mut offset, mut is_mended) = (0, false);
+        for piece in pieces(length, kept_bytes) {
+            let bytes = read(&spare, offset..offset + piece.end - piece.start)?;
+            offset += bytes.len() as u64;
+            let is_same = || read(&target, piece.clone()).is_ok_and(|found| found == bytes);
+            if !is_same() {
+                target.write_all_at(&bytes, piece.start)?;
+                target.sync_data().and_then(|()| sync(&self.store))?;
+                is_mended |= is_same();
+            }
+        }
+        Ok(is_mended)
+    }
+}
+
+/// The parts of a file that a spare of this size holds, in its order.
+fn pieces(length: u64, kept_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let start_bytes = kept_bytes.min(START_BYTES);
+    let end = (length - (kept_bytes - start_bytes)..length).step_by(PIECE_BYTES as usize);
+    std::iter::once(0..start_bytes).chain(end.map(move |start| start..length.min(start + PIECE_BYTES)))
+}
+
+fn read(file: &File, part: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (part.end - part.start) as usize];
+    file.read_exact_at(&mut bytes, part.start).map(|()| bytes)
+}
+
+fn trailer(mut hash: Xxh3) -> Vec<u8> {
+    hash.update(&[FORMAT_VERSION]);
+    [&[FORMAT_VERSION][..], &hash.digest().to_le_bytes()].concat()
+}
+
+fn is_sound(spare: &File, kept_bytes: u64) -> bool {
+    let mut hash = Xxh3::new();
+    pieces(kept_bytes, kept_bytes).try_for_each(|piece| read(spare, piece).map(|bytes| hash.update(&bytes))).is_ok()
+        && read(spare, kept_bytes..kept_bytes + TRAILER_BYTES).is_ok_and(|found| found == trailer(hash))
+}
