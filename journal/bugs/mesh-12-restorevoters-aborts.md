@@ -1,5 +1,7 @@
 # mesh-12: `MESH RESTOREVOTERS` aborts the cell
 
+**Found by** the list of known bugs of 0.3.0.
+
 **How it showed.** The first depot had been drained, retired and taken out of the cluster file. The remaining one lost its disk, and `MESH RESTOREVOTERS`
 aborted it.
 

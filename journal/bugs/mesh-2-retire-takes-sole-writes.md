@@ -1,5 +1,7 @@
 # mesh-2: `RETIRE` takes a linked cell that alone has saved writes
 
+**Found by** the list of known bugs of 0.3.0.
+
 **How it showed.** `RETIRE` without `FORCE` took the only running home of a slot, and a depot that alone had a retired ship's writes.
 
 **Cause.** The objection rested on writes that a cell had made itself, and that another running home had waited for.
@@ -18,3 +20,5 @@ A cell that goes on taking writes can still acknowledge some between the check a
 
 **Cost.** One more field in a message between core cells, and a comparison of knowledge each second while writes arrive. A depot that dies while it is behind needs
 `FORCE` even if a ship has since sent the same writes again.
+
+Testers found five holes in this: see [tools-1](tools-1-retire-forgets-sole-writes.md).

@@ -1,5 +1,7 @@
 # mesh-5: a device snapshot votes
 
+**Found by** the list of known bugs of 0.3.0.
+
 **How it showed.** One of three voters was rolled back to a snapshot of its device while the only voter that had seen its last promises was cut
 off. It voted at once. A confirmed `RETIRE` was undone, and after the heal the voters applied one log to different maps.
 

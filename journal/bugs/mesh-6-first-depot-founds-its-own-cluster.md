@@ -1,5 +1,7 @@
 # mesh-6: the first depot founds a cluster of its own
 
+**Found by** the list of known bugs of 0.3.0.
+
 **How it showed.** A cluster began with one depot and grew to three. With a new disk, the first depot said "no such key" and took `SET … NX`. Restored
 from a backup of its lone days, it answered from the old disk, and its old map replaced the cluster's.
 

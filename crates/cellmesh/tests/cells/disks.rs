@@ -396,3 +396,70 @@ async fn a_transaction_is_whole_to_readers_and_after_a_crash() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_with_a_lost_map_is_heard_though_it_reaches_no_voter() -> Result<()> {
+    const KEY: &str = "{k}x";
+    let mut plan = plan(6, 0).with(CellPlan::field("ship", ["{k}"]));
+    plan.copies = Some(1);
+    let cluster = Cluster::start(plan).await?;
+    cluster.change_map("core-1", "MESH BALANCE OFF").await?;
+    let (depots, (slot, homes, _)) = (cluster.names_in(Tier::Core), crate::data::placement(&cluster, KEY).await?);
+    let mut copies = Vec::new();
+    for depot in &depots {
+        copies.push(cluster.back_up(depot).await?);
+    }
+    cluster.move_slot("core-1", slot, &homes[0], "core-6").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("ship", command!["SET", KEY, "saved"]).await?;
+    cluster.stop("ship").await?;
+    depots.iter().for_each(|depot| cluster.relay.isolate(depot, Cut::Reset));
+    for (depot, copy) in depots.iter().zip(&copies) {
+        cluster.restore(depot, copy).await?;
+    }
+    cluster.relay.heal();
+    cluster.wait_for_reply(&homes[0], command!["EXISTS", KEY], "0").await?;
+    cluster.serve("ship").await?;
+    cluster.wait_for_reply(&homes[0], command!["GET", KEY], "saved").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_does_not_take_the_writes_of_one_with_a_like_name_for_its_own() -> Result<()> {
+    let [one, other] = LIKE_NAMES;
+    let cluster = with_like_names().await?;
+    cluster.run(one, "STOCK.ADD {stock}rice 100").await?;
+    cluster.stop(one).await?;
+    cluster.run(other, "SET {stock}note 1").await?;
+    cluster.wait_for_reply("core-1", "GET {stock}note", "1").await?;
+    cluster.serve(one).await?;
+    cluster.wait_until_caught_up().await?;
+    assert_eq!(cluster.run(one, "STOCK.TAKE {stock}rice 1").await?, "99");
+    Ok(())
+}
+
+/// An actor has 20 bits of the hash of its cell's name, and these two share them.
+const LIKE_NAMES: [&str; 2] = ["ship-245", "ship-584"];
+
+async fn with_like_names() -> Result<Cluster> {
+    let [one, other] = LIKE_NAMES.map(|name| CellPlan::field(name, ["{stock}"]));
+    Cluster::start(plan(1, 0).with(one).with(other)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the conflict names the wrong cell")]
+async fn a_conflict_names_its_writer_among_cells_with_like_names() {
+    let conflicts = async {
+        let cluster = with_like_names().await?;
+        cluster.relay.isolate(LIKE_NAMES[1], Cut::Reset);
+        cluster.run(LIKE_NAMES[1], "SET {stock}note earlier").await?;
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        cluster.run("core-1", "SET {stock}note later").await?;
+        cluster.relay.heal();
+        cluster.wait_until_caught_up().await?;
+        cluster.connect("core-1").await?.run("MESH CONFLICTS {stock}note").await?.json::<serde_json::Value>()
+    };
+    let conflicts = conflicts.await.expect("the cluster works");
+    assert_eq!(conflicts[0]["value"], "earlier");
+    assert_eq!(conflicts[0]["cell"], LIKE_NAMES[1], "the conflict names the wrong cell");
+}

@@ -95,3 +95,23 @@ async fn an_operator_starts_empty_after_the_first_depot_has_left_the_cluster_fil
     assert_eq!(run_when_ready(&cluster, "core-3", "INCR stock").await?, "1");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depot_that_was_away_when_the_voters_were_restored_votes_again() -> Result<()> {
+    let cluster = crate::start(3, 0).await?;
+    for depot in ["core-3", "core-2"] {
+        cluster.kill(depot).await?;
+    }
+    cluster.serve("core-2").await?;
+    cluster.wait_for_reply("core-1", "MESH RESTOREVOTERS", "[core-1, core-2]").await?;
+    cluster.serve("core-3").await?;
+    let changes_without_the_first = || async {
+        cluster.wait_until_caught_up().await?;
+        // Enrolling needs the first.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        cluster.pause("core-1")?;
+        let changed = cluster.run("core-2", "MESH BALANCE OFF").await;
+        cluster.resume("core-1").and(changed).map(drop)
+    };
+    cluster.wait_for("the third voter", changes_without_the_first).await
+}

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{Cluster, Cut, ReplyExt, Shape, command};
 use serde_json::Value;
 
-use crate::data::{Crates, placement, start_unbalanced};
+use crate::data::{Crates, placement, run_when_ready, start_unbalanced};
 use crate::tearing::kill_in_mid_upload;
 use crate::{complaint_of, output_of, start};
 
@@ -233,6 +233,14 @@ async fn the_only_running_home_is_not_retired_until_another_has_its_writes() -> 
     refuses_to_retire(&cluster, &others[0], &homes[1]).await?;
     cluster.kill(&homes[1]).await?;
     refuses_to_retire(&cluster, &others[0], &homes[1]).await?;
+    for depot in &others {
+        cluster.stop(depot).await?;
+    }
+    for depot in &others {
+        cluster.serve(depot).await?;
+    }
+    run_when_ready(&cluster, &others[0], "MESH FLEET").await?;
+    refuses_to_retire(&cluster, &others[0], &homes[1]).await?;
 
     cluster.serve(&homes[0]).await?;
     cluster.serve(&homes[1]).await?;
@@ -270,5 +278,46 @@ async fn a_ship_is_not_retired_while_it_refills_a_depot_that_lost_its_own_writes
         Ok(())
     };
     cluster.wait_for("the refill to begin", is_merging).await?;
+    refuses_to_retire(&cluster, "core-1", "field-1").await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
     refuses_to_retire(&cluster, "core-1", "field-1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_homes_that_alone_have_a_write_only_one_is_retired() -> Result<()> {
+    for are_running in [true, false] {
+        let cluster = start_unbalanced(5, 0, 3).await?;
+        let (_, homes, others) = placement(&cluster, "stock").await?;
+        for home in &homes[..2] {
+            cluster.relay.separate(home, &homes[2], Cut::Reset);
+        }
+        cluster.run(&homes[0], "SET stock 100").await?;
+        cluster.wait_for_reply(&homes[0], "WAIT 1 1000", "1").await?;
+        // Each has then told the fleet which others have its writes.
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        let retire = async |asked: usize| {
+            cluster.connect(&others[asked]).await?.show(command!["MESH", "RETIRE", &homes[asked]]).await
+        };
+        let replies = if are_running {
+            tokio::try_join!(retire(0), retire(1))?.into()
+        } else {
+            for home in &homes[..2] {
+                cluster.kill(home).await?;
+            }
+            [retire(0).await?, retire(1).await?]
+        };
+        assert_eq!(replies.iter().filter(|reply| *reply == "OK").count(), 1, "{replies:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ship_that_is_linked_to_none_of_its_homes_is_not_retired() -> Result<()> {
+    let cluster = start_unbalanced(2, 1, 1).await?;
+    let (_, homes, others) = placement(&cluster, "stock").await?;
+    cluster.relay.separate("field-1", &homes[0], Cut::Reset);
+    cluster.run("field-1", "SET stock 100").await?;
+    let reply = cluster.connect(&others[0]).await?.show("MESH RETIRE field-1").await?;
+    assert!(reply.contains("not to the homes of all that it holds"), "{reply}");
+    Ok(())
 }

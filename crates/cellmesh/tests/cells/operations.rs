@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cellmesh_harness::{CellPlan, Cluster, Cut};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -250,4 +250,62 @@ async fn a_certificate_renews_without_a_restart_and_a_dark_cell_gets_back_in() -
     cluster.wait_until("the reload", || cluster.log("core-1").is_ok_and(|log| log.contains("loaded the key"))).await?;
     cluster.relay.heal();
     cluster.wait_for_reply("core-1", "GET while", "dark").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_courier_file_with_keys_that_the_map_does_not_grant_is_not_reported_as_merged() -> Result<()> {
+    let cluster = Cluster::start(plan(1, 0).with(CellPlan::field("ship", ["{east}"]))).await?;
+    let (old, file) = (cluster.back_up("core-1").await?, text(cluster.folder("file")));
+    cluster.change_map("core-1", "MESH HOLD ship {west}").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("ship", Cut::Reset);
+    cluster.run("ship", "SET {west}crate 1").await?;
+    courier(&cluster, "ship", &["pack", &file]).await?;
+    cluster.restore("core-1", &old).await?;
+    run_when_ready(&cluster, "core-1", "GET {east}crate").await?;
+    let complaint = format!("{:#}", courier(&cluster, "core-1", &["unpack", &file]).await.err().context("no error")?);
+    assert!(complaint.contains("1 items lie outside"), "{complaint}");
+    cluster.change_map("core-1", "MESH HOLD ship {west}").await?;
+    courier(&cluster, "core-1", &["unpack", &file]).await?;
+    cluster.wait_for_reply("core-1", "GET {west}crate", "1").await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_depot_that_is_being_refilled_packs_no_courier_file_and_says_so_of_its_backup() -> Result<()> {
+    let (cluster, crates) = (start(2, 1).await?, Crates { count: 1000, size_bytes: 5000 });
+    crates.write(&cluster, "core-1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.kill("core-2").await?;
+    cluster.wipe("core-2")?;
+    cluster.relay.shape("core-2", cellmesh_harness::Shape { bytes_per_second: Some(20e3), ..Default::default() });
+    cluster.serve("core-2").await?;
+    run_when_ready(&cluster, "core-2", "MESH LOCATE a").await?;
+    let [file, dir, backup] = ["file", "core-2", "backup"].map(|name| text(cluster.folder(name)));
+    let said = courier(&cluster, "core-2", &["pack", &file, "--for", "field-1"]).await;
+    let said = said.unwrap_or_else(|error| format!("{error:#}"));
+    assert!(said.contains("at: core-1"), "{said}");
+    let output = crate::cellmesh().args(["backup", "--dir", &dir, "--to", &backup]).output().await?;
+    assert!(String::from_utf8(output.stderr)?.contains("had yet to catch up"));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_changes_is_refused_by_a_home_that_has_lost_what_it_leaves_out() -> Result<()> {
+    let cluster = start(1, 1).await?;
+    let (old, file) = (cluster.back_up("core-1").await?, text(cluster.folder("file")));
+    run_when_ready(&cluster, "field-1", "SET crate 1").await?;
+    cluster.wait_for_reply("field-1", "WAIT 1 1000", "1").await?;
+    cluster.wait_until_caught_up().await?;
+    cluster.relay.isolate("field-1", Cut::Reset);
+    let is_left_out = || async {
+        _ = fs::remove_file(&file);
+        ensure!(courier(&cluster, "field-1", &["pack", &file, "--changes"]).await?.starts_with("packed 0 items"));
+        Ok(())
+    };
+    cluster.wait_for("a file with no news", is_left_out).await?;
+    cluster.restore("core-1", &old).await?;
+    run_when_ready(&cluster, "core-1", "GET other").await?;
+    let complaint = format!("{:#}", courier(&cluster, "core-1", &["unpack", &file]).await.err().context("no error")?);
+    assert!(complaint.contains("lacks what came before"), "{complaint}");
+    Ok(())
 }

@@ -61,7 +61,17 @@ impl Ship {
         Ok(())
     }
 
+    async fn status(&self) -> Result<Value> {
+        self.cluster.connect(SHIP).await?.run("MESH STATUS").await?.json()
+    }
+
     async fn count(&mut self) -> Result<()> {
+        // Until then it would forward the count, and hold nothing once it is cut off.
+        let has_joined = async || {
+            ensure!(self.sent > 0 || self.status().await?["caught_up"] == true);
+            Ok(())
+        };
+        self.cluster.wait_for("the ship to join", has_joined).await?;
         let found = run_when_ready(&self.cluster, SHIP, "GET count").await?.parse().unwrap_or(0);
         ensure!((self.saved..=self.sent).contains(&found), "{} writes were saved, and {found} are left", self.saved);
         self.saved = found;
@@ -76,11 +86,10 @@ impl Ship {
     /// Fails unless it has all that it saved, and reports no trouble with its disk.
     async fn check(&mut self) -> Result<Value> {
         let mut cell = self.serve(NO_FUSE)?;
-        let status = async || self.cluster.connect(SHIP).await?.run("MESH STATUS").await?.json::<Value>();
-        let damaged = self.cluster.wait_for("the ship to start", status).await?["damaged_spans"].clone();
+        let damaged = self.cluster.wait_for("the ship to start", || self.status()).await?["damaged_spans"].clone();
         ensure!(damaged == 0 && !self.cluster.folder(SHIP).join("data/store.damaged").exists(), "it found damage");
         self.count().await?;
-        let status: Value = self.cluster.connect(SHIP).await?.run("MESH STATUS").await?.json()?;
+        let status = self.status().await?;
         cell.kill().await?;
         Ok(status["lost_disks"].clone())
     }
@@ -97,6 +106,11 @@ async fn a_dark_ship_keeps_every_saved_write_wherever_its_power_fails() -> Resul
         let fuse = (path, seed / places.len() * count / 14 + 1);
         ship.run(fuse, Signal::TERM).await.with_context(|| format!("seed {seed}"))?;
         ship.machine.cut([0.5, 0.0, 0.5, 0.8][seed % 4], seed as u64)?;
+        // An early fuse blows before any write, so some starts are left to add to the log.
+        if seed % 5 == 0 {
+            ship.run(NO_FUSE, Signal::KILL).await?;
+            ship.machine.cut(0.5, seed as u64)?;
+        }
     }
     assert_eq!(ship.check().await?, json!([]));
     assert!(ship.saved > 20, "only {} writes were saved", ship.saved);

@@ -9,7 +9,7 @@ use cellmesh_harness::{Cluster, Command, Cut, Shape, command};
 use itertools::Itertools;
 use rand::distr::{Alphanumeric, SampleString};
 
-use crate::data::run_all;
+use crate::data::{Crates, run_all};
 use crate::{cellmesh, plan, start};
 
 const CELL: &str = "core-1";
@@ -186,6 +186,16 @@ async fn export_behind_a_backlog(has_cursor: bool) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_export_has_what_a_linked_ship_saved_just_before() -> Result<()> {
+    let (cluster, folder, crates) =
+        (start(1, 1).await?, tempfile::tempdir()?, Crates { count: 100, size_bytes: 5_000 });
+    cluster.relay.shape("field-1", Shape { bytes_per_second: Some(100e3), ..Shape::default() });
+    crates.write(&cluster, "field-1").await?;
+    assert_eq!(transfer(&cluster, "export", &folder.path().join("all.jsonl"), &[]).await?, "exported 100 rows\n");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_export_names_the_dark_cells() -> Result<()> {
     let (cluster, folder) = (start(1, 2).await?, tempfile::tempdir()?);
     cluster.relay.isolate("field-1", Cut::Reset);
@@ -227,6 +237,8 @@ async fn an_old_export_shortens_the_life_of_no_live_key() -> Result<()> {
     for key in ["renewed", "endless", "longer", "shorter", "freed"] {
         cluster.run(CELL, command!["SADD", key, "live"]).await?;
     }
+    // An import that was cut off has left this one without its deadline.
+    cluster.run(CELL, "SADD gone a").await?;
     cluster.run(CELL, "SET note live").await?;
     cluster.run(CELL, "JSON.SET form $ 1").await?;
     for (key, deadline) in [("renewed", LATE), ("longer", LATE), ("shorter", SOON), ("freed", SOON), ("form", SOON)] {

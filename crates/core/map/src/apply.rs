@@ -51,7 +51,14 @@ impl Map {
             Change::Release(cell, stretch) => self.release(cell, *stretch)?,
             Change::Drain(cell) => self.drain(cell)?,
             Change::Retire(cell) | Change::RetireByForce(cell) => self.retire(cell)?,
-            Change::AdmitUnlisted(cell) => self.admit(cell)?,
+            Change::Enrol(cell) if self.lacks_voter(cell) => self.policy_mut().voters.push(cell.clone()),
+            Change::Enrol(_) => {}
+            Change::RetireAmong(cell, others) => {
+                if let Some(other) = others.iter().find(|other| self.cell(other).is_some_and(|it| it.is_retired())) {
+                    return Err(Refusal::RetiredMeanwhile(other.clone()));
+                }
+                self.retire(cell)?;
+            }
             Change::Admit(cell) => self.admit_and_list(cell)?,
             Change::RecoverAt { slot, heir, gone } => self.recover_at(*slot, heir, gone)?,
             Change::Recover(slot) => self.recover(*slot)?,
@@ -73,7 +80,6 @@ impl Map {
             Change::Remove(cell, claims) => self.remove(cell, claims),
             Change::Collect(home, steps) => self.step_rounds(home, steps),
             Change::Restored(cell, claims) => self.note_restored(cell, claims),
-            Change::HeardOut(_) => {}
             Change::Relist(cell, claims) => self.relist(cell, claims)?,
         }
         Ok(())

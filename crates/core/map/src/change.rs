@@ -51,8 +51,8 @@ pub enum Change {
     Drain(CellId),
     /// Takes a lost cell out of every replica list, and shuts it out.
     Retire(CellId),
-    /// As [`Change::Admit`], but a core cell must ask to be listed for its old writes. A voter's stored log may have it.
-    AdmitUnlisted(CellId),
+    /// Puts a drained or retired cell back in service.
+    Admit(CellId),
     /// Lets a slot that has lost all its active homes serve again, with whatever its joining homes have.
     Recover(SlotId),
     /// Sets the priority of a stretch's backlog.
@@ -97,14 +97,14 @@ pub enum Change {
     Narrow(SlotId, CellId),
     /// As [`Change::Retire`], but the cell that proposes it does not first look for writes that would be lost.
     RetireByForce(CellId),
+    /// As [`Change::Retire`], unless one of these others, which may have been trusted to have its writes, is retired.
+    RetireAmong(CellId, Vec<CellId>),
+    /// Makes a core cell a voter if they are too few, as after they were restored without it.
+    Enrol(CellId),
     /// Puts all of the hash tag at this position in the slot that has its start, and pins it there.
     Join(Position),
     /// A replica runs on an old copy of its disk, and begins a new [term](crate::Range::term). Each claim has the old one.
     Restored(CellId, Vec<Claim>),
-    /// It changes nothing. A voter's stored log may have it.
-    HeardOut(Vec<(CellId, Claim)>),
-    /// Puts a drained or retired cell back in service.
-    Admit(CellId),
     /// As [`Change::Recover`], once it is known which cells are in reach.
     RecoverAt {
         /// The slot.
@@ -138,6 +138,8 @@ pub enum Refusal {
     AlreadyAHome { cell: CellId, slot: SlotId },
     #[error("{cell} is the last current home of slot {slot}; if its data is lost, start it on an empty disk")]
     LastHome { cell: CellId, slot: SlotId },
+    #[error("{0} was retired meanwhile, and may have had the other copy of some writes; try again")]
+    RetiredMeanwhile(CellId),
     #[error("the other core cells are too few to keep {0} copies; add a core cell first")]
     TooFewCores(usize),
     #[error("slot {0} has a current home for all its keys, so there is nothing to recover")]

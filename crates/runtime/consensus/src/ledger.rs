@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::types::{Group, MapState, Types, VoterId};
 
-const FORMAT: u8 = 1;
+/// Raise it whenever a change to the map comes to have another effect, since a stored log is run again at each start.
+const FORMAT: u8 = 2;
 
 /// For each disk, the number of writes that it is known to have made.
 pub type Stamps = BTreeMap<VoterId, u64>;
@@ -31,8 +32,7 @@ pub struct Saved {
     pub purged: Option<LogIdOf<Types>>,
     pub entries: BTreeMap<u64, EntryOf<Types>>,
     pub snapshot: Option<(SnapshotMetaOf<Types>, MapState)>,
-    /// The [`place`](crate::Options::place) where Raft last ran on it. It follows the rest, and may be missing.
-    #[serde(skip)]
+    /// The [`place`](crate::Options::place) where Raft last ran on it.
     pub place: Option<u64>,
 }
 
@@ -74,9 +74,11 @@ impl Saved {
             read => read?,
         };
         match bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body) == u64::from_le_bytes(**sum)) {
-            Some(([FORMAT, body @ ..], _)) => {
-                let (saved, place) = postcard::take_from_bytes(body).map_err(io::Error::other)?;
-                Ok(Self { place: place.try_into().ok().map(u64::from_le_bytes), ..saved })
+            Some(([FORMAT, body @ ..], _)) => postcard::from_bytes(body).map_err(io::Error::other),
+            // Its log would now lead to another map. The voters are founded again from the map that it once led to.
+            Some(([..FORMAT, body @ ..], _)) => {
+                let (_, group): (VoterId, _) = postcard::from_bytes(body).map_err(io::Error::other)?;
+                Ok(Self { group, ..Self::stranger(cell) })
             }
             Some(_) => Err(io::Error::other(format!("{} was written by a later release", file.display()))),
             None => {
@@ -88,7 +90,6 @@ impl Saved {
 
     fn write(&self, file: &Path) -> io::Result<()> {
         let mut bytes = postcard::to_extend(self, vec![FORMAT]).map_err(io::Error::other)?;
-        bytes.extend(self.place.iter().flat_map(|place| place.to_le_bytes()));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         let mut replacement = AtomicWriteFile::open(file)?;
         replacement.write_all(&bytes)?;

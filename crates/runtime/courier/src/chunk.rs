@@ -61,6 +61,12 @@ impl Chunk {
         Ok(Self { removals: Removals::unknown(&known), span, known, entries, closings, base: Vector::default() })
     }
 
+    /// One with no news, which only a reader that lacks these writes refuses.
+    pub fn demanding(span: Span, known: Vector) -> Self {
+        let (entries, closings, removals) = Default::default();
+        Self { span, base: known.clone(), known, entries, closings, removals }
+    }
+
     /// What the writer knew in its span.
     pub fn known(&self) -> &Vector {
         &self.known
@@ -69,6 +75,11 @@ impl Chunk {
     /// How many units it holds.
     pub fn units(&self) -> usize {
         self.entries.len()
+    }
+
+    /// How many of them lie outside the spans.
+    pub fn units_outside(&self, spans: &Spans) -> usize {
+        self.entries.iter().filter(|entry| !spans.contains(&Border::before(entry.position))).count()
     }
 
     /// Its closings in a span. A replica must be given them before the frames there.

@@ -18,6 +18,7 @@ use cellmesh_mesh::{
 use cellmesh_net::{Handler, Lane, Link, Network, Want};
 use cellmesh_settings::{CellFolder, CellSettings};
 use cellmesh_sync::Status;
+use itertools::Itertools;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{sleep, sleep_until};
@@ -176,12 +177,11 @@ impl MeshHandle {
 
     /// Has the voters make an operator's change, at most once. This cell's sessions see the change when it returns.
     pub async fn propose(&self, change: Change) -> Outcome {
-        match &change {
-            Change::Retire(cell) => self.check_retirement(cell.clone()).await?,
+        if let Change::Recover(_) = change {
             // It goes by which homes are in reach.
-            Change::Recover(_) => self.wait_for_news().await,
-            _ => {}
+            self.wait_for_news().await;
         }
+        let change = if let Change::Retire(cell) = change { self.check_retirement(cell).await? } else { change };
         let (caller, outcome) = oneshot::channel();
         self.inputs.send(Input::Propose(change, caller)).ok();
         let version = outcome.await.unwrap_or(Err(ProposalError::NoMajority))?;
@@ -194,14 +194,16 @@ impl MeshHandle {
     }
 
     /// A cell that still holds anything is judged once the news of its latest writes, sent or not, has had time to come.
-    async fn check_retirement(&self, cell: CellId) -> Result<(), ProposalError> {
+    async fn check_retirement(&self, cell: CellId) -> Result<Change, ProposalError> {
         let map = || self.view.borrow().map.clone().filter(|map| map.ranges_of(&cell).next().is_some());
-        if map().is_some() {
-            self.wait_for_news().await;
+        let Some(before) = map() else { return Ok(Change::Retire(cell)) };
+        self.wait_for_news().await;
+        if let Some(objection) = map().and_then(|map| self.fleet().objection_to_retiring(&map, &cell)) {
+            return Err(objection.into());
         }
-        map()
-            .and_then(|map| self.fleet().objection_to_retiring(&map, &cell))
-            .map_or(Ok(()), |objection| Err(objection.into()))
+        let homes = before.ranges_of(&cell).filter(|(_, own)| own.home).flat_map(|(range, _)| range.members());
+        let others = homes.filter(|other| other.home && other.cell != cell).map(|other| other.cell.clone());
+        Ok(Change::RetireAmong(cell.clone(), others.unique().collect()))
     }
 
     /// Asks the cells in reach for stock, and returns the writes that hand it over.

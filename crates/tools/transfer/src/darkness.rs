@@ -18,8 +18,14 @@ pub(crate) struct Darkness {
 
 impl Darkness {
     /// Adds the cells that are dark now. To a cell that is cut off itself, all others are.
-    pub fn look(&mut self, connection: &mut dyn Connection) -> Result<()> {
-        match ask_mesh(connection, "FLEET ALL")? {
+    ///
+    /// Returns how many other cells are in reach, if the cell can tell.
+    pub fn look(&mut self, connection: &mut dyn Connection) -> Result<Option<usize>> {
+        let fleet = ask_mesh(connection, "FLEET ALL")?;
+        let is_in_reach = |cell: &&Value| cell["state"] != "dark" && cell["state"] != "retired";
+        let cells = fleet.as_ref().ok().and_then(Value::as_array);
+        let others = cells.map(|cells| cells.iter().filter(is_in_reach).count().saturating_sub(1));
+        match fleet {
             Ok(fleet) => self.add(&fleet, "name", |cell| cell["state"] == "dark"),
             Err(refusal) => self.blindness = Some(format!("MESH FLEET failed: {refusal}")),
         }
@@ -27,7 +33,7 @@ impl Darkness {
         if status["attached"] == false {
             self.add(&status["links"], "cell", |link| link["up"] == false);
         }
-        Ok(())
+        Ok(others)
     }
 
     fn add(&mut self, list: &Value, name: &str, is_dark: impl Fn(&&Value) -> bool) {

@@ -57,6 +57,14 @@ fn roll_calls_end_though_an_answer_takes_longer_than_the_gap_between_two() {
 }
 
 #[test]
+fn a_handover_is_confirmed_by_a_home_that_had_a_lost_map_when_it_was_asked() {
+    let script = "seed 2000002426 cores 5 fields 2 copies 2 keys 4 members 2: isolate 355 32 24; hold 506 59 35; \
+                  release 660 26 25; wait 536; isolate 546 3 4; hold 834 39 16; wait 653; release 163 18 7; wait 845; \
+                  isolate 284 8 35; refound 833 57 5; wait 1021";
+    run(&script.parse().unwrap(), false).unwrap();
+}
+
+#[test]
 fn a_seed_replays_exactly_from_its_text() {
     for seed in 0..20 {
         let script = Script::from_seed(seed);

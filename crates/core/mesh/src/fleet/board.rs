@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::links::{LinkState, Parting, Sighting, Sightings};
 use super::report::{Contact, Loss};
+use super::sole::{Testimonies, Testimony};
 use super::table::{Fact, Table};
 use super::unsent::{Awaited, Run, Unsent};
 
@@ -21,6 +22,7 @@ pub(super) struct Board {
     pub partings: Table<CellId, Parting>,
     pub unsent: Unsent,
     pub tags: Table<String, ()>,
+    pub testimonies: Testimonies,
 }
 
 /// Some rows of a board.
@@ -30,6 +32,7 @@ pub(crate) struct Facts {
     pub partings: Vec<(CellId, Parting)>,
     pub unsent: Vec<(Run, Awaited)>,
     pub tags: Vec<(String, ())>,
+    pub testimonies: Vec<((CellId, CellId), Testimony)>,
 }
 
 impl Fact for () {
@@ -42,13 +45,15 @@ impl Board {
         facts.partings.into_iter().for_each(|(key, fact)| self.partings.learn(key, fact, source));
         facts.unsent.into_iter().for_each(|(key, fact)| self.unsent.learn(key, fact, source));
         facts.tags.into_iter().for_each(|(key, fact)| self.tags.learn(key, fact, source));
+        facts.testimonies.into_iter().for_each(|(key, fact)| self.testimonies.learn(key, fact, source));
     }
 
     /// All that stays true when every link ends.
     pub fn lasting(&self) -> Facts {
         let mut unsent = self.unsent.to_vec();
         unsent.retain(|(_, awaited)| !awaited.has_arrived());
-        Facts { sightings: Vec::new(), partings: self.partings.to_vec(), unsent, tags: self.tags.to_vec() }
+        let (tags, testimonies) = (self.tags.to_vec(), self.testimonies.to_vec());
+        Facts { sightings: Vec::new(), partings: self.partings.to_vec(), unsent, tags, testimonies }
     }
 
     pub fn all(&self) -> Facts {
@@ -61,11 +66,12 @@ impl Board {
             partings: self.partings.news_for(cell),
             unsent: self.unsent.news_for(cell),
             tags: self.tags.news_for(cell),
+            testimonies: self.testimonies.news_for(cell),
         }
     }
 
     pub fn has_lasting_news(&self) -> bool {
-        self.partings.has_news() || self.unsent.has_news() || self.tags.has_news()
+        self.partings.has_news() || self.unsent.has_news() || self.tags.has_news() || self.testimonies.has_news()
     }
 
     pub fn clear_news(&mut self) {
@@ -73,6 +79,7 @@ impl Board {
         self.partings.clear_news();
         self.unsent.clear_news();
         self.tags.clear_news();
+        self.testimonies.clear_news();
     }
 
     pub fn forget_wrong_times(&mut self, now_ms: u64) {
@@ -103,18 +110,33 @@ impl Board {
             let mut awaited = self.unsent.of(name).map(|(_, awaited)| awaited);
             let has_unsent_writes = awaited.any(|awaited| awaited.lost_ms.is_none() && is_listed(awaited.missing()));
             let parting = self.partings.get(name);
+            // What a dark home last said of a linked cell is outdated.
+            let is_believed = |teller: &CellId| match linked.contains(name) {
+                true => linked.contains(teller),
+                false => map.cell(teller).is_some_and(|teller| !teller.is_retired()),
+            };
+            let has_sole_writes = self.testimonies.show_sole_writes(name, map, is_believed);
+            let is_unheard = |(range, _): (&Range, _)| {
+                !range
+                    .members()
+                    .iter()
+                    .any(|it| it.home && linked.contains(&it.cell) && self.sightings.has_link(&it.cell, name))
+            };
             *contact = match linked.contains(name) {
-                true => Contact { is_linked: true, has_unsent_writes, ..*contact },
+                true => Contact {
+                    is_linked: true,
+                    has_unsent_writes,
+                    has_sole_writes,
+                    lacks_a_home: !is_core(name) && map.ranges_of(name).any(is_unheard),
+                    ..*contact
+                },
                 false => Contact {
                     heard_ms: parting.map(|parting| parting.at_ms),
                     backlog_bytes: parting
                         .filter(|_| has_unsent_writes)
                         .map_or(0, |parting| parting.unsent_bytes.max(1)),
                     has_unsent_writes,
-                    has_sole_writes: self
-                        .sightings
-                        .links_of(name)
-                        .any(|(to, link)| is_core(to) && link.has_sole_writes),
+                    has_sole_writes,
                     ..Contact::default()
                 },
             };
@@ -141,8 +163,7 @@ impl Board {
     }
 }
 
-fn add(contact: &mut Contact, LinkState { is_merging, backlog, has_sole_writes }: LinkState) {
-    contact.has_sole_writes |= has_sole_writes;
+fn add(contact: &mut Contact, LinkState { is_merging, backlog }: LinkState) {
     contact.is_merging |= is_merging;
     contact.backlog_bytes =
         contact.backlog_bytes.saturating_add(backlog.incoming_bytes).saturating_add(backlog.outgoing_bytes);

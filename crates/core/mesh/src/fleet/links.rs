@@ -26,15 +26,13 @@ pub struct LinkBacklog {
 pub(crate) struct LinkState {
     pub is_merging: bool,
     pub backlog: LinkBacklog,
-    /// Whether the cell whose business the link is has writes that no other home has.
-    pub has_sole_writes: bool,
 }
 
 impl LinkState {
     /// A merge moves on all the time, and is told in steps of a fiftieth.
     fn says_the_same(self, other: Self) -> bool {
         let is_near = |one: u64, other: u64| one.abs_diff(other) <= one / 50;
-        (self.is_merging, self.has_sole_writes) == (other.is_merging, other.has_sole_writes)
+        self.is_merging == other.is_merging
             && is_near(self.backlog.incoming_bytes, other.backlog.incoming_bytes)
             && is_near(self.backlog.outgoing_bytes, other.backlog.outgoing_bytes)
             && is_near(self.backlog.seconds / 5, other.backlog.seconds / 5)

@@ -34,6 +34,8 @@ pub struct Contact {
     pub has_unsent_writes: bool,
     /// Whether it has any cell's writes that no other home has, or said so just before it went dark.
     pub has_sole_writes: bool,
+    /// Whether it is a linked field cell with a range in which it reaches no home, so that nobody hears of its writes there.
+    pub lacks_a_home: bool,
 }
 
 /// A stretch that lacks writes which a cell had saved, on a disk that is gone. Transactions there may be torn.
@@ -55,6 +57,10 @@ pub enum Objection {
     UnsentWrites(CellId),
     #[error("{0} has not handed over all its slots; keep it running until it has, or add FORCE if its disk is lost")]
     StillDraining(CellId),
+    #[error(
+        "{0} is linked, but not to the homes of all that it holds; let it reach them first, or add FORCE to give up its writes"
+    )]
+    LacksAHome(CellId),
 }
 
 impl Fleet {
@@ -65,7 +71,10 @@ impl Fleet {
         if is_draining && !contact.has_unsent_writes {
             return Some(Objection::StillDraining(name.clone()));
         }
-        (contact.has_unsent_writes || contact.has_sole_writes).then(|| Objection::UnsentWrites(name.clone()))
+        if contact.has_unsent_writes || contact.has_sole_writes {
+            return Some(Objection::UnsentWrites(name.clone()));
+        }
+        contact.lacks_a_home.then(|| Objection::LacksAHome(name.clone()))
     }
 
     /// Whether a new home of the slot is filling, or an old one is handing over.

@@ -20,6 +20,7 @@ use crate::NotebookError;
 use crate::notebook::{read, write};
 
 const NOTE: &str = "mesh/fleet";
+const TESTIMONIES_NOTE: &str = "mesh/testimonies";
 const LOST_DISKS_NOTE: &str = "mesh/lost-disks";
 
 /// How often backlogs are read. Writes count as unsent once a home has waited this long for them.
@@ -72,7 +73,9 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn open(replica: &Replica) -> Result<Self, NotebookError> {
         let mut roster = Self::default();
-        roster.board.learn(read(replica, NOTE)?.unwrap_or_default(), None);
+        let (sightings, partings, unsent, tags) = read(replica, NOTE)?.unwrap_or_default();
+        let testimonies = read(replica, TESTIMONIES_NOTE)?.unwrap_or_default();
+        roster.board.learn(Facts { sightings, partings, unsent, tags, testimonies }, None);
         roster.board.clear_news();
         roster.found_disks = read(replica, LOST_DISKS_NOTE)?.unwrap_or_default();
         roster.damaged_run = replica.loss()?.map(|loss| loss.run);
@@ -254,7 +257,7 @@ impl Roster {
             self.look(around);
         }
         let has_news = (around.own.is_core() || self.board.unsent.is_waiting()) && around.known != self.reviewed;
-        let is_waiting = self.sole_writes.needs_reading() || self.lines.values().any(Line::needs_reading);
+        let is_waiting = self.sole_writes.needs_reading || self.lines.values().any(Line::needs_reading);
         let times = [
             self.is_changed.then_some(self.look_at),
             (has_news || is_waiting).then_some(self.read_at),
@@ -266,7 +269,7 @@ impl Roster {
     fn follow_map(&mut self, around: &Surroundings) {
         let earlier = self.map.replace(around.map.clone());
         if earlier.as_ref().is_none_or(|earlier| earlier.version() != around.map.version()) {
-            self.is_changed = true;
+            (self.is_changed, self.sole_writes.needs_reading) = (true, around.own.is_core());
             let earlier = earlier.filter(|_| around.own.is_core());
             for disk in earlier.iter().flat_map(|earlier| dropped_between(earlier, around.map)) {
                 self.find(disk, earlier.as_deref(), around);
@@ -296,7 +299,10 @@ impl Roster {
         }
         self.board.unsent.review(around);
         self.is_changed |= self.board.unsent.has_news();
-        self.is_changed |= around.own.is_core() && self.sole_writes.take_reading(&self.reviewed, around);
+        if around.own.is_core() {
+            self.sole_writes.take_reading(&self.reviewed, &mut self.board.testimonies, around);
+            self.is_changed |= self.board.testimonies.has_news();
+        }
         self.reviewed = around.known.clone();
     }
 
@@ -345,11 +351,7 @@ impl Roster {
     fn tell_links(&mut self, around: &Surroundings) {
         let in_service =
             self.lines.iter().filter(|(cell, _)| around.map.cell(cell).is_some_and(|cell| !cell.is_retired()));
-        let direct = in_service.map(|(cell, line)| {
-            let is_core = around.map.cell(cell).is_some_and(Cell::is_core);
-            let has_sole_writes = if is_core { self.sole_writes.are_here } else { self.sole_writes.are_at(cell) };
-            (cell.clone(), LinkState { has_sole_writes, ..line.link() })
-        });
+        let direct = in_service.map(|(cell, line)| (cell.clone(), line.link()));
         let relayed =
             self.lines.values().flat_map(|line| &line.relayed).map(|cell| (cell.clone(), LinkState::default()));
         self.board.sightings.tell(around.own.name(), &relayed.chain(direct).collect());
@@ -377,7 +379,11 @@ impl Roster {
             facts.partings.push((cell.clone(), self.parting_now(cell, around.now.unix_ms)));
         }
         // A full disk is tried again in the next period, and the other core cells have the facts meanwhile.
-        write(around.replica, NOTE, &facts).ok();
+        let Facts { sightings, partings, unsent, tags, testimonies } = facts;
+        write(around.replica, NOTE, &(sightings, partings, unsent, tags)).ok();
+        if !testimonies.is_empty() {
+            write(around.replica, TESTIMONIES_NOTE, &testimonies).ok();
+        }
         self.save_at = around.now.uptime + SAVE_PERIOD;
     }
 }

@@ -2,70 +2,112 @@
 //!
 //! Steady writes are always in flight, so only those count that have waited from one reading to the next.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cellmesh_crdt::{CellId, Knowledge};
-use cellmesh_map::{Member, Range, Version};
+use cellmesh_map::{Map, Member, Range, Version};
+use serde::{Deserialize, Serialize};
 
 use super::Surroundings;
+use super::table::{Fact, Table};
+
+/// For each part of a cell's data, the other homes that have it, each with the version that announced its disk.
+type Copies = BTreeSet<BTreeSet<(CellId, Version)>>;
+
+/// What a core cell says of itself or of a field cell. Only it changes that, each time to a higher version.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    version: u64,
+    copies: Copies,
+}
+
+impl Fact for Testimony {
+    fn join(&mut self, other: &Self) {
+        if *other > *self {
+            self.clone_from(other);
+        }
+    }
+}
+
+/// By the cell that it is about, and then the cell that tells. It still counts when either has gone dark.
+pub(super) type Testimonies = Table<(CellId, CellId), Testimony>;
+
+impl Testimonies {
+    /// Whether some of the cell's data has no other copy on this map, by the word of a cell that is believed.
+    pub fn show_sole_writes(&self, cell: &CellId, map: &Map, is_believed: impl Fn(&CellId) -> bool) -> bool {
+        let is_there = |(home, announced): &(CellId, Version)| {
+            map.cell(home).is_some_and(|home| !home.is_retired() && home.announced == *announced)
+        };
+        let about_it = self.from((cell.clone(), "".into())).take_while(|((about, _), _)| about == cell);
+        let mut parts = about_it.filter(|((_, teller), _)| is_believed(teller)).flat_map(|(_, said)| &said.copies);
+        parts.any(|homes| !homes.iter().any(is_there))
+    }
+
+    /// Makes the table say this. That also corrects what the teller's earlier runs said.
+    fn tell(&mut self, key: (CellId, CellId), copies: Copies) {
+        let told = self.get(&key);
+        if told.map_or(!copies.is_empty(), |told| told.copies != copies) {
+            self.learn(key, Testimony { version: told.map_or(0, |told| told.version + 1), copies }, None);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct SoleWrites {
-    /// What each cell has confirmed, and the version that announced that disk. A core cell's stays when its link ends.
+    /// What each cell has confirmed, and the version that announced that disk. It stays while it may matter.
     confirmed: BTreeMap<CellId, (Version, Knowledge)>,
-    /// What this home lacked of each linked field cell at the last reading, and whether it lacked any of the one before.
-    holders: BTreeMap<CellId, (Knowledge, bool)>,
-    /// Whether this core cell has writes that no other home has confirmed.
-    pub are_here: bool,
+    /// What this home lacked of each field cell at the last reading.
+    lacked: BTreeMap<CellId, Knowledge>,
+    /// Whether the next reading may differ though no disk has changed since the last.
+    pub needs_reading: bool,
 }
 
 impl SoleWrites {
     pub fn note_confirmed(&mut self, cell: &CellId, theirs: &Knowledge, around: &Surroundings) {
         if let Some(announced) = around.announced(cell) {
             self.confirmed.insert(cell.clone(), (announced, theirs.clone()));
+            self.needs_reading = true;
         }
     }
 
-    /// Whether the linked field cell has writes that this home lacks.
-    pub fn are_at(&self, holder: &CellId) -> bool {
-        self.holders.get(holder).is_some_and(|(_, is_lacked)| *is_lacked)
-    }
-
-    /// Whether the next reading may differ though no disk has changed since the last.
-    pub fn needs_reading(&self) -> bool {
-        self.are_here || self.holders.values().any(|(lacked, was_lacked)| *was_lacked || !lacked.is_empty())
-    }
-
-    /// `earlier` is what this disk had at the last reading. Returns whether any answer has changed.
-    pub fn take_reading(&mut self, earlier: &Knowledge, around: &Surroundings) -> bool {
-        let is_core = |cell: &CellId| around.map.cell(cell).is_some_and(|cell| cell.is_core());
+    /// `earlier` is what this disk had at the last reading.
+    pub fn take_reading(&mut self, earlier: &Knowledge, testimonies: &mut Testimonies, around: &Surroundings) {
+        let (own, map) = (around.own.name(), around.map);
+        let is_core = |cell: &CellId| map.cell(cell).is_some_and(|cell| cell.is_core());
         self.confirmed.retain(|cell, (announced, _)| {
-            let is_same_disk = around.map.cell(cell).is_some_and(|cell| cell.announced == *announced);
-            is_same_disk && (is_core(cell) || around.peers.contains_key(cell))
+            map.cell(cell).is_some_and(|cell| cell.announced == *announced && !cell.is_retired())
+                && (is_core(cell) || around.peers.contains_key(cell) || self.lacked.contains_key(cell))
         });
-        let mut holders = BTreeMap::new();
+        let lacked_before = std::mem::take(&mut self.lacked);
         for (holder, (_, theirs)) in self.confirmed.iter().filter(|(cell, _)| !is_core(cell)) {
             let is_shared = |range: &&Range| around.is_home_of(range) && range.member(holder).is_some();
-            let shared = |known: &Knowledge| {
-                let lacked = around.known.lacks(known);
-                known.over(&Vec::from_iter(around.map.ranges_over(&lacked).filter(is_shared).map(Range::span)))
+            let lacked = |known: &Knowledge| {
+                let spans = around.known.lacks(known);
+                known.over(&Vec::from_iter(map.ranges_over(&spans).filter(is_shared).map(Range::span)))
             };
-            let is_lacked = self.holders.get(holder).is_some_and(|(earlier, _)| !shared(earlier).is_empty());
-            holders.insert(holder.clone(), (shared(theirs), is_lacked));
+            let has_waited = lacked_before.get(holder).is_some_and(|earlier| !lacked(earlier).is_empty());
+            testimonies.tell((holder.clone(), own.clone()), has_waited.then(BTreeSet::new).into_iter().collect());
+            self.lacked.extend(Some((holder.clone(), lacked(theirs))).filter(|(_, lacked)| !lacked.is_empty()));
         }
-        let are_here = around.map.ranges_of(around.own.name()).any(|(range, _)| self.is_alone(range, earlier, around));
-        let has_changed = are_here != self.are_here
-            || holders.iter().any(|(holder, (_, is_lacked))| *is_lacked != self.are_at(holder));
-        (self.holders, self.are_here) = (holders, are_here);
-        has_changed
+        let copies = map.ranges_of(own).filter_map(|(range, _)| self.homes_with(range, earlier, around));
+        testimonies.tell((own.clone(), own.clone()), copies.collect());
+        self.needs_reading = self.lacked != lacked_before || *earlier != *around.known;
     }
 
-    /// The map itself refuses to retire a range's only home.
-    fn is_alone(&self, range: &Range, known: &Knowledge, around: &Surroundings) -> bool {
+    /// The other homes that have all of this in the range, unless it is nothing. The map refuses to retire an only home.
+    fn homes_with(
+        &self,
+        range: &Range,
+        known: &Knowledge,
+        around: &Surroundings,
+    ) -> Option<BTreeSet<(CellId, Version)>> {
         let is_other_home = |member: &&Member| member.is_staying_home() && member.cell != *around.own.name();
         let (mut homes, known) = (range.members().iter().filter(is_other_home).peekable(), known.within(&range.span()));
-        let has_all =
-            |home: &Member| self.confirmed.get(&home.cell).is_some_and(|(_, theirs)| theirs.covers_all(&known));
-        homes.peek().is_some() && !known.is_empty() && !homes.any(has_all)
+        homes.peek().filter(|_| !known.is_empty())?;
+        let with_all = |home: &Member| {
+            let (announced, theirs) = self.confirmed.get(&home.cell)?;
+            theirs.covers_all(&known).then(|| (home.cell.clone(), *announced))
+        };
+        Some(homes.filter_map(with_all).collect())
     }
 }

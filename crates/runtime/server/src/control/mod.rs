@@ -13,6 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use cellmesh_map::Map;
 use cellmesh_mesh::View;
 use cellmesh_net::Network;
 use cellmesh_settings::CellFolder;
@@ -98,8 +99,12 @@ impl Control {
 
     fn lend_checkpoint(&self, channel: &mut Channel) -> Result<()> {
         let path = self.folder.data_path().join(CHECKPOINT_FOLDER);
+        let view = self.intake.view.borrow().clone();
+        let is_filled =
+            |map: &Arc<Map>| map.held_by(&view.cell).iter().all(|span| view.served.gaps(span).next().is_none());
+        let is_unfilled = !view.map.as_ref().is_some_and(is_filled);
         let lent = self.storage.checkpoint(&path).and_then(|()| {
-            channel.report(&Report::Checkpoint { within_data: CHECKPOINT_FOLDER.into() })?;
+            channel.report(&Report::Checkpoint { within_data: CHECKPOINT_FOLDER.into(), is_unfilled })?;
             channel.wait_for_close();
             Ok(())
         });

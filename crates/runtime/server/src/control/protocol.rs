@@ -45,6 +45,9 @@ pub enum Report {
     Checkpoint {
         /// Its folder, relative to the cell's `data/`.
         within_data: PathBuf,
+        /// Whether the cell had yet to catch up on some of its ranges.
+        #[serde(default)]
+        is_unfilled: bool,
     },
     /// How far the courier file has been written or read.
     Progress {
