@@ -84,6 +84,8 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3, help="runs of each case, of which the median counts")
     parser.add_argument("--depths", default="1,16", help="commands in each pipeline")
     parser.add_argument("--memory", default="1GiB", help="the cell's memory")
+    # It gains the bytes that a change sends, and is off because it replaces the timings; turn it on to judge the wire
+    # format. Not measured as a gain; see journal/large-keys.md.
     parser.add_argument("--link-bytes", action="store_true", help="only measure what a change sends to another cell")
     arguments = parser.parse_args()
     # The cell gets four cores, and the load the rest if there are any.

@@ -261,6 +261,8 @@ def main() -> None:
     parser.add_argument("--memory", default="1GiB", help="for each cell")
     parser.add_argument("--varied-bytes", type=int, default=DOCUMENT_BYTES, help="less makes documents compress more")
     parser.add_argument("--link-mbit", type=int, default=50, help="each ship's rate in the clients case")
+    # It gains a run that needs no other store, and is off because the comparison is the point; turn it on to compare
+    # two builds. Not measured; see journal/baseline.md.
     parser.add_argument("--alone", action="store_true", help="leave out Valkey and CouchDB")
     arguments = parser.parse_args()
     print(json.dumps(cases[arguments.case](arguments)))

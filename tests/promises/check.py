@@ -44,6 +44,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--keep", type=Path, default=Path("target/promises"), help="for failing rounds' records and logs"
     )
+    # It gains the records of passing rounds, and is off because they fill the disk; turn it on to check the judge.
+    # Not measured; no journal entry.
     parser.add_argument("--keep-all", action="store_true", help="keep the passing rounds too")
     parser.add_argument("--trials", default="all", help=f"run first: some of {','.join(TRIALS)}; `all`; or `none`")
     options = parser.parse_args()

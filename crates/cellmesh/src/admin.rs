@@ -22,6 +22,8 @@ const ATTENTION_ROWS_MAX: usize = 20;
 pub struct Arguments {
     #[command(flatten)]
     target: Target,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
@@ -45,6 +47,9 @@ pub struct MoveArguments {
     from: String,
     /// The core cell that takes it
     to: String,
+    // It gains knowing when the old home may be stopped. It is off because a handover can take hours, or wait for a
+    // dark cell; turn it on in any script that stops a cell next. The gain was not measured. See
+    // journal/the-fleet.md.
     /// Return only when the new home is current and the old one has handed over
     #[arg(long)]
     wait: bool,
@@ -56,6 +61,9 @@ pub struct MoveArguments {
 pub struct DrainArguments {
     /// The core cell. It must keep running until it has handed everything over
     cell: String,
+    // It gains knowing when the old home may be stopped. It is off because a handover can take hours, or wait for a
+    // dark cell; turn it on in any script that stops a cell next. The gain was not measured. See
+    // journal/the-fleet.md.
     /// Return only when it has, so that it can be stopped
     #[arg(long)]
     wait: bool,
@@ -67,6 +75,8 @@ pub struct DrainArguments {
 pub struct RetireArguments {
     /// The cell
     cell: String,
+    // It gains shutting out a cell whose writes will never come. It is off because those are given up: one such
+    // retirement took 2,291 of 3,000 keys. Turn it on for a lost or stolen cell. See journal/the-fleet.md.
     /// Retire it even if it has writes that no other cell has. They are lost unless it is admitted again
     #[arg(long)]
     force: bool,

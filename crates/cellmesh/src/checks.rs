@@ -23,6 +23,8 @@ pub struct VerifyArguments {
     /// How long keys that differ may take to come to agree
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     patience: Duration,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print the result as JSON
     #[arg(long)]
     json: bool,

@@ -21,6 +21,9 @@ pub enum Arguments {
         /// On a core cell: the field cell that the file is for
         #[arg(long = "for", value_name = "CELL")]
         field_cell: Option<String>,
+        // It gains a file with the size of the changes, and not of all that the cell holds; the journal has no figure
+        // for that. It is off because a refused file costs a trip; turn it on when the whole would not fit the drive.
+        // See journal/courier-whole-state.md.
         /// On a field cell: leave out what the core has confirmed. A home that lacks some of that refuses the file
         #[arg(long, conflicts_with = "field_cell")]
         changes: bool,

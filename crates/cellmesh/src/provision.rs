@@ -13,6 +13,8 @@ pub struct Arguments {
     /// Where the cells' folders go. Give the same folder again to add cells
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    // It gains new settings for cells that exist. It is off because it overwrites edits to their cell.toml; turn it
+    // on after changing the cluster file. The gain was not measured. It has no journal entry.
     /// Also rewrite the settings of cells that have a folder, as after a change of password. Keys and data stay
     #[arg(long)]
     update: bool,

@@ -45,12 +45,19 @@ pub struct Arguments {
     /// What to log: error, warn, info or debug, or a list such as info,cellmesh_net=debug
     #[arg(long, value_name = "FILTER", env = "CELLMESH_LOG", default_value = "info,openraft=off")]
     log: Targets,
+    // It gains logs that a collector can parse. It is off because people read the log first; turn it on where logs
+    // are shipped. The gain was not measured. It has no journal entry.
     /// Log one JSON object for each line
     #[arg(long, env = "CELLMESH_LOG_JSON")]
     log_json: bool,
+    // It gains a cell that ends with its parent. It is off because a service has no standard input, and would stop at
+    // once; turn it on when another program owns the cell. The gain was not measured. It has no journal entry.
     /// Stop when standard input ends, so that the cell cannot outlive the program that started it
     #[arg(long)]
     stop_with_stdin: bool,
+    // It gains service from ranges that would wait for a refill for ever. It is off because reads may then lack saved
+    // writes; turn it on for one start, when no other replica or backup exists. The gain was not measured. See
+    // journal/damage.md.
     /// Serve ranges that lost data to a damaged disk as they are, when no other replica can refill them
     #[arg(long)]
     accept_data_loss: bool,

@@ -11,8 +11,13 @@ use cellmesh_crdt::Tier;
 pub struct Config {
     /// How long a window stays open.
     pub pace: Pace,
+    // It gains shared ranges crossing first on all of a ship's links; that was not measured on its own. It is off
+    // because links in the core share no line; `between` turns it on towards a core cell. See
+    // journal/order-of-a-backlog.md.
     /// Whether this link leaves by the same line as the cell's other such links, so that priorities hold across them.
     pub shares_line: bool,
+    // It gains a ship's link: all receipts of 20,000 tokens a second would take 5 Mbit/s. It is off because a home
+    // needs them all; `between` turns it on from a core cell to a field cell. See journal/token-receipts.md.
     /// Whether this link leads from a core cell to a field cell, which may be spared receipts.
     pub is_to_holder: bool,
     /// Whether the peer is a field cell, which may be stolen.
@@ -23,6 +28,9 @@ pub struct Config {
     pub is_in_core: bool,
     /// How many receipts are read at a time, which is also the most in a message.
     pub receipts_per_read: usize,
+    // It gains whole transactions after a lost disk, for 34 µs an MSET against 35 µs, or 281 µs against 270 µs with
+    // ten keys in any slots. It is off because a depot's bytes to field cells are dear; `between` turns it on for all
+    // other links. See journal/whole-transactions.md.
     /// Whether history that has transactions is sent in their order, in frames that are not cut. The peer then has each
     /// whole or not at all, should this cell's disk be lost in mid-upload. It is also told of them ahead of their frames.
     pub keeps_transactions_whole: bool,
@@ -141,6 +149,9 @@ pub struct Pace {
     pub most: Duration,
     /// The time on a link with a backlog, where every repeat of a hot key delays the rest.
     pub with_backlog: Duration,
+    // It gains bytes: zstd's level 3 takes 1.00 of the floor's, where level 1 takes 1.01 and level -30 2.69. It is
+    // off in the core, where lighter levels raised a merge from 106 to 195 MB/s; it is on for field links. See
+    // journal/compression.md.
     /// Whether batches must be well compressed even when the link has room.
     pub bytes_are_dear: bool,
 }

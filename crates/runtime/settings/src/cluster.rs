@@ -99,10 +99,15 @@ pub struct CellEntry {
     pub listen: Option<Address>,
     /// Where to listen for clients.
     pub client: Address,
+    // It gains clients whose passwords and data cannot be read on the way. It is off because it needs a certificate
+    // from the operator; turn it on wherever clients cross a network that is not trusted. The gain was not measured.
+    // It has no journal entry.
     /// Where to listen for clients that use TLS, with the certificate in the folder's `client-tls.pem`.
     pub client_tls: Option<Address>,
     /// Where a core cell listens for clients in cluster mode, if not at the usual port.
     pub cluster_client: Option<Address>,
+    // It gains the page, metrics and health check. It is off because it opens one more port; turn it on for every
+    // cell that is monitored. The gain was not measured. It has no journal entry.
     /// Where to serve the status page, metrics and the health check.
     pub http: Option<Address>,
     /// What a field cell replicates: hash tags, spans of hash slots, or `*`.
@@ -111,6 +116,8 @@ pub struct CellEntry {
     /// Field cells that this one syncs with directly.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub neighbors: Vec<CellId>,
+    // It gains room on a line that others share or that is billed. It is off because it slows a merge, and links find
+    // their own rate; turn it on for such a line. The gain was not measured. See journal/link-pacing.md.
     /// The bytes a second that syncing may use each way on each link of this cell.
     pub sync_limit: Option<ByteSize>,
     /// Addresses at which this cell dials certain others, in place of their `peer`.

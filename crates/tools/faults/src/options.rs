@@ -61,6 +61,8 @@ pub struct Options {
     /// The password of that cluster
     #[arg(long, env = "CELLMESH_PASSWORD", hide_env_values = true)]
     pub password: Option<String>,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,

@@ -27,9 +27,13 @@ pub struct Homecoming {
     /// How many of them each end changes while the two are apart. Every other one is removed
     #[arg(long, default_value_t = 1000)]
     changed: usize,
+    // It gains the case of one large key: a set of 5 million returned in 2.8 s. It is off because many keys are the
+    // usual case; turn it on to judge large collections. See journal/journals-of-changes.md.
     /// Use the members of one set, and not keys
     #[arg(long)]
     members: bool,
+    // It gains the case of a depot that was down: with 100 million keys it took 23 s. It is off because a ship is the
+    // usual case; turn it on to judge restarts in the core. See journal/journals-of-changes.md.
     /// The cell that is away is a second home, on a link with no limits, and it is down meanwhile
     #[arg(long)]
     home: bool,

@@ -30,6 +30,9 @@ pub struct ImportOptions {
     /// Put this before every key, such as "{east}:shipment:"
     #[arg(long, default_value = "", hide_default_value = true)]
     prefix: String,
+    // It gains importing a file with repeated keys. It is off because the earlier rows are dropped, and a repeat is
+    // often a wrong key column; turn it on for a log in which later rows are newer. The gain was not measured. It has
+    // no journal entry.
     /// Let the later of two rows with one key win. Without this, such a file is refused
     #[arg(long)]
     keep_last: bool,

@@ -59,6 +59,8 @@ pub struct Options {
     /// Start to measure the mix at this time in UTC, such as 2027-01-05T12:00:00, together with runs on other machines
     #[arg(long, value_name = "TIME", value_parser = parse_rfc3339_weak)]
     pub start_at: Option<SystemTime>,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,

@@ -44,6 +44,8 @@ pub struct Options {
     /// Counters under each tag; there are a tenth as many keys of each other model
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u64).range(1..))]
     pub keys: u64,
+    // It gains the case where metadata weighs most, at about twice the floor's bytes. It is off because a real
+    // backlog is mostly documents; turn it on to judge the wire format. See journal/small-items-on-the-wire.md.
     /// Write no new documents, only counters, members, edges and edits
     #[arg(long)]
     pub small_items: bool,
@@ -68,9 +70,13 @@ pub struct Options {
     /// The MESH READS mode of the load
     #[arg(long, default_value = "merged")]
     pub reads: Reads,
+    // It gains drills of more than some 300 cells; the sockets that it saves were not measured. It is off because the
+    // other links then have no cap or delay; turn it on for such fleets. See journal/promises.md.
     /// Cap and delay only the dark cells' links. Above some 300 cells, a relay for every link takes too many sockets
     #[arg(long)]
     pub direct: bool,
+    // It gains a merge with the balancer at work. It is off because the balancer's moves make runs differ; turn it on
+    // to judge the balancer. The gain was not measured on its own. See journal/balancing-merges.md.
     /// Leave the balancer on
     #[arg(long)]
     pub balance: bool,
@@ -93,6 +99,8 @@ pub struct Options {
     #[arg(long, value_delimiter = ',', requires = "password", conflicts_with_all = ["flap", "dir"], help_heading = REMOTE)]
     #[arg(requires = "remote_step")]
     pub hosts: Vec<String>,
+    // It gains the cluster file for remote hosts. It is off because no drill runs then; turn it on once, to provision
+    // them. The gain was not measured. It has no journal entry.
     /// Print the cluster file for those hosts, and stop
     #[arg(long, requires = "hosts", group = "remote_step", help_heading = REMOTE)]
     pub print_cluster: bool,
@@ -111,6 +119,8 @@ pub struct Options {
     /// A shell command that ends as the links come back
     #[arg(long, requires = "cut", help_heading = REMOTE)]
     pub restore: Option<String>,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,

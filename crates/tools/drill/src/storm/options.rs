@@ -54,9 +54,14 @@ pub struct Options {
     /// The time that one line of progress covers. Steps last a few of them, and the outage one
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     pub period: Duration,
+    // It gains a merge that can be timed without a failover in it. It is off because the storm is to show that one is
+    // survived; turn it on to compare merges. The gain was not measured on its own. See journal/balancing-merges.md.
     /// Let no core cell fail during the merge
     #[arg(long)]
     pub no_outage: bool,
+    // It gains a run that shows what the balancer does alone. It is off because slots must move in the dark for the
+    // storm to be a test of that; turn it on to judge the balancer. The gain was not measured on its own. See
+    // journal/balancing-merges.md.
     /// Leave it to the balancer alone to move the dark cells' slots
     #[arg(long)]
     pub no_moves: bool,
@@ -75,6 +80,8 @@ pub struct Options {
     /// The program that runs the cells [default: this one]
     #[arg(long)]
     pub program: Option<PathBuf>,
+    // It gains output that a program can parse. It is off because people read this output; turn it on in scripts. The
+    // gain was not measured, and it has no journal entry.
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
