@@ -34,8 +34,8 @@ that must get no excuse. It also fails if a promise is neither judged nor tried.
 X1 to X8 and X13 are never granted.
 
 A second reading against the traced list left three gaps, which are closed: a refused listing was not judged, X18 followed from any split in the round,
-and P40 neither counted the homes nor compared the depots' maps. It also found one false alarm, with one copy: X31 was denied if any depot was in reach,
-though that was no home of the key.
+and P40 neither counted the homes nor compared the depots' maps. It also found two false alarms. X31 was denied if any depot was in reach, though that
+was no home of the key. And a token's repeat had to get the first reply even if the first run had gone with its home's disk (X14), when that reply would be untrue.
 
 A record does not say which home ran a forwarded request. So X14, X31, X53 and X71 are granted whenever they *may* apply, and are still wider
 than their exceptions. Refusals of stock commands, and of redis-py's requests, are not judged.
